@@ -27,6 +27,34 @@ when the run is new to it.
 
 Asking the neighbours once at start is not enough: see [the bug](bugs/k13-rolled-back-disk-votes.md).
 
+## A new owner or mode is no copy
+
+Kubernetes runs `chgrp -R` and `chmod -R` on a volume at each mount, which moves every change time. Each restart then set a node's data aside, and a rollout took the cluster down.
+
+| Option | Why not |
+|---|---|
+| The inode alone | ext4 gives a freed inode out again at once, so `rm -r data; cp -a backup data` can get the same one |
+| The inode's generation number | It needs an ioctl, and not every file system has one |
+| The inode and time of birth of a file | A backup made with `cp -al` keeps that very inode alive, and passes when it is moved back. The change time had caught this |
+| The same of an empty folder (chosen) | A folder cannot be linked |
+
+The recorded change time is also the time of birth, so the identity file keeps its format, and a seal of 0.3.0 bears the `chmod` of the upgrade itself. Where a file system keeps no
+births, the JDK quietly gives the time of the last write, which `cp -a` preserves. So the check first sets a scratch file's time, to see whether its birth follows. If it does, a moved change time still breaks the seal.
+
+## Readiness
+
+`/readyz` asked only whether the shards placed on this node were current. A node with a new id has none, so it was ready at once. It now stands in for whoever it may be replacing.
+
+| Who that is | Why not |
+|---|---|
+| The member at its address | A pod that advertises its IP address comes back at another |
+| Also the id in its set-aside state | A wiped disk has none, and a clone of a live node would never be ready |
+| Any silent member, at each probe | One dead node would take all others out of the load balancer |
+| The member at its address, and those silent since it joined (chosen) | A node that is added while another is dead waits for that one's rebuild |
+
+The catalog is compared with other nodes' copies and not with its leader, since that group's loss of a quorum must make nobody unready. For the same reason the control and catalog replicas
+count only while someone leads them.
+
 ## What happens to a suspect folder
 
 | Option | For | Against |
@@ -36,7 +64,7 @@ Asking the neighbours once at start is not enough: see [the bug](bugs/k13-rolled
 
 These were compared by reasoning; only the second was built.
 
-The price is that `chown -R`, or moving every node to new disks, makes all folders suspect at once. Three suspect nodes with the same `--join`
+The price is that moving every node to new disks makes all folders suspect at once. Three suspect nodes with the same `--join`
 look just like three new ones, and would have founded an empty cluster over the user's data. So a folder with anything set aside never founds, and
 `cluster override --data` brings the data back. It is a one-off command, not a flag of `node`, because a flag would stay in a service file and turn the check off for good.
 

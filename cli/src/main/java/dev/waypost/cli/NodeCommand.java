@@ -3,6 +3,7 @@ package dev.waypost.cli;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.joining.NodeConfig;
+import dev.waypost.server.Porch;
 import dev.waypost.server.Server;
 import dev.waypost.server.ServerOptions;
 import dev.waypost.server.auth.AdminKey;
@@ -68,8 +69,9 @@ final class NodeCommand implements Callable<Integer> {
   private String serve(DataFolder folder, NodeConfig config)
       throws IOException, InterruptedException {
     ServerOptions options = serverFlags.options();
-    try (Node node = Node.start(folder, config);
-        var _ = Server.start(publishingAdminKey(node, folder), options)) {
+    try (Porch porch = Porch.open(config.listen(), options);
+        Node node = Node.start(folder, config);
+        var _ = Server.start(publishingAdminKey(node, folder), options, porch)) {
       serving = true;
       log.info(
           "Node {} is serving on {}. The admin key is in {}, and the join secret in {}",

@@ -17,6 +17,7 @@ import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.server.Porch;
 import dev.waypost.server.Server;
 import dev.waypost.server.ServerOptions;
 import dev.waypost.server.sink.SinkNetworks;
@@ -92,7 +93,8 @@ final class InProcessNodes implements AutoCloseable {
     parts.push(node);
     nodes.add(node);
     var networks = new SinkNetworks(List.of("loopback"));
-    parts.push(Server.start(node, new ServerOptions(null, null, null, networks)));
+    var options = new ServerOptions(null, null, null, networks);
+    parts.push(Server.start(node, options, Porch.open(node.config().listen(), options)));
     return true;
   }
 

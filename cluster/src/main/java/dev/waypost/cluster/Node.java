@@ -146,9 +146,9 @@ public final class Node implements AutoCloseable {
     return foothold.registry();
   }
 
-  /// See [Membership#isReady].
+  /// Whether its catalog is current, and [Membership#isReady]. May block.
   public boolean isReady() {
-    return membership.isReady();
+    return catalog.isCurrent() && membership.isReady();
   }
 
   /// Completes once an administrator's removal of this node has run its course.

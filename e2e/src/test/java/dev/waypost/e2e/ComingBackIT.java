@@ -110,15 +110,34 @@ class ComingBackIT {
     shuttles.assertNothingLostOrRepeated();
   }
 
+  /// As Kubernetes does it, which also sets the group and mode of each file.
   @Test
-  void aRollingRestartLosesNothing() throws Exception {
+  void aRollingRestartThatWaitsOnlyForReadinessLosesNothing() throws Exception {
     for (int node : new int[] {A, B, C}) {
+      Path data = cluster.node(node).dataFolder();
       cluster.node(node).stop();
       shuttles.awaitProgress();
-      cluster.start(node).awaitHealthy();
+      assertThat(new ProcessBuilder("chmod", "-R", "g+rw", data.toString()).start().waitFor())
+          .isZero();
+      cluster.start(node);
+      await().atMost(Duration.ofMinutes(1)).until(() -> statusOf(node, "/readyz") == 200);
+      assertThat(data.resolve("set-aside")).doesNotExist();
     }
     cluster.awaitSettled();
     shuttles.assertNothingLostOrRepeated();
+
+    cluster.close();
+    DurableFiles.deleteTree(cluster.node(C).dataFolder());
+    cluster.start(C);
+    assertThat(statusOf(C, "/healthz")).as("while it waits for the others").isEqualTo(200);
+    assertThat(statusOf(C, "/readyz")).isEqualTo(503);
+  }
+
+  private int statusOf(int node, String path) throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      var request = HttpRequest.newBuilder(URI.create(cluster.node(node).url() + path)).build();
+      return http.send(request, BodyHandlers.discarding()).statusCode();
+    }
   }
 
   @Test

@@ -43,15 +43,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
-import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 
 /// A node's face to its clients: it assembles every interface, and listens.
@@ -59,17 +55,8 @@ public final class Server implements AutoCloseable {
   private static final long MIN_CREDIT_BYTES = 32 << 20;
 
   private static final Duration BODY_PATIENCE = Duration.ofMinutes(1);
-  private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  /// Few and busy loops wake less often for the same work than many idle ones.
-  private static final int EVENT_LOOPS = Math.clamp(CORES / 4, 1, 4);
-
-  private final Vertx vertx =
-      Vertx.vertx(
-          new VertxOptions()
-              .setEventLoopPoolSize(EVENT_LOOPS)
-              .setPreferNativeTransport(true)
-              .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+  private final Porch porch;
   private final ZoneUploads zoneUploads;
   private final Parsers parsers = new Parsers();
   private final Credit credit =
@@ -85,7 +72,9 @@ public final class Server implements AutoCloseable {
   private final Sinks sinks;
   private final Upkeep upkeep;
 
-  private Server(Node node, ServerOptions options) {
+  private Server(Node node, ServerOptions options, Porch porch) {
+    this.porch = porch;
+    Vertx vertx = porch.vertx();
     MeterRegistry registry = node.registry();
     Address listen = node.config().listen();
     var budget = new Budget(node.shares().memory());
@@ -159,27 +148,18 @@ public final class Server implements AutoCloseable {
     new FileDescriptorMetrics().bindTo(registry);
   }
 
-  /// Returns once the node's client ports are open.
-  public static Server start(Node node, ServerOptions options)
+  /// Returns once the node's client ports are open. Closing the server closes the porch.
+  public static Server start(Node node, ServerOptions options, Porch porch)
       throws IOException, InterruptedException {
-    var server = new Server(node, options);
-    Address listen = node.config().listen();
-    var binding = new Listeners.Binding(listen.host(), listen.port(), options.tls());
+    var server = new Server(node, options, porch);
     try {
-      server
-          .vertx
-          .deployVerticle(
-              () -> new Listeners(binding, server.routes, server.ports),
-              new DeploymentOptions().setInstances(EVENT_LOOPS))
-          .toCompletionStage()
-          .toCompletableFuture()
-          .get();
-      ((VertxInternal) server.vertx).nettyEventLoopGroup().forEach(server.loops::watch);
-      return server;
-    } catch (ExecutionException e) {
+      porch.serve(server.routes, server.ports);
+    } catch (IOException e) {
       server.close();
-      throw new IOException("cannot serve clients on " + listen + ": " + e.getMessage(), e);
+      throw e;
     }
+    ((VertxInternal) porch.vertx()).nettyEventLoopGroup().forEach(server.loops::watch);
+    return server;
   }
 
   @Override
@@ -188,7 +168,7 @@ public final class Server implements AutoCloseable {
     sinks.close();
     sources.close();
     loops.stop();
-    vertx.close().await();
+    porch.close();
     ingest.close();
     ticking.close();
     pauses.close();

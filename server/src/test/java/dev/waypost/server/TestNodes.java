@@ -56,7 +56,7 @@ final class TestNodes implements AutoCloseable {
   volatile Consumer<Duration> onAlertWait = _ -> {};
 
   private final Vertx vertx = Vertx.vertx();
-  private final List<String> deployments = new ArrayList<>();
+  private final List<List<String>> deployments = new ArrayList<>();
   private final Parsers parsers = new Parsers();
   private final Ingest ingest;
   private final ServerOptions.Tls tls;
@@ -116,7 +116,7 @@ final class TestNodes implements AutoCloseable {
   }
 
   void stop(int node) {
-    vertx.undeploy(deployments.get(node)).await();
+    deployments.get(node).forEach(id -> vertx.undeploy(id).await());
   }
 
   void start(int node) {
@@ -131,7 +131,7 @@ final class TestNodes implements AutoCloseable {
     vertx.close().await();
   }
 
-  private String deploy(int node) {
+  private List<String> deploy(int node) {
     var binary =
         new BinaryService(
             keys,
@@ -144,15 +144,13 @@ final class TestNodes implements AutoCloseable {
             credit);
     var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
     var mqtt = new MqttService(keys, ingest, credit, budget, parsers, new SimpleMeterRegistry());
-    return vertx
-        .deployVerticle(
-            new Listeners(
-                binding,
-                routes,
-                List.of(
-                    new Listeners.Port(ports.get(node) + 1, binary::serve),
-                    new Listeners.Port(mqttPort(node), (socket, _) -> mqtt.serve(socket)))))
-        .await();
+    var others =
+        List.of(
+            new Listeners.Port(ports.get(node) + 1, binary::serve),
+            new Listeners.Port(mqttPort(node), (socket, _) -> mqtt.serve(socket)));
+    return List.of(
+        vertx.deployVerticle(new HttpListener(binding, () -> routes)).await(),
+        vertx.deployVerticle(new Listeners(binding, others)).await());
   }
 
   /// Looks below the ephemeral range, where no outgoing connection can take a port meanwhile. Below

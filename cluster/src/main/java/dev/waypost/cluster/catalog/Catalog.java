@@ -162,6 +162,11 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return likelyMillis();
   }
 
+  /// See [Freshness].
+  public boolean isCurrent() {
+    return puller.freshness().isCurrent();
+  }
+
   /// This node's copy, which may be behind.
   public ZoneStore store() {
     return copy.store();

@@ -42,6 +42,7 @@ final class Puller implements AutoCloseable {
   private final LocalCopy copy;
   private final Peers peers;
   private final Control control;
+  private final Freshness freshness;
   private final Chore chore;
   private int round;
   private volatile boolean closed;
@@ -50,10 +51,15 @@ final class Puller implements AutoCloseable {
     this.copy = copy;
     this.peers = peers;
     this.control = control;
+    freshness = new Freshness(copy::durableVersion, System::nanoTime);
     peers.register(METHOD + ".version", this::answerVersion);
     peers.register(
         METHOD, request -> CompletableFuture.supplyAsync(() -> records(request), VIRTUAL_THREADS));
     chore = new Chore("add to the zone catalog", Duration.ofMillis(WAIT_MILLIS), this::run);
+  }
+
+  Freshness freshness() {
+    return freshness;
   }
 
   private CompletableFuture<byte[]> answerVersion(byte[] request) {
@@ -86,6 +92,9 @@ final class Puller implements AutoCloseable {
       pause(100);
       return;
     }
+    if (freshness.isStarting()) {
+      survey(view, nodes.subList(0, Math.min(nodes.size(), roots.size() + SPARES)));
+    }
     if (place >= roots.size()) {
       if (pullFrom(nodes.get((place - roots.size()) / CHILDREN), WAIT_MILLIS)) {
         return;
@@ -100,6 +109,23 @@ final class Puller implements AutoCloseable {
     if (spare == place || !pullFrom(nodes.get(spare), 0)) {
       pause(place < roots.size() ? WAIT_MILLIS / 2 : 100);
     }
+  }
+
+  /// Finds the newest version near the root and among the neighbours, since a parent may be as new
+  /// as this node. With no answer it is unknown, unless the catalog's group is this node alone.
+  private void survey(ControlView view, List<NodeId> nearRoot) {
+    NodeId self = peers.self().id();
+    List<NodeId> roots = view.placement(Placement.CATALOG).replicas();
+    Stream.concat(nearRoot.stream(), view.neighbours(self).stream())
+        .distinct()
+        .filter(node -> !node.equals(self) || roots.equals(List.of(self)))
+        .map(node -> askVersion(node, 0, 0).exceptionally(_ -> -1L))
+        .toList()
+        .stream()
+        .mapToLong(CompletableFuture::join)
+        .filter(version -> version >= 0)
+        .max()
+        .ifPresent(freshness::surveyed);
   }
 
   /// Takes what any member that answers has beyond this node's copy.
@@ -143,9 +169,14 @@ final class Puller implements AutoCloseable {
   }
 
   private long versionOf(NodeId node, long awaited, int waitMillis) {
+    return Peers.await(askVersion(node, awaited, waitMillis));
+  }
+
+  private CompletableFuture<Long> askVersion(NodeId node, long awaited, int waitMillis) {
     byte[] question = new ByteWriter(16).varint(awaited).varint(waitMillis).toByteArray();
-    return Sequencer.versionOf(
-        Peers.await(peers.call(node, METHOD + ".version", question, ANSWER_TIMEOUT)));
+    return peers
+        .call(node, METHOD + ".version", question, ANSWER_TIMEOUT)
+        .thenApply(Sequencer::versionOf);
   }
 
   private ByteReader recordsOf(NodeId node, long from) {
@@ -158,6 +189,7 @@ final class Puller implements AutoCloseable {
     try {
       long next = copy.store().version() + 1;
       long theirs = versionOf(node, next, waitMillis);
+      freshness.heard(theirs);
       boolean hadMore = false;
       while (!closed && (next = copy.store().version() + 1) <= theirs) {
         ByteReader in = recordsOf(node, next);

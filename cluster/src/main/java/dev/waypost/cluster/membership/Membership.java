@@ -2,7 +2,6 @@ package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.MirrorFeed;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
@@ -35,6 +34,7 @@ public final class Membership implements AutoCloseable {
   private final Mover mover;
   private final Enrolment admission;
   private final Administration administration;
+  private final Readiness readiness;
   private final MirrorFeed feed;
   private final List<Chore> chores;
 
@@ -62,6 +62,7 @@ public final class Membership implements AutoCloseable {
     Overrides overrides =
         new Overrides(peers, foothold.control(), foothold.mirror(), raft, keeper, reports);
     administration = new Administration(control, raft, reports, census, overrides);
+    readiness = new Readiness(foothold, census);
     String clusterId = Founding.of(control.view()).clusterId();
     feed =
         new MirrorFeed(
@@ -72,6 +73,7 @@ public final class Membership implements AutoCloseable {
         List.of(
             keeping,
             moving,
+            new Chore("learn who is silent", PAUSE.multipliedBy(4), readiness::runOnce),
             new Chore("join the cluster", PAUSE, admission::runOnce),
             new Chore("plan placement", PAUSE, new Coordinator(control, raft, census)::runOnce));
     new MembershipMetrics(foothold).bindTo(foothold.registry());
@@ -87,16 +89,9 @@ public final class Membership implements AutoCloseable {
     return admission.removed();
   }
 
-  /// Whether this node is a member, is not stopping, and is current in each shard that counts on
-  /// it. The control and catalog groups play no part, since positions flow without them.
+  /// Whether this node is a member, is not stopping, and does its part in every group. May block.
   public boolean isReady() {
-    ControlView view = foothold.control().view();
-    var self = foothold.peers().self().id();
-    return !reports.isStopping()
-        && view.member(self).isPresent()
-        && view.shardMap().all().stream()
-            .filter(shard -> shard.replicas().contains(self) && shard.wanted().contains(self))
-            .allMatch(shard -> isCurrent(shard.group()));
+    return !reports.isStopping() && readiness.isReady();
   }
 
   /// Stops taking on groups and gives away those it owns, so that stopping costs no election.

@@ -81,6 +81,23 @@ public final class Leaders {
     }
   }
 
+  /// Whether one of these replicas says within half a second that it leads.
+  public CompletableFuture<Boolean> isLed(String group, List<NodeId> replicas) {
+    Wire wire = new Wire(peers, group, Shunned.NOBODY);
+    CompletableFuture<Boolean> led = new CompletableFuture<>();
+    var _ =
+        CompletableFuture.allOf(
+                replicas.stream()
+                    .map(
+                        node ->
+                            Standing.ask(wire, Wire.anyOn(node), RECHECK.multipliedBy(2))
+                                .thenApply(
+                                    said -> node.equals(said.leader()) && led.complete(true)))
+                    .toArray(CompletableFuture[]::new))
+            .whenComplete((_, _) -> led.complete(false));
+    return led;
+  }
+
   /// Within a term the latest word counts, since a replica can name the wrong node for a moment:
   /// the old leader while its term rises, or a candidate that it is about to vote for.
   private void learn(String group, Standing standing) {

@@ -102,6 +102,22 @@ class CatalogTest {
   }
 
   @Test
+  void aNewNodeIsCurrentOnlyWithEveryRecordAndNeedsNoQuorumForIt() throws Exception {
+    fill(0, 20_000);
+    control.put(
+        Placement.TABLE,
+        Placement.CATALOG,
+        Placement.of(Placement.CATALOG, SlotRange.ALL, REPLICAS));
+    start(3);
+    assertThat(catalog(3).isCurrent()).isFalse();
+    start(0);
+
+    await().atMost(60, SECONDS).pollInterval(Duration.ofMillis(1)).until(catalog(3)::isCurrent);
+
+    assertThat(catalog(3).version()).isEqualTo(20_000);
+  }
+
+  @Test
   void aLateCopyOfAnEditUndoesNothing() throws Exception {
     found(REPLICAS, 3);
     UUID id = UUID.randomUUID();

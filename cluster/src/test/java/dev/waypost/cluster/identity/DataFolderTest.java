@@ -12,10 +12,15 @@ import dev.waypost.model.UnknownFormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataFolderTest {
   @TempDir Path root;
@@ -41,6 +46,44 @@ class DataFolderTest {
     assertThat(open(copy).id()).isNotEqualTo(id);
     assertThat(copy.resolve("state/log")).doesNotExist();
     assertThat(copy.resolve("set-aside/state-1/log")).hasContent("acknowledged");
+  }
+
+  @Test
+  void aNewModeAndGroupMakeNoCopy() throws Exception {
+    open(data).raise();
+    run("sleep 0.02; chgrp -R $(id -g) data && chmod -R g+rw data");
+    assertThat(open(data).id()).isEqualTo(id);
+  }
+
+  /// A file system that has just freed the inodes is apt to give them out again.
+  @ParameterizedTest
+  @ValueSource(strings = {"cp -a backup data", "mv backup data", "cp -al backup data"})
+  void aBackupIsACopyHoweverItWasMadeAndPutBack(String restore) throws Exception {
+    for (String backUp : List.of("cp -a", "cp -al")) {
+      NodeId before = open(data).id();
+      run("sleep 0.02; rm -rf backup; " + backUp + " data backup");
+      open(data).raise();
+      run("rm -r data && " + restore + " && chmod -R g+rw data");
+      assertThat(open(data).id()).as(backUp).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  void aSealOfEarlierReleasesBearsANewModeAndNoRestoreFromHardLinks() throws Exception {
+    Path file = Files.createFile(data.resolve("state/seal-7"));
+    var seal =
+        new Seal(
+            "seal-7",
+            (Long) Files.getAttribute(file, "unix:ino"),
+            ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS));
+    run("sleep 0.02; chmod -R g+rw data && cp -al data backup");
+    assertThat(seal.isIntact(data.resolve("state"))).isTrue();
+    assertThat(seal.isIntact(root.resolve("backup/state"))).isFalse();
+  }
+
+  private void run(String command) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", command).directory(root.toFile()).start().waitFor())
+        .isZero();
   }
 
   @Test

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Most of these tests' time is spent waiting, so they run side by side.
 @Execution(ExecutionMode.CONCURRENT)
@@ -110,6 +111,40 @@ class MembershipTest {
     var returned = cluster.start(2).node(2).foothold().raft();
     await().atMost(Duration.ofSeconds(60)).until(() -> returned.stored().isEmpty());
     cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWipedNodeIsReadyOnlyOnceTheNextMayStop(boolean newAddress) throws IOException {
+    cluster.rebuildAfter = Duration.ofSeconds(3);
+    cluster.start(0, 1, 2).write();
+    cluster.stop(2);
+    DurableFiles.deleteTree(cluster.folder(2));
+    if (newAddress) {
+      cluster.readdress(2);
+    }
+
+    cluster.start(2);
+    await().atMost(Duration.ofSeconds(90)).until(cluster.node(2).membership()::isReady);
+
+    assertThat(cluster.control(2).view().placements())
+        .allMatch(placement -> placement.replicas().contains(cluster.id(2)));
+    cluster.stop(0);
+    cluster.write();
+  }
+
+  @Test
+  void aNodeIsReadyWhileTheCatalogGroupHasNoQuorum() throws IOException {
+    cluster.start(0, 1, 2).awaitHealthy();
+    for (int node : new int[] {0, 1}) {
+      cluster.node(node).foothold().raft().remove(Placement.CATALOG);
+    }
+    cluster.awaitStatus(status -> status.catalog().owner() == null);
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> IntStream.range(0, 3).allMatch(n -> cluster.node(n).membership().isReady()));
+    assertThat(cluster.admin(2).status().catalog().owner()).isNull();
   }
 
   @Test

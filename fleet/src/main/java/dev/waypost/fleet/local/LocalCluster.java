@@ -44,6 +44,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private static final String SETTINGS = "cluster.properties";
   private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final int BINARY_PORT_OFFSET = 1;
   private static final int PEER_PORT_OFFSET = 2;
   private static final int MAX_JOIN_ADDRESSES = 7;
 
@@ -354,12 +355,13 @@ public final class LocalCluster implements AutoCloseable {
         "CLASSPATH", System.getProperty("waypost.jar", System.getProperty("java.class.path")));
   }
 
-  /// A node that knows its cluster waits for nobody, and has its admin key only once it listens.
+  /// A node that knows its cluster waits for nobody, and has its admin key only once it serves. Its
+  /// HTTP port opens before that, and its binary port then.
   ///
   /// @param restores whether it may be reading a backup, which can take any time
   static void awaitStart(LocalNode node, Process process, long startNanos, boolean restores)
       throws IOException, InterruptedException {
-    while (!node.listensOn(0)) {
+    while (!node.listensOn(BINARY_PORT_OFFSET)) {
       Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
       if (!process.isAlive() || (!restores && waited.compareTo(PATIENCE) > 0)) {
         throw new IOException(

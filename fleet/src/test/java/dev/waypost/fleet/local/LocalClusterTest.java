@@ -17,8 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalClusterTest {
   @Test
   void aNodeThatIsStillRestoringDoesNotCountAsStarted(@TempDir Path folder) throws Exception {
-    try (var httpPort = new Socket();
-        var peerPort = listenTwoAbove(httpPort)) {
+    try (var binaryPort = new Socket();
+        var peerPort = listenAbove(binaryPort)) {
       LocalNode node = new LocalNode(folder, 0, "http", "127.0.0.1", peerPort.getLocalPort() - 2);
       Files.createFile(node.logFile());
       Files.createFile(
@@ -32,12 +32,12 @@ class LocalClusterTest {
   }
 
   /// Binds `silent`, so that nothing can listen on its port.
-  private static ServerSocket listenTwoAbove(Socket silent) throws IOException {
+  private static ServerSocket listenAbove(Socket silent) throws IOException {
     while (true) {
       var listening = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
       try {
         silent.bind(
-            new InetSocketAddress(listening.getInetAddress(), listening.getLocalPort() - 2));
+            new InetSocketAddress(listening.getInetAddress(), listening.getLocalPort() - 1));
         return listening;
       } catch (BindException _) {
         listening.close();

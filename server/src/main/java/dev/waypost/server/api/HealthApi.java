@@ -9,6 +9,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +17,21 @@ import java.util.concurrent.Executors;
 
 /// What load balancers and Prometheus ask of one node, without a key.
 public record HealthApi(Node node) {
+  private static final String LIVENESS = "/healthz";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  /// Answers any request to a node that has yet to find its cluster or to read its files.
+  public static void answerWhileStarting(HttpServerRequest request) {
+    if (LIVENESS.equals(request.path())) {
+      ok(request);
+    } else {
+      Replies.refuse(request, Problem.unavailable("this node is starting; see its log"));
+    }
+  }
 
   public void addTo(Routes routes) {
     for (HttpMethod method : List.of(GET, HEAD)) {
-      routes.addPublic(method, "/healthz", HealthApi::ok);
+      routes.addPublic(method, LIVENESS, context -> ok(context.request()));
       routes.addPublic(method, "/readyz", blocking(this::readiness));
     }
     routes.addPublic(GET, "/metrics", blocking(this::metrics));
@@ -40,14 +51,14 @@ public record HealthApi(Node node) {
 
   private void readiness(RoutingContext context) {
     if (node.isReady()) {
-      ok(context);
+      ok(context.request());
     } else {
       Replies.refuse(
           context.request(), Problem.unavailable("this node is starting, behind or cut off"));
     }
   }
 
-  private static void ok(RoutingContext context) {
-    Replies.json(context.response(), 200, Map.of("status", "ok"));
+  private static void ok(HttpServerRequest request) {
+    Replies.json(request.response(), 200, Map.of("status", "ok"));
   }
 }

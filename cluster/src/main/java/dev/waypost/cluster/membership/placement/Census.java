@@ -43,6 +43,7 @@ public final class Census {
   private static final class Sighting {
     @Nullable CompletableFuture<Optional<NodeReport>> call;
     @Nullable NodeReport report;
+    long reportNanos;
     long askedNanos;
     boolean heardBack;
     boolean silent;
@@ -102,6 +103,15 @@ public final class Census {
     return reports;
   }
 
+  /// The members that have answered no call that was made after that time.
+  public synchronized List<NodeId> unheardSince(long nanos) {
+    return sightings.entrySet().stream()
+        .filter(
+            entry -> entry.getValue().report == null || entry.getValue().reportNanos - nanos < 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /// @param holders the nodes that hold a replica. Others' silence is no sign of an outage.
   public synchronized Health health(Set<NodeId> holders) {
     List<NodeId> silent =
@@ -133,6 +143,7 @@ public final class Census {
   private static void takeIn(Sighting sighting, Optional<NodeReport> answer) {
     if (answer.isPresent()) {
       sighting.report = answer.get();
+      sighting.reportNanos = sighting.askedNanos;
       if (sighting.report.diskFull()) {
         sighting.fullNanos = sighting.askedNanos;
       }
