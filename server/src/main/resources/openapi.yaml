@@ -61,6 +61,7 @@ paths:
         - $ref: "#/components/parameters/device"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/partial"
         - { name: format, in: query, required: true, schema: { type: string, enum: [json, csv] }, description: "Without it, `Accept` decides, and else it is CSV." }
         - { name: history, in: query, schema: { type: boolean }, description: "For CSV: adds `cluster_time`, `cluster_event` and the rows of retirements and reclassifications, which `waypost replay` needs." }
         - $ref: "#/components/parameters/historyLimit"
@@ -68,7 +69,9 @@ paths:
       responses:
         "200":
           description: Each device's positions, in order of arrival.
-          headers: { Next-Cursor: { $ref: "#/components/headers/NextCursor" } }
+          headers:
+            Next-Cursor: { $ref: "#/components/headers/NextCursor" }
+            Complete-From: { $ref: "#/components/headers/CompleteFrom" }
           content: { application/json: { schema: { $ref: "#/components/schemas/PositionPage" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/alerts:
@@ -314,13 +317,16 @@ paths:
         - $ref: "#/components/parameters/device"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/partial"
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/historyLimit"
         - $ref: "#/components/parameters/page"
       responses:
         "200":
           description: Finished and open visits.
-          headers: { Next-Cursor: { $ref: "#/components/headers/NextCursor" } }
+          headers:
+            Next-Cursor: { $ref: "#/components/headers/NextCursor" }
+            Complete-From: { $ref: "#/components/headers/CompleteFrom" }
           content: { application/json: { schema: { $ref: "#/components/schemas/VisitPage" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/settled:
@@ -829,6 +835,7 @@ components:
     device: { name: device, in: query, schema: { type: string } }
     from: { name: from, in: query, schema: { type: string }, description: "A time, or a date in UTC; inclusive." }
     to: { name: to, in: query, schema: { type: string }, description: "A time, or a date in UTC; exclusive." }
+    partial: { name: partial, in: query, schema: { type: boolean }, description: "Give what is left of a period that retention has cut into, and not a 410." }
     format: { name: format, in: query, schema: { type: string, enum: [json, csv] }, description: Overrides `Accept`. }
     historyLimit: { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 50000 }, description: "For JSON, 1,000 by default." }
     page: { name: cursor, in: query, schema: { type: string }, description: The last page's `next`. }
@@ -837,6 +844,7 @@ components:
     idempotencyKey: { name: Idempotency-Key, in: header, schema: { type: string }, description: "Random text, the same for every try of one change, which then takes effect once." }
   headers:
     NextCursor: { schema: { $ref: "#/components/schemas/Next" } }
+    CompleteFrom: { schema: { $ref: "#/components/schemas/CompleteFrom" } }
   responses:
     Problem:
       description: A refusal. A client whose `Accept` starts with text/plain gets the detail alone.
@@ -883,6 +891,11 @@ components:
         limit: { type: string, description: "With 429, or 403 for a quota of zones: the limit that the operator is at, if it is at one." }
         revision: { type: integer, format: int64, description: "With 412: the zone's revision, or 0." }
         cursor: { type: string, description: "With 410: a cursor that passes over what is gone." }
+        complete_from: { $ref: "#/components/schemas/CompleteFrom" }
+    CompleteFrom:
+      type: string
+      format: date-time
+      description: Retention has dropped some of what was asked for, and the history is whole only from this time.
     Position:
       type: object
       description: It needs `seq` or `time`, and `device` unless the request names one.
@@ -922,6 +935,7 @@ components:
       properties:
         positions: { type: array, items: { $ref: "#/components/schemas/SavedPosition" } }
         next: { $ref: "#/components/schemas/Next" }
+        complete_from: { $ref: "#/components/schemas/CompleteFrom" }
     SaveResult:
       type: object
       required: [saved, malformed]
@@ -1135,6 +1149,7 @@ components:
       properties:
         visits: { type: array, items: { $ref: "#/components/schemas/Visit" } }
         next: { $ref: "#/components/schemas/Next" }
+        complete_from: { $ref: "#/components/schemas/CompleteFrom" }
     SinkRequest:
       type: object
       properties:

@@ -91,21 +91,24 @@ export async function download(path, query) {
  * Reads up to `wanted` items, and looks for one more, since a full page has a cursor even if it is the last.
  * @template T
  * @param {string} path @param {string} member @param {Query} query @param {number} wanted @param {AbortSignal} signal
- * @returns {Promise<{items: T[], more: boolean}>}
+ * @returns {Promise<{items: T[], more: boolean, completeFrom?: string}>}
  */
 export async function pages(path, member, query, wanted, signal) {
   /** @type {T[]} */
   let items = [];
   /** @type {string | undefined} */
   let cursor;
+  /** @type {string | undefined} */
+  let completeFrom;
   do {
     const limit = Math.min(5000, wanted + 1 - items.length);
-    /** @type {Record<string, T[]> & {next?: string}} */
+    /** @type {Record<string, T[]> & {next?: string, complete_from?: string}} */
     const page = await json(path, { ...query, format: "json", limit, cursor }, { signal });
     items = items.concat(page[member]);
     cursor = page.next;
+    completeFrom = page.complete_from;
   } while (cursor && items.length <= wanted);
-  return { items: items.slice(0, wanted), more: items.length > wanted };
+  return { items: items.slice(0, wanted), more: items.length > wanted, completeFrom };
 }
 
 /** A browser takes `.` and `..` out of a path, which then names something else. @param {string} id */
@@ -159,15 +162,15 @@ export function someZones(query, limit, signal) {
 
 /** @param {string} device @param {number} fromMillis @param {number} toMillis */
 export function trackQuery(device, fromMillis, toMillis) {
-  return { device, from: new Date(fromMillis).toISOString(), to: new Date(toMillis).toISOString() };
+  return { device, from: new Date(fromMillis).toISOString(), to: new Date(toMillis).toISOString(), partial: "true" };
 }
 
 /** A device's saved positions that have a place, in order of time. @param {Query} query @param {AbortSignal} signal */
 export async function track(query, signal) {
-  /** @type {{items: Place[], more: boolean}} */
-  const { items, more } = await pages("positions", "positions", query, MAX_TRACK_PLACES, signal);
+  /** @type {{items: Place[], more: boolean, completeFrom?: string}} */
+  const { items, more, completeFrom } = await pages("positions", "positions", query, MAX_TRACK_PLACES, signal);
   const places = items
     .filter((place) => (place.lat !== 0 || place.lon !== 0) && place.valid !== false)
     .sort((a, b) => Date.parse(a.time ?? "") - Date.parse(b.time ?? "") || (a.seq ?? 0) - (b.seq ?? 0));
-  return { places, more };
+  return { places, more, completeFrom };
 }

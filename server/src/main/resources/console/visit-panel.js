@@ -32,7 +32,7 @@ export async function showVisit(view, { zone = "", device = "", episode, at = ""
   );
   const [start, end] = [visit.entered_at, visit.exited_at ?? visit.last_inside_at].map(Date.parse);
   const query = trackQuery(device, start - AROUND_MILLIS, end + AROUND_MILLIS);
-  const { places, more } = await patiently(signal, () => track(query, signal));
+  const { places, more, completeFrom } = await patiently(signal, () => track(query, signal));
   const [shape, ...earlier] = await patiently(signal, () =>
     Promise.all(shapesDuring(revisions, visit.revision, start).map((each) => zoneAt(zone, each, signal))),
   );
@@ -52,6 +52,7 @@ export async function showVisit(view, { zone = "", device = "", episode, at = ""
       Track: `${more ? "the first " : ""}${count(places.length, "position")}`,
     }),
     places.length === 0 && quiet("No position of that time is kept."),
+    completeFrom && quiet(`Retention has dropped positions from before ${moment(completeFrom)}.`),
     actions(button("Download the track", () => download("positions", query))),
   );
   view.highlight(

@@ -64,8 +64,8 @@ function queryOf({ zone, device, tag, minutes, first, last, period }) {
 
 /** @param {HTMLElement} results @param {import("./api.js").Query} query @param {number} wanted @param {AbortSignal} signal */
 async function list(results, query, wanted, signal) {
-  /** @type {{items: Visit[], more: boolean}} */
-  const { items, more } = await patiently(signal, () => pages("visits", "visits", query, wanted, signal));
+  /** @type {{items: Visit[], more: boolean, completeFrom?: string}} */
+  const { items, more, completeFrom } = await patiently(signal, () => pages("visits", "visits", query, wanted, signal));
   if (items.length === 0) await patiently(signal, () => requireKnown(query, signal));
   const rows = items
     .sort((a, b) => Date.parse(b.entered_at) - Date.parse(a.entered_at))
@@ -86,6 +86,7 @@ async function list(results, query, wanted, signal) {
       {},
       more ? `${visits} shown. There are more, perhaps earlier or later` : `${visits}, ${total} in all`,
     ),
+    completeFrom ? element("p", {}, `Retention has dropped visits that ended before ${moment(completeFrom)}.`) : "",
     actions(
       button("Download all as CSV", () => download("visits", query)),
       more && button("Show more", () => list(results, query, 3 * wanted, signal)),

@@ -6,6 +6,7 @@ import dev.waypost.client.HttpApi;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
 
 /// Carries the HTTP API's answers to standard output.
@@ -25,7 +26,7 @@ final class Answers {
   /// Prints an answer of any length as it arrives.
   static void copy(ClusterOptions cluster, String path) throws IOException {
     try (var client = cluster.connect();
-        InputStream in = client.http().stream(path);
+        InputStream in = client.http().stream(path, Answers::warnOfLoss);
         OutputStream out = Output.open()) {
       byte[] chunk = new byte[1 << 16];
       for (int count = read(in, chunk); count >= 0; count = read(in, chunk)) {
@@ -42,6 +43,16 @@ final class Answers {
         out.write((item + "\n").getBytes(StandardCharsets.UTF_8));
       }
     }
+  }
+
+  private static void warnOfLoss(HttpHeaders answer) {
+    answer
+        .firstValue("Complete-From")
+        .ifPresent(
+            time ->
+                System.err.printf(
+                    "Retention has dropped some of this history. It is complete only from %s.%n",
+                    time));
   }
 
   private static int read(InputStream in, byte[] chunk) throws IOException {

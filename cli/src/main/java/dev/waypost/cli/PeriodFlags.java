@@ -26,6 +26,16 @@ final class PeriodFlags {
       description = "For times and days that give none. Default: UTC.")
   private ZoneId zone;
 
+  @Option(
+      names = "--partial",
+      description = "Print what is left of a period that retention has cut into.")
+  private boolean partial;
+
+  /// The value of the API's parameter.
+  @Nullable String partial() {
+    return partial ? "true" : null;
+  }
+
   @Nullable String from() {
     return resolve(from, "--from");
   }

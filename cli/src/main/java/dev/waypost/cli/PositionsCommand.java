@@ -33,6 +33,8 @@ final class PositionsCommand implements Callable<Integer> {
             period.from(),
             "to",
             period.to(),
+            "partial",
+            period.partial(),
             "history",
             "true"));
     return 0;

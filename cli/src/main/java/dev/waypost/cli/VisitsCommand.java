@@ -69,6 +69,8 @@ final class VisitsCommand implements Callable<Integer> {
             period.from(),
             "to",
             period.to(),
+            "partial",
+            period.partial(),
             "exited_from",
             period.resolve(exitedFrom, "--exited-from"),
             "exited_to",

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -15,6 +16,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -93,10 +95,20 @@ public final class HttpApi {
   /// Returns the body of a GET as it arrives. Failures are retried only until it starts; after
   /// that, a broken answer throws from the stream rather than ending early.
   public InputStream stream(String path) {
+    return stream(path, _ -> {});
+  }
+
+  /// The same, and first gives the answer's headers to `onHeaders`.
+  public InputStream stream(String path, Consumer<HttpHeaders> onHeaders) {
+    Reader<InputStream> reader =
+        response -> {
+          onHeaders.accept(response.headers());
+          return body(response);
+        };
     UUID id = UUID.randomUUID();
     return Retries.run(
         options,
-        () -> exchange(id, "GET", path, "application/json", BodyPublishers.noBody(), this::body));
+        () -> exchange(id, "GET", path, "application/json", BodyPublishers.noBody(), reader));
   }
 
   synchronized void close() {

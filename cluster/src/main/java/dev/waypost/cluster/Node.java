@@ -58,7 +58,7 @@ public final class Node implements AutoCloseable {
                 shares.verdicts(),
                 registry()));
     feed = new Feed(shards, shares.turns(), catalog::clockCorrectionMillis);
-    queries = new Queries(shards, shares);
+    queries = new Queries(shards, shares, control());
     usage = parts.add(new UsageWatch(shards, peers(), shares, registry()));
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
     shards.start();

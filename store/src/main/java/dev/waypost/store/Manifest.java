@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /// A shard's history as of the entry with `stamp`: the part that it plays in a checkpoint.
-public record Manifest(SlotRange slots, long stamp, Series positions, Series alerts) {
+///
+/// @param alertsDroppedStamp no later entry has dropped an alert
+public record Manifest(
+    SlotRange slots, long stamp, Series positions, Series alerts, long alertsDroppedStamp) {
   private static final int FORMAT = 1;
 
   /// One kind of history.
@@ -30,7 +33,7 @@ public record Manifest(SlotRange slots, long stamp, Series positions, Series ale
 
   public static Manifest empty(SlotRange slots) {
     var nothing = new Series(List.of(), 0);
-    return new Manifest(slots, 0, nothing, nothing);
+    return new Manifest(slots, 0, nothing, nothing, 0);
   }
 
   public List<SegmentId> segments() {
@@ -42,7 +45,7 @@ public record Manifest(SlotRange slots, long stamp, Series positions, Series ale
     slots.writeTo(out);
     positions.writeTo(out.varint(stamp));
     alerts.writeTo(out);
-    return out.toByteArray();
+    return out.varint(alertsDroppedStamp).toByteArray();
   }
 
   public static Manifest fromBytes(byte[] bytes) {
@@ -50,7 +53,10 @@ public record Manifest(SlotRange slots, long stamp, Series positions, Series ale
     if (in.u8() != FORMAT) {
       throw new MalformedException("the list of segments is of an unknown format");
     }
+    SlotRange slots = SlotRange.readFrom(in);
+    long stamp = in.varint();
+    // Checkpoints of release 0.3.0 and before end with the alerts.
     return new Manifest(
-        SlotRange.readFrom(in), in.varint(), Series.readFrom(in), Series.readFrom(in));
+        slots, stamp, Series.readFrom(in), Series.readFrom(in), in.hasMore() ? in.varint() : stamp);
   }
 }

@@ -56,6 +56,10 @@ public final class PositionArchive {
         scan.enter(view.headAfterStamp()) && !scan.head(view.head()) ? scan.place(true) : null);
   }
 
+  static long takenAtMillis(PositionCursor row) {
+    return row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
+  }
+
   private static final class Scan {
     private final Selection selection;
 
@@ -149,7 +153,7 @@ public final class PositionArchive {
         if (found.rows() == limit || scanned++ == MAX_ROWS_SCANNED) {
           return false;
         }
-        long time = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
+        long time = takenAtMillis(row);
         if (selection.overlaps(time, time)
             && (selection.events() || row.event() == ClusterEvent.NONE)) {
           found.add(row);

@@ -37,7 +37,8 @@ final class Repacker {
         manifest.slots(),
         manifest.stamp(),
         repack(manifest.positions()),
-        repack(manifest.alerts()));
+        repack(manifest.alerts()),
+        manifest.alertsDroppedStamp());
   }
 
   private Manifest.Series repack(Manifest.Series series) throws IOException {

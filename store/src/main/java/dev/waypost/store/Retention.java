@@ -21,6 +21,10 @@ public record Retention(
     long cutBeforeStamp,
     Map<String, Long> undelivered) {
 
+  public long throughStamp(SegmentId.Kind kind) {
+    return kind == SegmentId.Kind.POSITIONS ? positionsThroughStamp : alertsThroughStamp;
+  }
+
   boolean changes(SegmentId segment) {
     return segment.kind() == SegmentId.Kind.POSITIONS
         ? segment.lastStamp() <= positionsThroughStamp

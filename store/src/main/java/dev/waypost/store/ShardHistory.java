@@ -101,7 +101,7 @@ public final class ShardHistory {
     slots = manifest.slots();
     lastStamp = manifest.stamp();
     savedStamp = manifest.stamp();
-    alertsDroppedStamp = manifest.stamp();
+    alertsDroppedStamp = manifest.alertsDroppedStamp();
     newestPositionStamp = manifest.stamp();
     newestAlertStamp = manifest.stamp();
     newestDroppedAlertStamp = manifest.stamp();
@@ -329,12 +329,13 @@ public final class ShardHistory {
   public CompletableFuture<Manifest> checkpoint() {
     SlotRange held = slots;
     long stamp = lastStamp;
+    long droppedStamp = alertsDroppedStamp;
     return positionSeries
         .checkpoint(stamp)
         .thenCombine(
             alertSeries.checkpoint(stamp),
             (savedPositions, savedAlerts) ->
-                new Manifest(held, stamp, savedPositions, savedAlerts));
+                new Manifest(held, stamp, savedPositions, savedAlerts, droppedStamp));
   }
 
   /// Deletes the files that only earlier checkpoints need. Call it once this one is durable.
@@ -372,6 +373,10 @@ public final class ShardHistory {
 
   public AlertLog alerts() {
     return alerts;
+  }
+
+  public ExpiringTimes expiring() {
+    return new ExpiringTimes(positionSeries, alertSeries, alerts, reads);
   }
 
   public VisitLog visits() {

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.query;
 
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.limit.Shares;
@@ -65,10 +67,12 @@ public final class Queries {
       new Method<>("reclassify/1", OperatorQuestion.class, Boolean.class);
 
   private final Scatter scatter;
+  private final Completeness completeness;
 
   /// There is one on each node, since it also answers the others.
-  public Queries(Shards shards, Shares shares) {
+  public Queries(Shards shards, Shares shares, Control control) {
     scatter = new Scatter(shards, Duration.ofSeconds(10));
+    completeness = new Completeness(scatter, () -> !Level.isBeforeV4(control.view()));
     ReadTurns turns = shares.turns();
     var visits = new VisitSteps(shares.memory());
     Function<Walk.Question, String> walker = question -> question.selection().operator();
@@ -122,6 +126,10 @@ public final class Queries {
   /// to keep together one device's open visits, or those that ended while it was read.
   public Page<List<Visit>> visits(Selection selection, @Nullable String cursor, int limit) {
     return joined(Walk.page(scatter, VisitSteps.ALL, Tokens.VISITS, selection, cursor, limit));
+  }
+
+  public Completeness completeness() {
+    return completeness;
   }
 
   /// Who is in a zone now, as open visits.

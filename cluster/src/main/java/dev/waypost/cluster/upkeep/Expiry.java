@@ -14,11 +14,8 @@ import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +103,7 @@ public final class Expiry {
       long now = Math.min(System.currentTimeMillis() * 1000, history.lastStamp());
       Retention order = withSinks(shard, order(confirmedPolicy(), shard, now));
       shard.putNotes(DroppedAlerts.notesBefore(shard, order));
+      shard.putNotes(new DroppedPeriods(history, shard.notes()).notesBefore(order));
       KeptAmendments.retain(shard, order);
     } else if (history.needsRepacking()) {
       shard.checkpoint().join();
@@ -152,16 +150,16 @@ public final class Expiry {
 
   private Retention order(RetentionPolicy policy, Shard shard, long nowStamp) {
     ShardHistory history = shard.history();
-    long bySize =
+    Excess bySize =
         policy.maxBytes() == null
-            ? 0
-            : Math.min(nowStamp - NEWEST_MICROS, overflows.throughStamp(shard, policy.maxBytes()));
+            ? Excess.NONE
+            : overflows.of(shard, policy.maxBytes()).endingBy(nowStamp - NEWEST_MICROS);
+    long positions = Math.max(bySize.positionsThroughStamp(), ago(nowStamp, policy.positionsS(), 1));
+    long alerts = Math.max(bySize.alertsThroughStamp(), ago(nowStamp, policy.alertsS(), 1));
     Doubts doubts = Doubts.in(shard.notes());
-    long positions = doubts.surelyBy(Math.max(bySize, ago(nowStamp, policy.positionsS(), 1)));
-    long alerts = doubts.surelyBy(Math.max(bySize, ago(nowStamp, policy.alertsS(), 1)));
     return new Retention(
-        through(history, POSITIONS, positions),
-        through(history, ALERTS, alerts),
+        through(history, POSITIONS, doubts.surelyBy(positions)),
+        through(history, ALERTS, doubts.surelyBy(alerts)),
         cutBefore(policy, startStamp, nowStamp),
         Map.of());
   }
@@ -198,28 +196,5 @@ public final class Expiry {
     behind.values().removeIf(stamp -> stamp > order.alertsThroughStamp());
     return new Retention(
         order.positionsThroughStamp(), order.alertsThroughStamp(), order.cutBeforeStamp(), behind);
-  }
-
-  /// The last stamp of the newest segment that does not fit in the budget with those after it, in
-  /// all of a node's replicas together, or 0. Spools have a limit of their own.
-  static long oldestBeyond(List<ShardHistory> histories, long budgetBytes) {
-    NavigableMap<Long, Long> bytesByStamp = new TreeMap<>();
-    for (ShardHistory history : histories) {
-      for (SegmentId segment : history.segments()) {
-        if (segment.spooled().isEmpty()) {
-          // The halves of a split share the files from before it.
-          long bytes = history.sizeBytes(segment) * history.slots().size() / segment.slots().size();
-          bytesByStamp.merge(segment.lastStamp(), bytes, Long::sum);
-        }
-      }
-    }
-    long total = 0;
-    for (Map.Entry<Long, Long> newest : bytesByStamp.descendingMap().entrySet()) {
-      total += newest.getValue();
-      if (total > budgetBytes) {
-        return newest.getKey();
-      }
-    }
-    return 0;
   }
 }

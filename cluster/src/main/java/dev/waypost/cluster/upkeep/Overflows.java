@@ -13,15 +13,15 @@ import java.util.concurrent.ConcurrentHashMap;
 /// much tells the owners of the shards that it follows how much must go.
 ///
 /// ```
-/// message: varint the limit that it went by | varint stamp
+/// message: varint the limit that it went by | varint stamp of the alerts | varint that of the positions
 /// ```
 public final class Overflows {
   private static final String MESSAGE = "overflow/1";
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private record Overflow(long limitBytes, long throughStamp) {
+  private record Overflow(long limitBytes, Excess excess) {
     Overflow orLater(Overflow next) {
-      return next.limitBytes == limitBytes && next.throughStamp < throughStamp ? this : next;
+      return next.limitBytes == limitBytes ? new Overflow(limitBytes, excess.max(next.excess)) : next;
     }
   }
 
@@ -33,22 +33,20 @@ public final class Overflows {
     shards.serve(MESSAGE, Shards.Freshness.COMMITTED, this::hear);
   }
 
-  /// On the owner: the last stamp of the history that does not fit on some node of this shard, or
-  /// 0.
-  public long throughStamp(Shard shard, long limitBytes) {
+  /// On the owner: the history that does not fit on some node of this shard.
+  public Excess of(Shard shard, long limitBytes) {
     Overflow told = toldByGroup.get(shard.group());
-    return Math.max(
-        oldestBeyond(shards.local(), limitBytes),
-        told != null && told.limitBytes() == limitBytes ? told.throughStamp() : 0);
+    return excessOf(shards.local(), limitBytes)
+        .max(told != null && told.limitBytes() == limitBytes ? told.excess() : Excess.NONE);
   }
 
   /// Does not wait. A replica that is behind does not count, as its history may be long gone.
   public void tellOwners(long limitBytes) {
     List<Shard> current = shards.local().stream().filter(shards::isCurrent).toList();
-    long stamp = oldestBeyond(current, limitBytes);
-    byte[] message = new ByteWriter().varint(limitBytes).varint(stamp).toByteArray();
+    Excess excess = excessOf(current, limitBytes);
+    byte[] message = new ByteWriter().varint(limitBytes).varint(excess.alertsThroughStamp()).varint(excess.positionsThroughStamp()).toByteArray();
     for (Shard shard : current) {
-      if (stamp > 0 && !shard.isOwner()) {
+      if (!excess.equals(Excess.NONE) && !shard.isOwner()) {
         var _ = shards.ask(shard.slots().from(), MESSAGE, message, TIMEOUT);
       }
     }
@@ -56,11 +54,15 @@ public final class Overflows {
 
   private byte[] hear(Shard shard, byte[] message) {
     var in = new ByteReader(message);
-    toldByGroup.merge(shard.group(), new Overflow(in.varint(), in.varint()), Overflow::orLater);
+    long limitBytes = in.varint();
+    long stamp = in.varint();
+    // A node of release 0.3.0 names one stamp for both kinds.
+    Excess excess = in.hasMore() ? new Excess(stamp, in.varint()) : new Excess(0, stamp);
+    toldByGroup.merge(shard.group(), new Overflow(limitBytes, excess), Overflow::orLater);
     return new byte[0];
   }
 
-  private static long oldestBeyond(List<Shard> replicas, long limitBytes) {
-    return Expiry.oldestBeyond(replicas.stream().map(Shard::history).toList(), limitBytes);
+  private static Excess excessOf(List<Shard> replicas, long limitBytes) {
+    return Excess.of(replicas.stream().map(Shard::history).toList(), limitBytes);
   }
 }

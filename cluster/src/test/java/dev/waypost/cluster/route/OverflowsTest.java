@@ -1,5 +1,6 @@
 package dev.waypost.cluster.route;
 
+import dev.waypost.cluster.upkeep.Excess;
 import static dev.waypost.cluster.route.TestShards.FIRST;
 import static dev.waypost.cluster.route.TestShards.IDS;
 import static dev.waypost.cluster.route.TestShards.await;
@@ -46,12 +47,12 @@ class OverflowsTest {
         () -> {
           overflows.values().forEach(node -> node.tellOwners(limitBytes));
           NodeId owner = cluster.owner(SECOND);
-          assertThat(overflows.get(owner).throughStamp(cluster.replica(owner, SECOND), limitBytes))
+          assertThat(overflows.get(owner).of(cluster.replica(owner, SECOND), limitBytes).positionsThroughStamp())
               .isEqualTo(older.lastStamp());
         });
-    assertThat(overflows.get(roomy).throughStamp(cluster.replica(roomy, SECOND), 9 * limitBytes))
+    assertThat(overflows.get(roomy).of(cluster.replica(roomy, SECOND), 9 * limitBytes))
         .as("once the limit is raised")
-        .isZero();
+        .isEqualTo(new Excess(0, 0));
   }
 
   private SegmentId writeSegment(String group, SlotRange slots) {

@@ -42,16 +42,15 @@ class ExpiryTest {
     history.cut();
     history.retain(20, new Retention(0, 10, 0, Map.of("acme", 0L)));
     history.checkpoint().join();
-    SegmentId positions = history.segments().getFirst();
+    long positionBytes = history.sizeBytes(history.segments().getFirst());
     assertThat(history.segments()).hasSize(2);
 
-    assertThat(Expiry.oldestBeyond(List.of(history), history.sizeBytes(positions))).isZero();
-    assertThat(Expiry.oldestBeyond(List.of(history), history.sizeBytes(positions) - 1))
-        .isEqualTo(10);
+    assertThat(Excess.of(List.of(history), positionBytes)).isEqualTo(Excess.NONE);
+    assertThat(Excess.of(List.of(history), positionBytes - 1)).isEqualTo(new Excess(0, 10));
   }
 
   @Test
-  void oneShardMayHaveAllOfItsNodesRoomThatTheOthersLeave(@TempDir Path folder) throws IOException {
+  void theOldestPositionsOfANodeGoFirstWhicheverShardHasThemAndAlertsLast(@TempDir Path folder) throws IOException {
     ShardHistory busy = history;
     for (long stamp : List.of(10L, 30L, 40L)) {
       log(stamp);
@@ -62,12 +61,15 @@ class ExpiryTest {
     log(20);
     history.cut();
     history.checkpoint().join();
-    long each = history.segments().stream().mapToLong(history::sizeBytes).sum();
+    long positions = history.sizeBytes(history.segments().getFirst());
+    long alerts = history.sizeBytes(history.segments().getLast());
     List<ShardHistory> node = List.of(busy, history);
 
-    assertThat(Expiry.oldestBeyond(node, 4 * each)).isZero();
-    assertThat(Expiry.oldestBeyond(node, 3 * each)).isEqualTo(10);
-    assertThat(Expiry.oldestBeyond(node, 2 * each)).isEqualTo(20);
+    assertThat(Excess.of(node, 4 * alerts + 4 * positions)).isEqualTo(Excess.NONE);
+    assertThat(Excess.of(node, 4 * alerts + 3 * positions)).isEqualTo(new Excess(0, 10));
+    assertThat(Excess.of(node, 4 * alerts + 2 * positions)).isEqualTo(new Excess(0, 20));
+    assertThat(Excess.of(node, 4 * alerts)).isEqualTo(new Excess(0, 40));
+    assertThat(Excess.of(node, 3 * alerts)).isEqualTo(new Excess(10, 40));
   }
 
   @Test
@@ -77,6 +79,18 @@ class ExpiryTest {
 
     assertThat(positionsLeftAfterExpiring(9)).isOne();
     assertThat(positionsLeftAfterExpiring(500)).isZero();
+  }
+
+  @Test
+  void theTimeOfTheLastDropOutlivesARestart() throws IOException {
+    log(10);
+    history.retain(20, new Retention(20, 20, 20, Map.of()));
+    log(30);
+    Manifest saved = Manifest.fromBytes(history.checkpoint().join().toBytes());
+
+    var restarted = ShardHistory.open(history.folder(), SlotRange.ALL, saved, Runnable::run);
+
+    assertThat(restarted.alertsDroppedStamp()).isEqualTo(20);
   }
 
   @Test

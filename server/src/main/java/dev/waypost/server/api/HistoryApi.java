@@ -16,6 +16,7 @@ import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Routes;
+import dev.waypost.store.SegmentId.Kind;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.io.IOException;
@@ -36,7 +37,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
   /// Roughly, on the heap, with the copies made on the way from its shard.
   private static final long BYTES_PER_POSITION = 128;
 
-  record Visits(List<ShownVisit> visits, @Nullable String next) {}
+  record Visits(List<ShownVisit> visits, @Nullable String next, @Nullable String completeFrom) {}
 
   record Occupants(List<ShownVisit> devices, @Nullable String next) {}
 
@@ -58,6 +59,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
     Selection selection =
         select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS)).withEvents(history);
     int limit = limit(call, json ? JSON_PAGE : MAX_PAGE);
+    var period = new WholePeriod(call, queries.completeness(), Kind.POSITIONS, selection);
     try (var pager =
         new Pager<byte[]>(
             readers,
@@ -65,10 +67,10 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
             limit,
             BYTES_PER_POSITION,
             HistoryApi::countRows,
-            (cursor, wanted) -> queries.positions(selection, cursor, wanted))) {
+            period.guarding((cursor, wanted) -> queries.positions(selection, cursor, wanted)))) {
       if (json) {
         Page<List<byte[]>> page = pager.page(call.param("cursor"), limit);
-        writeJson(page, pager.paced(call.stream("application/json")));
+        writeJson(page, period.completeFrom(), pager.paced(call.stream("application/json")));
         return;
       }
       var csv = new PositionCsvWriter(pager.paced(call.export(CSV, stagingFolder)), history);
@@ -93,7 +95,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
     return count;
   }
 
-  private static void writeJson(Page<List<byte[]>> page, OutputStream out) throws IOException {
+  private static void writeJson(Page<List<byte[]>> page, @Nullable String completeFrom, OutputStream out) throws IOException {
     try (JsonGenerator json = PositionJson.generator(out)) {
       json.writeStartObject();
       json.writeArrayFieldStart("positions");
@@ -106,6 +108,9 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
       if (page.cursor() != null) {
         json.writeStringField("next", page.cursor());
       }
+      if (completeFrom != null) {
+        json.writeStringField("complete_from", completeFrom);
+      }
       json.writeEndObject();
     }
   }
@@ -114,13 +119,14 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
     var filter = new VisitFilter(call, edits);
     Selection selection =
         filter.narrow(select(call, call.operator()).withZone(Params.id(call, "zone")));
+    var period = new WholePeriod(call, queries.completeness(), Kind.ALERTS, filter.fromFirstExit(selection));
     answerVisits(
         call,
-        (cursor, limit) -> {
+        period.guarding((cursor, limit) -> {
           Page<List<Visit>> page = queries.visits(selection, cursor, limit);
           return new Page<>(page.items().stream().filter(filter::accepts).toList(), page.cursor());
-        },
-        Visits::new);
+        }),
+        (visits, next) -> new Visits(visits, next, period.completeFrom()));
   }
 
   /// A mistyped zone is refused, so that it does not pass for an empty one.

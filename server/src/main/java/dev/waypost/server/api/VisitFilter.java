@@ -40,6 +40,11 @@ final class VisitFilter {
     return always ? selection.between(exitedFrom(), exitedTo()) : selection;
   }
 
+  /// The part of a narrowed selection in which a wanted stay can have ended.
+  Selection fromFirstExit(Selection selection) {
+    return selection.between(Math.max(selection.fromMillis(), exitedFrom()), selection.toMillis());
+  }
+
   boolean accepts(Visit visit) {
     return visit.dwellMillis() >= minDwellMillis
         && hasWantedExit(visit.exitedAtMillis())

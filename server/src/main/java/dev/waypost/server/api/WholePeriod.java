@@ -1,0 +1,66 @@
+package dev.waypost.server.api;
+
+import dev.waypost.cluster.query.Completeness;
+import dev.waypost.cluster.query.Page;
+import dev.waypost.formats.value.Times;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.problem.Problem;
+import dev.waypost.store.SegmentId.Kind;
+import dev.waypost.store.Selection;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps one answer from passing for whole if retention has cut into its period.
+final class WholePeriod {
+  private final Call call;
+  private final Completeness completeness;
+  private final Kind kind;
+  private final Selection selection;
+  private final boolean mustBeWhole;
+  private boolean begun;
+  private @Nullable String completeFrom;
+
+  WholePeriod(Call call, Completeness completeness, Kind kind, Selection selection) {
+    this.call = call;
+    this.completeness = completeness;
+    this.kind = kind;
+    this.selection = selection;
+    boolean hasPeriod =
+        selection.fromMillis() != Long.MIN_VALUE || selection.toMillis() != Long.MAX_VALUE;
+    mustBeWhole = !Params.flag(call, "partial") && hasPeriod;
+  }
+
+  /// The same query, checked after each step, since retention goes on while it is read.
+  <T> Pager.Query<T> guarding(Pager.Query<T> query) {
+    return (cursor, limit) -> {
+      Page<T> page = query.page(cursor, limit);
+      if (mustBeWhole || !begun) {
+        check();
+      }
+      return page;
+    };
+  }
+
+  /// From when on nothing has been dropped, or null if the answer is whole.
+  @Nullable String completeFrom() {
+    return completeFrom;
+  }
+
+  private void check() {
+    OptionalLong wholeFrom = completeness.fromMillis(kind, selection);
+    if (wholeFrom.isPresent() && selection.fromMillis() < wholeFrom.getAsLong()) {
+      String time = Times.format(wholeFrom.getAsLong());
+      if (mustBeWhole) {
+        throw new Problem(
+                410,
+                "retention has dropped some of this period, and the history is complete only from "
+                    + time
+                    + "; begin there, or ask for what is left with partial=true (--partial)")
+            .with("complete_from", time);
+      }
+      call.header("Complete-From", time);
+      completeFrom = time;
+    }
+    begun = true;
+  }
+}
