@@ -27,9 +27,9 @@ import org.apache.flink.util.Collector;
 
 /**
  * Flink mini-cluster: keyBy device, heap keyed state, one JTS index shared by the JVM, exactly-once
- * checkpoints to files each second. The job runs several times; the first run is a warm-up. Zone
- * loading is not timed. Usage: FlinkJob DIR WORK_DIR PARALLELISM RUNS [BOOTSTRAP BROKER_PID...].
- * KERNEL=jts-simple in the environment picks the unindexed JTS locator.
+ * checkpoints to files each second. The job runs several times; the first run is a warm-up.
+ * PeerZone loading is not timed. Usage: FlinkJob DIR WORK_DIR PARALLELISM RUNS [BOOTSTRAP
+ * BROKER_PID...]. KERNEL=jts-simple in the environment picks the unindexed JTS locator.
  */
 @SuppressWarnings(
     "NullAway.Init") // Flink fills its functions' fields in open(), and main() the shared ones.
@@ -153,8 +153,8 @@ public final class FlinkJob {
                         .filter(row -> positions.device[row] % parallelism == lane)
                         .toArray())
             .toArray(int[][]::new);
-    List<Zone> zones = Zone.read(dir);
-    zoneIds = zones.stream().map(Zone::id).toArray(String[]::new);
+    List<PeerZone> zones = PeerZone.read(dir);
+    zoneIds = zones.stream().map(PeerZone::id).toArray(String[]::new);
     boolean indexed = !"jts-simple".equals(System.getenv("KERNEL"));
     indexes = ZoneIndex.perOperator(zones, own -> new JtsIndex(own, indexed));
     zones.clear();

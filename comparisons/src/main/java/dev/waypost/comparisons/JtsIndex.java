@@ -12,7 +12,7 @@ import org.locationtech.jts.index.strtree.STRtree;
 /** An STRtree of bounding boxes, then an exact test. Safe to share between threads. */
 final class JtsIndex implements ZoneIndex {
   record Entry(int zone, PointOnGeometryLocator locator) {
-    static Entry of(Zone zone, boolean indexed) {
+    static Entry of(PeerZone zone, boolean indexed) {
       if (!indexed) return new Entry(zone.number(), new SimplePointInAreaLocator(zone.shape()));
       PointOnGeometryLocator locator = new IndexedPointInAreaLocator(zone.shape());
       locator.locate(new Coordinate()); // builds its lazy index now, outside the timing
@@ -26,8 +26,8 @@ final class JtsIndex implements ZoneIndex {
 
   private final STRtree tree = new STRtree();
 
-  JtsIndex(List<Zone> zones, boolean indexed) {
-    for (Zone zone : zones)
+  JtsIndex(List<PeerZone> zones, boolean indexed) {
+    for (PeerZone zone : zones)
       tree.insert(zone.shape().getEnvelopeInternal(), Entry.of(zone, indexed));
     tree.build();
   }

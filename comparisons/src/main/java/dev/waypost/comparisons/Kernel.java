@@ -19,9 +19,9 @@ public final class Kernel implements Hits.Alerts {
   public static void main(String[] args) throws IOException {
     Path dir = Path.of(args[0]);
     Positions positions = new Positions(dir);
-    Function<List<Zone>, ZoneIndex> builder = builder(args[1].split(":", -1));
+    Function<List<PeerZone>, ZoneIndex> builder = builder(args[1].split(":", -1));
     long emptyHeap = CostMeter.liveHeap();
-    List<Zone> zones = Zone.read(dir);
+    List<PeerZone> zones = PeerZone.read(dir);
     int zoneCount = zones.size();
     double start = CostMeter.cpuSeconds();
     Map<String, ZoneIndex> byName = ZoneIndex.perOperator(zones, builder);
@@ -60,7 +60,7 @@ public final class Kernel implements Hits.Alerts {
         buildSeconds);
   }
 
-  private static Function<List<Zone>, ZoneIndex> builder(String[] kind) {
+  private static Function<List<PeerZone>, ZoneIndex> builder(String[] kind) {
     return switch (kind[0]) {
       case "jts" -> zones -> new JtsIndex(zones, true);
       case "jts-simple" -> zones -> new JtsIndex(zones, false);

@@ -20,11 +20,11 @@ final class S2Index implements ZoneIndex {
   private final IdentityHashMap<S2Shape, Integer> numbers = new IdentityHashMap<>();
   private final S2ContainsPointQuery query;
 
-  S2Index(List<Zone> zones, int maxEdgesPerCell) {
+  S2Index(List<PeerZone> zones, int maxEdgesPerCell) {
     S2ShapeIndex.Options options = new S2ShapeIndex.Options();
     options.setMaxEdgesPerCell(maxEdgesPerCell);
     S2ShapeIndex index = new S2ShapeIndex(options);
-    for (Zone zone : zones) {
+    for (PeerZone zone : zones) {
       S2Shape shape = S2LaxPolygonShape.create(loops(zone));
       numbers.put(shape, zone.number());
       index.add(shape);
@@ -40,7 +40,7 @@ final class S2Index implements ZoneIndex {
   }
 
   /** The zone's rings with the interior on the left, starting with a shell. */
-  static List<List<S2Point>> loops(Zone zone) {
+  static List<List<S2Point>> loops(PeerZone zone) {
     List<List<S2Point>> loops = new ArrayList<>();
     for (int p = 0; p < zone.shape().getNumGeometries(); p++) {
       Polygon polygon = (Polygon) zone.shape().getGeometryN(p);

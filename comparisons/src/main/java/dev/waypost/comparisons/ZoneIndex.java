@@ -12,10 +12,10 @@ interface ZoneIndex {
   void find(double lat, double lon, Hits hits);
 
   static Map<String, ZoneIndex> perOperator(
-      List<Zone> zones, Function<List<Zone>, ZoneIndex> build) {
+      List<PeerZone> zones, Function<List<PeerZone>, ZoneIndex> build) {
     return zones.stream()
         .collect(
             Collectors.groupingBy(
-                Zone::operator, Collectors.collectingAndThen(Collectors.toList(), build)));
+                PeerZone::operator, Collectors.collectingAndThen(Collectors.toList(), build)));
   }
 }

@@ -101,8 +101,8 @@ public final class ExpiringTimes {
 
   private void readPositions(Segment<PositionHead> segment, Latest latest) throws IOException {
     SlotRange slots = positions.slots();
-    long from = Track.firstRankOf(slots.from());
-    long to = Track.firstRankOf(slots.to());
+    long from = CodedTrack.firstRankOf(slots.from());
+    long to = CodedTrack.firstRankOf(slots.to());
     reads.forEach(
         segment,
         head -> {
@@ -120,7 +120,7 @@ public final class ExpiringTimes {
         });
   }
 
-  private static Track.Visitor dating(String operator, long afterStamp, Latest latest) {
+  private static CodedTrack.Visitor dating(String operator, long afterStamp, Latest latest) {
     var codec = new TrackCodec(afterStamp);
     var rows = new PositionWriter(256);
     return track ->

@@ -118,10 +118,10 @@ public final class PositionArchive {
     private boolean enter(String name) {
       operator = name;
       key = selection.device() == null ? null : DeviceKey.of(name, selection.device());
-      rank = Math.max(Track.firstRankOf(slots.from()), key == null ? 0 : Track.rankOf(key, 0));
+      rank = Math.max(CodedTrack.firstRankOf(slots.from()), key == null ? 0 : CodedTrack.rankOf(key, 0));
       endRank =
           Math.min(
-              Track.firstRankOf(slots.to()), key == null ? Track.RANKS : Track.rankOf(key, 0) + 1);
+              CodedTrack.firstRankOf(slots.to()), key == null ? CodedTrack.RANKS : CodedTrack.rankOf(key, 0) + 1);
       rank = isAtFrom() ? Math.max(rank, from.rank()) : rank;
       rowsAtRank = 0;
       return rank < endRank
@@ -132,7 +132,7 @@ public final class PositionArchive {
       return afterStamp == from.afterStamp() && operator.equals(from.operator());
     }
 
-    private boolean visit(Track track) {
+    private boolean visit(CodedTrack track) {
       if (key != null && !Arrays.equals(key, track.key())) {
         return true;
       }

@@ -78,7 +78,7 @@ final class PositionHead implements Head {
   }
 
   /// As [PositionSegment#forEach].
-  boolean forEach(String operator, long fromRank, long toRank, Track.Visitor visitor)
+  boolean forEach(String operator, long fromRank, long toRank, CodedTrack.Visitor visitor)
       throws IOException {
     RowLog.Rows rows;
     long[] keys;
@@ -153,7 +153,7 @@ final class PositionHead implements Head {
         };
     for (String operator : Directory.readAll(file).keySet()) {
       PositionSegment.forEach(
-          file, operator, 0, Track.RANKS, track -> codec.decode(track, decoded, drain));
+          file, operator, 0, CodedTrack.RANKS, track -> codec.decode(track, decoded, drain));
     }
     append(decoded);
   }

@@ -27,7 +27,7 @@ final class PositionSegment {
   /// Visits an operator's tracks with ranks from `fromRank` up to `toRank`, and returns whether it
   /// came to the end of them.
   static boolean forEach(
-      PageReader file, String operator, long fromRank, long toRank, Track.Visitor visitor)
+      PageReader file, String operator, long fromRank, long toRank, CodedTrack.Visitor visitor)
       throws IOException {
     Directory.Extent extent = Directory.find(file, operator);
     if (extent == null) {
@@ -56,14 +56,14 @@ final class PositionSegment {
       forEach(
           file,
           operator,
-          Track.firstRankOf(slots.from()),
-          Track.firstRankOf(slots.to()),
+          CodedTrack.firstRankOf(slots.from()),
+          CodedTrack.firstRankOf(slots.to()),
           copy::add);
     }
     copy.finish();
   }
 
-  private static boolean visitBlock(byte[] block, byte[] operator, Track.Visitor visitor)
+  private static boolean visitBlock(byte[] block, byte[] operator, CodedTrack.Visitor visitor)
       throws IOException {
     var device = new ByteWriter();
     var key = new ByteWriter();
@@ -74,8 +74,8 @@ final class PositionSegment {
       DeviceKey.write(key, operator, device.array(), 0, device.size());
       int length = in.count();
       if (!visitor.visit(
-          new Track(
-              Track.rankOf(key.array(), 0), key.toByteArray(), block, in.skip(length), length))) {
+          new CodedTrack(
+              CodedTrack.rankOf(key.array(), 0), key.toByteArray(), block, in.skip(length), length))) {
         return false;
       }
     }
@@ -91,7 +91,7 @@ final class PositionSegment {
       this.out = out;
     }
 
-    boolean add(Track track) throws IOException {
+    boolean add(CodedTrack track) throws IOException {
       operators.computeIfAbsent(DeviceKey.operator(track.key(), 0), _ -> new Blocks()).add(track);
       return true;
     }
@@ -113,7 +113,7 @@ final class PositionSegment {
       private long lastRank;
       private long indexedRank;
 
-      void add(Track track) throws IOException {
+      void add(CodedTrack track) throws IOException {
         if (block.size() >= BLOCK_BYTES) {
           endBlock();
         }

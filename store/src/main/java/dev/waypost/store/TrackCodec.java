@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 /// run   = 1 bit, the last | 5 bits of rows - 1 | 6 bits, which fields it has | more | field*
 /// more  = only if those 6 bits show neither seq nor time: 5 bits, for seq, time, a column of
 ///         logged times, and the rows' event
-/// field = 1 bit, counted in its round unit | column, as [Columns] writes it
+/// field = 1 bit, counted in its round unit | column, as [ColumnCodec] writes it
 /// ```
 ///
 /// The `seq` is stored less the row's number, and the time of arrival as its lag behind the
@@ -109,13 +109,13 @@ final class TrackCodec {
   }
 
   /// The track, whose bits are valid until the next [#begin]. It has at least one row.
-  Track finish(long rank, byte[] key) {
+  CodedTrack finish(long rank, byte[] key) {
     writeRun(true);
-    return new Track(rank, key, bits.array(), 0, bits.finish());
+    return new CodedTrack(rank, key, bits.array(), 0, bits.finish());
   }
 
   private void writeRun(boolean last) {
-    bits.reserve(2 + COLUMNS * (1 + Columns.mostPuts(rows)));
+    bits.reserve(2 + COLUMNS * (1 + ColumnCodec.mostPuts(rows)));
     boolean more = has(VERSION);
     int shown = fields & ((1 << OPTIONAL) - 1) & ~(more ? ORDERED : 0);
     bits.put((last ? 1 : 0) | (rows - 1) << 1 | shown << RUN_BITS, RUN_BITS + OPTIONAL);
@@ -129,7 +129,7 @@ final class TrackCodec {
         before[column] = values[rows - 1];
         boolean round = divide(values, ROUND_UNITS[column]);
         bits.put(round ? 1 : 0, 1);
-        Columns.write(values, rows, round ? previous / ROUND_UNITS[column] : previous, bits);
+        ColumnCodec.write(values, rows, round ? previous / ROUND_UNITS[column] : previous, bits);
       }
     }
     rows = 0;
@@ -151,7 +151,7 @@ final class TrackCodec {
 
   /// Adds a track's rows to `out`, each with its time of arrival. A track can be very long, so
   /// `goOn` is asked after every few rows, and may empty `out`. Returns whether it always said yes.
-  boolean decode(Track track, PositionWriter out, BooleanSupplier goOn) {
+  boolean decode(CodedTrack track, PositionWriter out, BooleanSupplier goOn) {
     begin();
     var in = new BitReader(track.bits(), track.offset(), track.length());
     for (boolean last = false; !last; ) {
@@ -194,7 +194,7 @@ final class TrackCodec {
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {
         long unit = in.take(1) != 0 ? ROUND_UNITS[column] : 1;
-        Columns.read(in, columns[column], rows, before[column] / unit);
+        ColumnCodec.read(in, columns[column], rows, before[column] / unit);
         for (int i = 0; i < rows; i++) {
           columns[column][i] *= unit;
         }

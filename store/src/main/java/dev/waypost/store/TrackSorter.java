@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/// Sorts the rows of a [RowLog] by device, and codes each device's as a [Track]. The rows stay
+/// Sorts the rows of a [RowLog] by device, and codes each device's as a [CodedTrack]. The rows stay
 /// where they are: it sorts keys of a rank and an address, first into bins whose rows fit the
 /// processor's cache. One instance serves one thread.
 final class TrackSorter {
@@ -49,7 +49,7 @@ final class TrackSorter {
   }
 
   static long keyOf(RowLog.Rows rows, int address) {
-    return Track.rankOf(rows.keyBytes(address), rows.keyOffset(address)) << Integer.SIZE | address;
+    return CodedTrack.rankOf(rows.keyBytes(address), rows.keyOffset(address)) << Integer.SIZE | address;
   }
 
   static long rankOf(long key) {
@@ -63,7 +63,7 @@ final class TrackSorter {
 
   private record Ranks(long least, long span) {
     static Ranks of(long[] keys, int from, int to) {
-      long least = Track.RANKS;
+      long least = CodedTrack.RANKS;
       long most = 0;
       for (int i = from; i < to; i++) {
         least = Math.min(least, rankOf(keys[i]));
@@ -78,7 +78,7 @@ final class TrackSorter {
   }
 
   /// Visits every track, by rank.
-  void forAll(Track.Visitor visitor) throws IOException {
+  void forAll(CodedTrack.Visitor visitor) throws IOException {
     var all = new LongArrayList(rows.count());
     rows.forEach(0, address -> all.add(keyOf(rows, address)));
     Ranks ranks = Ranks.of(all.elements(), 0, all.size());
@@ -99,7 +99,7 @@ final class TrackSorter {
 
   /// Visits the tracks of the rows with these keys by rank, and returns whether it came to the end
   /// of them. The keys are in order of arrival.
-  boolean forEach(long[] keys, int from, int to, Track.Visitor visitor) throws IOException {
+  boolean forEach(long[] keys, int from, int to, CodedTrack.Visitor visitor) throws IOException {
     int count = to - from;
     gather(keys, from, count);
     sort(count);
@@ -196,7 +196,7 @@ final class TrackSorter {
 
   /// Now and then two devices share a rank, and with chosen ids any number may. This parts them in
   /// one pass, and visits them in the order in which they came.
-  private boolean part(int from, int to, Track.Visitor visitor) throws IOException {
+  private boolean part(int from, int to, CodedTrack.Visitor visitor) throws IOException {
     Map<byte[], LongArrayList> byKey = new TreeMap<>(Arrays::compare);
     List<LongArrayList> devices = new ArrayList<>();
     for (int i = from; i < to; i++) {

@@ -40,7 +40,7 @@ class LongIdsTest {
     new TrackSorter(0, log.rows())
         .forAll(
             track -> {
-              assertThat(track.rank()).isEqualTo(Track.rankOf(track.key(), 0));
+              assertThat(track.rank()).isEqualTo(CodedTrack.rankOf(track.key(), 0));
               return new TrackCodec(0).decode(track, out, () -> true);
             });
     List<Position> read = new ArrayList<>();

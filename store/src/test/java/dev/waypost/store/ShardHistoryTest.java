@@ -63,7 +63,7 @@ class ShardHistoryTest {
     String other = "";
     for (int i = 0; one == null; i++) {
       other = "truck-" + i;
-      one = byRank.put(Track.rankOf(DeviceKey.of("acme", other), 0), other);
+      one = byRank.put(CodedTrack.rankOf(DeviceKey.of("acme", other), 0), other);
     }
     List<Position> sent = new ArrayList<>();
     var rows = new PositionWriter();

@@ -63,7 +63,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private final Control control;
   private final RaftHost host;
   private final LocalCopy copy;
-  private final Sequencer sequencer;
+  private final CatalogMachine sequencer;
   private final EditClock clock;
   private final Puller puller;
   private final JournalCheck check;
@@ -81,7 +81,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     this.control = control;
     this.host = host;
     copy = new LocalCopy(store);
-    sequencer = new Sequencer(copy);
+    sequencer = new CatalogMachine(copy);
     clock = new EditClock(peers, ClockReading::ofOwn);
     store.tellTimeBy(this::likelyMillis);
     voter = new Chore("compare clocks", Duration.ofSeconds(1), this::compareClocks);
@@ -110,7 +110,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   public static void found(RaftHost host, List<Voter> founders, Voter self, long version)
       throws IOException {
     host.found(
-        Placement.CATALOG, founders, self, _ -> out -> out.write(Sequencer.checkpointAt(version)));
+        Placement.CATALOG, founders, self, _ -> out -> out.write(CatalogMachine.checkpointAt(version)));
   }
 
   /// After an override the group goes on from one replica, and other nodes may hold more records.
@@ -132,7 +132,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   private byte[] newest() {
-    return Sequencer.reply(Math.max(sequencer.version(), store().version()));
+    return CatalogMachine.reply(Math.max(sequencer.version(), store().version()));
   }
 
   private void compareClocks() {
@@ -199,7 +199,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   ///
   /// @throws RefusedEditException unless a copy has been made, whose outcome [#edit] then gives
   public void refuse(UUID id, int reason) {
-    submit(Sequencer.refusal(id, reason));
+    submit(CatalogMachine.refusal(id, reason));
   }
 
   private void catchUp(Duration timeout) {
@@ -207,7 +207,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   private long askNewest(Duration timeout) {
-    return Sequencer.versionOf(
+    return CatalogMachine.versionOf(
         join(host.callLeader(Placement.CATALOG, replicas(), NEWEST, new byte[0], timeout)));
   }
 
@@ -299,12 +299,12 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// This node's copy must have caught up, since the record is numbered after what that holds.
   private long log(UUID id, byte[] record) {
-    return submit(Sequencer.entry(id, store().version(), record));
+    return submit(CatalogMachine.entry(id, store().version(), record));
   }
 
   private long submit(byte[] entry) {
     long version =
-        Sequencer.versionOf(join(host.submit(Placement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
+        CatalogMachine.versionOf(join(host.submit(Placement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
     if (version < 0) {
       throw new RefusedEditException((int) ~version);
     }

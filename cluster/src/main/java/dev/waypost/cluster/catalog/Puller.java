@@ -66,7 +66,7 @@ final class Puller implements AutoCloseable {
     ByteReader in = new ByteReader(request);
     return copy.await(in.varint())
         .completeOnTimeout(null, in.count(), MILLISECONDS)
-        .thenApply(_ -> Sequencer.reply(copy.durableVersion()));
+        .thenApply(_ -> CatalogMachine.reply(copy.durableVersion()));
   }
 
   private byte[] records(byte[] request) {
@@ -176,12 +176,12 @@ final class Puller implements AutoCloseable {
     byte[] question = new ByteWriter(16).varint(awaited).varint(waitMillis).toByteArray();
     return peers
         .call(node, METHOD + ".version", question, ANSWER_TIMEOUT)
-        .thenApply(Sequencer::versionOf);
+        .thenApply(CatalogMachine::versionOf);
   }
 
   private ByteReader recordsOf(NodeId node, long from) {
     return new ByteReader(
-        Peers.await(peers.callBulk(node, METHOD, Sequencer.reply(from), TRANSFER_TIMEOUT)));
+        Peers.await(peers.callBulk(node, METHOD, CatalogMachine.reply(from), TRANSFER_TIMEOUT)));
   }
 
   /// Returns whether the node had anything new.

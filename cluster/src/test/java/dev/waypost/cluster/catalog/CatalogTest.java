@@ -296,12 +296,12 @@ class CatalogTest {
   void aRecordThatIsLoggedTwiceGetsOneVersionAndAHeldOneIsNotOverwritten() throws IOException {
     try (LocalCopy copy = new LocalCopy(ZoneStore.open(folder))) {
       copy.offer(1, CatalogRecords.settings(0, new OperatorSettings("restored", true)));
-      Sequencer sequencer = new Sequencer(copy);
+      CatalogMachine sequencer = new CatalogMachine(copy);
       byte[] entry =
-          Sequencer.entry(
+          CatalogMachine.entry(
               UUID.randomUUID(), 1, CatalogRecords.settings(0, new OperatorSettings("new", true)));
-      assertThat(Sequencer.versionOf(sequencer.apply(1, ByteBuffer.wrap(entry)))).isEqualTo(2);
-      assertThat(Sequencer.versionOf(sequencer.apply(2, ByteBuffer.wrap(entry)))).isEqualTo(2);
+      assertThat(CatalogMachine.versionOf(sequencer.apply(1, ByteBuffer.wrap(entry)))).isEqualTo(2);
+      assertThat(CatalogMachine.versionOf(sequencer.apply(2, ByteBuffer.wrap(entry)))).isEqualTo(2);
       assertThat(copy.store().version()).isEqualTo(2);
     }
   }
@@ -311,23 +311,23 @@ class CatalogTest {
     try (LocalCopy copy = new LocalCopy(ZoneStore.open(folder))) {
       UUID made = UUID.randomUUID();
       UUID refused = UUID.randomUUID();
-      Sequencer first = new Sequencer(copy);
-      assertThat(apply(first, Sequencer.entry(made, 0, CatalogRecords.nothing()))).isEqualTo(1);
-      assertThat(apply(first, Sequencer.refusal(refused, 7))).isEqualTo(~7);
+      CatalogMachine first = new CatalogMachine(copy);
+      assertThat(apply(first, CatalogMachine.entry(made, 0, CatalogRecords.nothing()))).isEqualTo(1);
+      assertThat(apply(first, CatalogMachine.refusal(refused, 7))).isEqualTo(~7);
       var checkpoint = new ByteArrayOutputStream();
       first.capture().writeTo(checkpoint);
 
-      Sequencer next = new Sequencer(copy);
+      CatalogMachine next = new CatalogMachine(copy);
       next.restore(new ByteArrayInputStream(checkpoint.toByteArray()));
-      assertThat(apply(next, Sequencer.refusal(made, 0))).isEqualTo(1);
-      assertThat(apply(next, Sequencer.refusal(refused, 0))).isEqualTo(~7);
-      assertThat(apply(next, Sequencer.entry(refused, 1, CatalogRecords.nothing()))).isEqualTo(~7);
+      assertThat(apply(next, CatalogMachine.refusal(made, 0))).isEqualTo(1);
+      assertThat(apply(next, CatalogMachine.refusal(refused, 0))).isEqualTo(~7);
+      assertThat(apply(next, CatalogMachine.entry(refused, 1, CatalogRecords.nothing()))).isEqualTo(~7);
       assertThat(copy.store().version()).isEqualTo(1);
     }
   }
 
-  private static long apply(Sequencer sequencer, byte[] entry) throws IOException {
-    return Sequencer.versionOf(sequencer.apply(1, ByteBuffer.wrap(entry)));
+  private static long apply(CatalogMachine sequencer, byte[] entry) throws IOException {
+    return CatalogMachine.versionOf(sequencer.apply(1, ByteBuffer.wrap(entry)));
   }
 
   private static Zone zone(String id, String properties) {

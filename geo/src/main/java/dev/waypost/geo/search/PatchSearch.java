@@ -22,7 +22,7 @@ final class PatchSearch {
   private static final int DOUBT = 1 << 16;
 
   private final Revisions revisions;
-  private final Step step;
+  private final SearchStep step;
   private final ShapeCursor shape = new ShapeCursor();
   private final ShapeTests tests = new ShapeTests(shape);
 
@@ -37,7 +37,7 @@ final class PatchSearch {
   /// Beside `near`: 1 from right to left, which is inwards; -1 outwards; or about [#DOUBT].
   private int[] crossings = new int[256];
 
-  PatchSearch(Revisions revisions, Step step) {
+  PatchSearch(Revisions revisions, SearchStep step) {
     this.revisions = revisions;
     this.step = step;
   }

@@ -26,7 +26,7 @@ final class PointSearch {
 
   private static final int SHARED = Integer.MIN_VALUE;
 
-  private final Step step = new Step();
+  private final SearchStep step = new SearchStep();
   final IntList entered = step.entered;
   final IntList left = step.left;
   final PatchSearch patches;
@@ -51,7 +51,7 @@ final class PointSearch {
   private long viewVersion;
   private long coarseClearance;
 
-  /// Whether a tile or a shape bounds the clearance, as [Step#clearanceE7] says, besides the boxes.
+  /// Whether a tile or a shape bounds the clearance, as [SearchStep#clearanceE7] says, besides the boxes.
   private boolean measured;
 
   PointSearch(Revisions revisions, Grid grid, TileSource tiles) {

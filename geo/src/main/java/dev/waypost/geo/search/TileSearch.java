@@ -13,7 +13,7 @@ import dev.waypost.geo.zone.Revisions;
 final class TileSearch {
   private final Revisions revisions;
   private final TileSource tiles;
-  private final Step step;
+  private final SearchStep step;
   private final IntList doubtful = new IntList();
 
   private final PatchSearch patches;
@@ -22,7 +22,7 @@ final class TileSearch {
   /// Keeps the compiler from dropping early reads.
   long sink;
 
-  TileSearch(Revisions revisions, TileSource tiles, Step step, PatchSearch patches) {
+  TileSearch(Revisions revisions, TileSource tiles, SearchStep step, PatchSearch patches) {
     this.patches = patches;
     this.revisions = revisions;
     this.tiles = tiles;

@@ -7,14 +7,14 @@ import java.io.IOException;
 ///
 /// @param rank the top half of the key's hash. An operator's tracks are kept in this order, which
 ///   is also the order of slots.
-record Track(long rank, byte[] key, byte[] bits, int offset, int length) {
+record CodedTrack(long rank, byte[] key, byte[] bits, int offset, int length) {
   /// One more than the greatest rank.
   static final long RANKS = 1L << 32;
 
   @FunctionalInterface
   interface Visitor {
     /// Returns whether to go on. The track's bits are valid only during the call.
-    boolean visit(Track track) throws IOException;
+    boolean visit(CodedTrack track) throws IOException;
   }
 
   static long rankOf(byte[] bytes, int keyOffset) {

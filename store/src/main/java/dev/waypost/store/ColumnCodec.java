@@ -11,10 +11,10 @@ package dev.waypost.store;
 ///
 /// A miss is the step from one value to the next, less the step before if the column is steady. Its
 /// code is exponential Golomb, so an outlier costs only its own bits. All numbers are zigzagged.
-final class Columns {
+final class ColumnCodec {
   private static final int LENGTH_BITS = 6;
 
-  private Columns() {}
+  private ColumnCodec() {}
 
   /// The most calls of [BitWriter#put] that a column of so many values takes.
   static int mostPuts(int count) {

@@ -5,7 +5,7 @@ import dev.waypost.geo.shape.ShapeCursor;
 import dev.waypost.geo.shape.ShapeTests;
 
 /// The step that a [PointSearch] is asked about, and what its parts have found so far.
-final class Step {
+final class SearchStep {
   final IntList entered = new IntList();
   final IntList left = new IntList();
   final ShapeCursor shape = new ShapeCursor();

@@ -15,18 +15,18 @@ import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Polygon;
 
 /** A Polygon or MultiPolygon feature. {@code number} is its place in the file, from 0. */
-record Zone(int number, String id, String operator, Geometry shape) {
+record PeerZone(int number, String id, String operator, Geometry shape) {
   private static final GeometryFactory FACTORY = new GeometryFactory();
 
-  static List<Zone> read(Path dir) throws IOException {
+  static List<PeerZone> read(Path dir) throws IOException {
     ObjectMapper json = new ObjectMapper();
-    List<Zone> zones = new ArrayList<>();
+    List<PeerZone> zones = new ArrayList<>();
     try (BufferedReader in = Files.newBufferedReader(dir.resolve("zones.ndjson"))) {
       for (String line; (line = in.readLine()) != null; ) {
         if (line.isBlank()) continue;
         JsonNode feature = json.readTree(line);
         zones.add(
-            new Zone(
+            new PeerZone(
                 zones.size(),
                 feature.required("id").asText(),
                 feature.requiredAt("/properties/operator").asText().intern(),
@@ -43,14 +43,15 @@ record Zone(int number, String id, String operator, Geometry shape) {
       case "Polygon" -> polygon(coordinates);
       case "MultiPolygon" ->
           FACTORY.createMultiPolygon(
-              coordinates.valueStream().map(Zone::polygon).toArray(Polygon[]::new));
+              coordinates.valueStream().map(PeerZone::polygon).toArray(Polygon[]::new));
       default -> throw new IllegalArgumentException("not a polygon: " + type);
     };
   }
 
   private static Polygon polygon(JsonNode rings) {
     return FACTORY.createPolygon(
-        ring(rings.get(0)), rings.valueStream().skip(1).map(Zone::ring).toArray(LinearRing[]::new));
+        ring(rings.get(0)),
+        rings.valueStream().skip(1).map(PeerZone::ring).toArray(LinearRing[]::new));
   }
 
   private static LinearRing ring(JsonNode points) {

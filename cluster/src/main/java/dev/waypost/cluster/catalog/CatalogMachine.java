@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 ///
 /// A refusal takes no version. Its request is remembered with the complement of the reason instead.
-final class Sequencer implements Machine {
+final class CatalogMachine implements Machine {
   private static final int FORMAT = 1;
 
   /// Release 0.2.0 stops at it.
@@ -37,7 +37,7 @@ final class Sequencer implements Machine {
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
   private volatile long version;
 
-  Sequencer(LocalCopy copy) {
+  CatalogMachine(LocalCopy copy) {
     this.copy = copy;
   }
 
