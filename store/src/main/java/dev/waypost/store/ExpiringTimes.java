@@ -51,7 +51,8 @@ public final class ExpiringTimes {
 
   /// The stamp through which some of this kind of history has been dropped already, or 0.
   public long droppedThroughStamp(SegmentId.Kind kind) {
-    SegmentSeries.View<?> view = kind == SegmentId.Kind.POSITIONS ? positions.view() : alerts.view();
+    SegmentSeries.View<?> view =
+        kind == SegmentId.Kind.POSITIONS ? positions.view() : alerts.view();
     return view.segments().stream()
         .map(Segment::id)
         .filter(id -> id.keeps(null))

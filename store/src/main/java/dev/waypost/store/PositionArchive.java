@@ -118,10 +118,13 @@ public final class PositionArchive {
     private boolean enter(String name) {
       operator = name;
       key = selection.device() == null ? null : DeviceKey.of(name, selection.device());
-      rank = Math.max(CodedTrack.firstRankOf(slots.from()), key == null ? 0 : CodedTrack.rankOf(key, 0));
+      rank =
+          Math.max(
+              CodedTrack.firstRankOf(slots.from()), key == null ? 0 : CodedTrack.rankOf(key, 0));
       endRank =
           Math.min(
-              CodedTrack.firstRankOf(slots.to()), key == null ? CodedTrack.RANKS : CodedTrack.rankOf(key, 0) + 1);
+              CodedTrack.firstRankOf(slots.to()),
+              key == null ? CodedTrack.RANKS : CodedTrack.rankOf(key, 0) + 1);
       rank = isAtFrom() ? Math.max(rank, from.rank()) : rank;
       rowsAtRank = 0;
       return rank < endRank

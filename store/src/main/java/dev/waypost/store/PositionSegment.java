@@ -75,7 +75,11 @@ final class PositionSegment {
       int length = in.count();
       if (!visitor.visit(
           new CodedTrack(
-              CodedTrack.rankOf(key.array(), 0), key.toByteArray(), block, in.skip(length), length))) {
+              CodedTrack.rankOf(key.array(), 0),
+              key.toByteArray(),
+              block,
+              in.skip(length),
+              length))) {
         return false;
       }
     }

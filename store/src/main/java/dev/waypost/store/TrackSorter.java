@@ -49,7 +49,8 @@ final class TrackSorter {
   }
 
   static long keyOf(RowLog.Rows rows, int address) {
-    return CodedTrack.rankOf(rows.keyBytes(address), rows.keyOffset(address)) << Integer.SIZE | address;
+    return CodedTrack.rankOf(rows.keyBytes(address), rows.keyOffset(address)) << Integer.SIZE
+        | address;
   }
 
   static long rankOf(long key) {

@@ -110,7 +110,10 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   public static void found(RaftHost host, List<Voter> founders, Voter self, long version)
       throws IOException {
     host.found(
-        Placement.CATALOG, founders, self, _ -> out -> out.write(CatalogMachine.checkpointAt(version)));
+        Placement.CATALOG,
+        founders,
+        self,
+        _ -> out -> out.write(CatalogMachine.checkpointAt(version)));
   }
 
   /// After an override the group goes on from one replica, and other nodes may hold more records.
@@ -304,7 +307,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   private long submit(byte[] entry) {
     long version =
-        CatalogMachine.versionOf(join(host.submit(Placement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
+        CatalogMachine.versionOf(
+            join(host.submit(Placement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
     if (version < 0) {
       throw new RefusedEditException((int) ~version);
     }

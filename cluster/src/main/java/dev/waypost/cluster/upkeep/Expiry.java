@@ -154,7 +154,8 @@ public final class Expiry {
         policy.maxBytes() == null
             ? Excess.NONE
             : overflows.of(shard, policy.maxBytes()).endingBy(nowStamp - NEWEST_MICROS);
-    long positions = Math.max(bySize.positionsThroughStamp(), ago(nowStamp, policy.positionsS(), 1));
+    long positions =
+        Math.max(bySize.positionsThroughStamp(), ago(nowStamp, policy.positionsS(), 1));
     long alerts = Math.max(bySize.alertsThroughStamp(), ago(nowStamp, policy.alertsS(), 1));
     Doubts doubts = Doubts.in(shard.notes());
     return new Retention(

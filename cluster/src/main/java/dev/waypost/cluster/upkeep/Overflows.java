@@ -21,7 +21,9 @@ public final class Overflows {
 
   private record Overflow(long limitBytes, Excess excess) {
     Overflow orLater(Overflow next) {
-      return next.limitBytes == limitBytes ? new Overflow(limitBytes, excess.max(next.excess)) : next;
+      return next.limitBytes == limitBytes
+          ? new Overflow(limitBytes, excess.max(next.excess))
+          : next;
     }
   }
 
@@ -44,7 +46,12 @@ public final class Overflows {
   public void tellOwners(long limitBytes) {
     List<Shard> current = shards.local().stream().filter(shards::isCurrent).toList();
     Excess excess = excessOf(current, limitBytes);
-    byte[] message = new ByteWriter().varint(limitBytes).varint(excess.alertsThroughStamp()).varint(excess.positionsThroughStamp()).toByteArray();
+    byte[] message =
+        new ByteWriter()
+            .varint(limitBytes)
+            .varint(excess.alertsThroughStamp())
+            .varint(excess.positionsThroughStamp())
+            .toByteArray();
     for (Shard shard : current) {
       if (!excess.equals(Excess.NONE) && !shard.isOwner()) {
         var _ = shards.ask(shard.slots().from(), MESSAGE, message, TIMEOUT);

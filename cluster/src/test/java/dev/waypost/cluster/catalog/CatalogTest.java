@@ -312,7 +312,8 @@ class CatalogTest {
       UUID made = UUID.randomUUID();
       UUID refused = UUID.randomUUID();
       CatalogMachine first = new CatalogMachine(copy);
-      assertThat(apply(first, CatalogMachine.entry(made, 0, CatalogRecords.nothing()))).isEqualTo(1);
+      assertThat(apply(first, CatalogMachine.entry(made, 0, CatalogRecords.nothing())))
+          .isEqualTo(1);
       assertThat(apply(first, CatalogMachine.refusal(refused, 7))).isEqualTo(~7);
       var checkpoint = new ByteArrayOutputStream();
       first.capture().writeTo(checkpoint);
@@ -321,7 +322,8 @@ class CatalogTest {
       next.restore(new ByteArrayInputStream(checkpoint.toByteArray()));
       assertThat(apply(next, CatalogMachine.refusal(made, 0))).isEqualTo(1);
       assertThat(apply(next, CatalogMachine.refusal(refused, 0))).isEqualTo(~7);
-      assertThat(apply(next, CatalogMachine.entry(refused, 1, CatalogRecords.nothing()))).isEqualTo(~7);
+      assertThat(apply(next, CatalogMachine.entry(refused, 1, CatalogRecords.nothing())))
+          .isEqualTo(~7);
       assertThat(copy.store().version()).isEqualTo(1);
     }
   }

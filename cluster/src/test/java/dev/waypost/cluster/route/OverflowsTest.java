@@ -1,6 +1,5 @@
 package dev.waypost.cluster.route;
 
-import dev.waypost.cluster.upkeep.Excess;
 import static dev.waypost.cluster.route.TestShards.FIRST;
 import static dev.waypost.cluster.route.TestShards.IDS;
 import static dev.waypost.cluster.route.TestShards.await;
@@ -11,6 +10,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.upkeep.Excess;
 import dev.waypost.cluster.upkeep.Overflows;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentId;
@@ -47,7 +47,11 @@ class OverflowsTest {
         () -> {
           overflows.values().forEach(node -> node.tellOwners(limitBytes));
           NodeId owner = cluster.owner(SECOND);
-          assertThat(overflows.get(owner).of(cluster.replica(owner, SECOND), limitBytes).positionsThroughStamp())
+          assertThat(
+                  overflows
+                      .get(owner)
+                      .of(cluster.replica(owner, SECOND), limitBytes)
+                      .positionsThroughStamp())
               .isEqualTo(older.lastStamp());
         });
     assertThat(overflows.get(roomy).of(cluster.replica(roomy, SECOND), 9 * limitBytes))

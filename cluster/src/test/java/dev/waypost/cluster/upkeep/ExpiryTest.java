@@ -14,7 +14,6 @@ import dev.waypost.store.Manifest;
 import dev.waypost.store.PositionArchive;
 import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentFolder;
-import dev.waypost.store.SegmentId;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
 import dev.waypost.testing.KnownBug;
@@ -50,7 +49,8 @@ class ExpiryTest {
   }
 
   @Test
-  void theOldestPositionsOfANodeGoFirstWhicheverShardHasThemAndAlertsLast(@TempDir Path folder) throws IOException {
+  void theOldestPositionsOfANodeGoFirstWhicheverShardHasThemAndAlertsLast(@TempDir Path folder)
+      throws IOException {
     ShardHistory busy = history;
     for (long stamp : List.of(10L, 30L, 40L)) {
       log(stamp);

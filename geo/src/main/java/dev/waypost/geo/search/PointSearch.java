@@ -51,7 +51,8 @@ final class PointSearch {
   private long viewVersion;
   private long coarseClearance;
 
-  /// Whether a tile or a shape bounds the clearance, as [SearchStep#clearanceE7] says, besides the boxes.
+  /// Whether a tile or a shape bounds the clearance, as [SearchStep#clearanceE7] says, besides the
+  /// boxes.
   private boolean measured;
 
   PointSearch(Revisions revisions, Grid grid, TileSource tiles) {

@@ -95,7 +95,8 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
     return count;
   }
 
-  private static void writeJson(Page<List<byte[]>> page, @Nullable String completeFrom, OutputStream out) throws IOException {
+  private static void writeJson(
+      Page<List<byte[]>> page, @Nullable String completeFrom, OutputStream out) throws IOException {
     try (JsonGenerator json = PositionJson.generator(out)) {
       json.writeStartObject();
       json.writeArrayFieldStart("positions");
@@ -119,13 +120,16 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
     var filter = new VisitFilter(call, edits);
     Selection selection =
         filter.narrow(select(call, call.operator()).withZone(Params.id(call, "zone")));
-    var period = new WholePeriod(call, queries.completeness(), Kind.ALERTS, filter.fromFirstExit(selection));
+    var period =
+        new WholePeriod(call, queries.completeness(), Kind.ALERTS, filter.fromFirstExit(selection));
     answerVisits(
         call,
-        period.guarding((cursor, limit) -> {
-          Page<List<Visit>> page = queries.visits(selection, cursor, limit);
-          return new Page<>(page.items().stream().filter(filter::accepts).toList(), page.cursor());
-        }),
+        period.guarding(
+            (cursor, limit) -> {
+              Page<List<Visit>> page = queries.visits(selection, cursor, limit);
+              return new Page<>(
+                  page.items().stream().filter(filter::accepts).toList(), page.cursor());
+            }),
         (visits, next) -> new Visits(visits, next, period.completeFrom()));
   }
 
