@@ -1,0 +1,44 @@
+# How long CI takes
+
+A full run took 54 minutes on 32 cores, and most of those cores were idle for most of it. Six stages ran one after another (2,969 s), each began with its own Maven build, and
+seven of the manual's examples built the tree from nothing. The aim was 25 minutes with no test dropped, and no fault test's limits, timing, workload or seed changed.
+
+| Change | Before | After |
+|---|---|---|
+| One quick build, and a copy of it for each stage | A build in each stage, with Error Prone | 25 s in all. `verify` alone still compiles with the checks |
+| `OverloadSimulationTest`'s 5,000 cases side by side | 508 s | 89 s |
+| The manual's Maven examples keep their copy's classes, and those that only compute are a stage of their own at low priority | The longest was queued 81st of 86 | 89 s, from the start |
+| `stacked` and `abuse` start at once | After `manual` and `nodes` | Off the critical path |
+| Four lanes share the other 20 cores | One stage at a time on 16 or 32 | See below |
+
+## Sharing one build
+
+| Way | Verdict |
+|---|---|
+| `mvn install`, then bare `surefire:` and `failsafe:` goals | It leaves a release's version number in the user's own Maven repository, where a later build with no `-am` would silently use it. Stages in one tree would also share their reports' folders |
+| A copy for each stage, as it is | The compiler plugin lists its inputs by absolute path, so it compiles every copy again |
+| **A copy for each stage, with `useIncrementalCompilation=false`** | Despite its name, that makes the plugin go by the files' dates. A stage pays only for packing the jar again |
+
+`verify` has to be the README's own command, so it deletes its copy's classes and builds from nothing. That is also what shows every file to Error Prone.
+
+## The first trial
+
+It ran at idle priority beside other work, so these are upper bounds. Every stage passed, in 1,537 s in all.
+
+| Stage | s | Stage | s | Stage | s |
+|---|---|---|---|---|---|
+| `verify` | 1,014 | `long` | 498 | `schedules` | 215 |
+| `abuse` | 960 | `tools` | 416 | `audit` | 106 |
+| `manual` | 913 | `faults` | 376 | `builds`, `overload` | 89 each |
+| `stacked` | 617 | `nodes` | 249 | `lint` | 54 |
+
+I had put `long` after `verify`, on a guess that `verify` was short, and that lane alone set the total. I had also taken `stacked`, at 1,304 s in an earlier run, for the floor. Its pace
+follows how busy its nodes' cores are, so it keeps cores of its own and nothing is queued behind it.
+
+Splitting the 20 shared cores into fixed sets was the first layout. The lanes' needs come in bursts, such as a cluster's start, so one set stood idle while another was short. They now share all 20.
+
+## What was not done
+
+- The manual's HTTP examples still start a node each, and no node has an ahead-of-time cache. Neither was needed.
+- Tests that draw a new seed at each run still do, so any run can find an old bug. The failure's summary now names the seed of each.
+- The only limit that changed is the 600 s for the manual's examples that merely build or compute. They now wait beneath everything else, and have 30 minutes.
