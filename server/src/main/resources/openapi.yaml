@@ -528,6 +528,22 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Tracked" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/malformed:
+    get:
+      operationId: listMalformed
+      tags: [trackers]
+      summary: The recent messages that were acknowledged though they could not be read, newest first
+      security: [key: [read]]
+      parameters:
+        - $ref: "#/components/parameters/operator"
+        - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: One item for each sender and cause. The admin key with no operator gets every operator's.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/MalformedList" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/sinks:
     post:
       operationId: addSink
@@ -878,6 +894,23 @@ components:
       description: Saved. A fix that cannot be read is listed, not refused, since trackers would repeat it for ever.
       content: { application/json: { schema: { $ref: "#/components/schemas/Tracked" } } }
   schemas:
+    MalformedList:
+      type: object
+      required: [malformed]
+      properties:
+        malformed: { type: array, items: { $ref: "#/components/schemas/MalformedMessage" } }
+    MalformedMessage:
+      type: object
+      required: [way, sender, cause, message, count, first_at, last_at]
+      properties:
+        operator: { type: string, description: Absent if the sender's rows name their own. }
+        way: { type: string, description: "`mqtt`, `kafka`, `osmand`, `traccar` or `http`." }
+        sender: { type: string, description: "The MQTT topic, the source's name, or the key's id." }
+        cause: { type: string }
+        message: { type: string, description: The first 400 characters of the latest such message. }
+        count: { type: integer, format: int64 }
+        first_at: { $ref: "#/components/schemas/Time" }
+        last_at: { $ref: "#/components/schemas/Time" }
     Next: { type: string, description: The next page's cursor. Absent on the last page. }
     Time: { type: string, format: date-time }
     Problem:

@@ -34,6 +34,7 @@ public final class Main {
           ZonesCommand.class,
           SendCommand.class,
           SourcesCommand.class,
+          MalformedCommand.class,
           AlertsCommand.class,
           PositionsCommand.class,
           VisitsCommand.class,

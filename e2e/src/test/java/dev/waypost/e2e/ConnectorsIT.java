@@ -108,6 +108,31 @@ class ConnectorsIT {
   }
 
   @Test
+  void aMalformedMessageIsListedThoughItsNodeDiesAtOnce() throws Exception {
+    shell.lines(
+        """
+        mosquitto_pub -h 127.0.0.1 -p %d -u any -P $WAYPOST_KEY -q 1 -t vans -m '{"lat": 1}'
+        curl -sSf "%s/v1/osmand/$WAYPOST_KEY?id=van&lat=95&lon=1"
+        kill -9 %d
+        """
+            .formatted(
+                cluster.node(2).port() + 3,
+                cluster.node(2).url(),
+                cluster.node(2).process().orElseThrow().pid()));
+    List<String> listed = shell.lines("waypost malformed");
+    assertThat(listed)
+        .satisfiesExactly(
+            osmAnd -> assertThat(osmAnd).contains("lat must be", "id=van&lat=95", "\"count\":1,"),
+            mqtt -> assertThat(mqtt).contains("device is missing", "\"sender\":\"vans\""));
+    assertThat(admin.http().get("/v1/malformed?operator=other")).contains("[]");
+
+    cluster.node(0).stop();
+    cluster.node(1).stop();
+    cluster.start().awaitHealthy();
+    assertThat(shell.lines("waypost malformed")).isEqualTo(listed);
+  }
+
+  @Test
   void aKafkaSinkKeepsOrderWhenItsFirstBatchIsRefused() throws Exception {
     kafka.createTopic("alerts", 1);
     // The newest brokers check a producer's first sequence number, but only in an empty partition.

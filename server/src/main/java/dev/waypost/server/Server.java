@@ -32,6 +32,9 @@ import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.ingest.LoopWatch;
 import dev.waypost.server.ingest.Turns;
+import dev.waypost.server.malformed.MalformedApi;
+import dev.waypost.server.malformed.MalformedCopies;
+import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.mqtt.MqttService;
 import dev.waypost.server.sink.Sinks;
 import dev.waypost.server.sink.SinksApi;
@@ -69,6 +72,7 @@ public final class Server implements AutoCloseable {
   private final Routes routes;
   private final List<Listeners.Port> ports;
   private final KafkaSources sources;
+  private final MalformedCopies malformedCopies;
   private final Sinks sinks;
   private final Upkeep upkeep;
 
@@ -96,7 +100,10 @@ public final class Server implements AutoCloseable {
             () ->
                 node.shards()
                     .report(Stream.concat(credit.tick().stream(), loops.tick().stream()).toList()));
-    var mqtt = new MqttService(keys, ingest, credit, budget, parsers, registry);
+    var malformed = new MalformedList(node.catalog()::likelyMillis);
+    malformedCopies =
+        new MalformedCopies(malformed, node.control(), node.peers(), node.stateFolder());
+    var mqtt = new MqttService(keys, ingest, credit, budget, parsers, malformed, registry);
     ports =
         List.of(
             new Listeners.Port(
@@ -105,14 +112,20 @@ public final class Server implements AutoCloseable {
             new Listeners.Port(listen.mqttPort(), (socket, _) -> mqtt.serve(socket)));
     sources =
         new KafkaSources(
-            node.control(), node.peers(), ingest, node.shards()::hearsOfOutage, registry);
+            node.control(),
+            node.peers(),
+            ingest,
+            node.shards()::hearsOfOutage,
+            malformed,
+            registry);
     sinks = new Sinks(node, vertx, options.sinkNetworks());
     upkeep =
         new Upkeep(
             node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
     routes = new Routes(vertx, keys, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
 
-    new UploadApi(ingest, (operator, id) -> node.queries().device(operator, id).isPresent())
+    new UploadApi(
+            ingest, malformed, (operator, id) -> node.queries().device(operator, id).isPresent())
         .addTo(routes);
     alerts.addTo(routes);
     new ZonesApi(edits, node.shares().readers(), node.stateFolder()).addTo(routes);
@@ -122,7 +135,8 @@ public final class Server implements AutoCloseable {
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
     new HistoryApi(node.queries(), edits, node.shares().readers(), node.stateFolder())
         .addTo(routes);
-    new TrackerApi(ingest, node.stateFolder(), registry).addTo(routes);
+    new TrackerApi(ingest, node.stateFolder(), malformed, registry).addTo(routes);
+    new MalformedApi(malformedCopies).addTo(routes);
     new SourcesApi(node.control(), sources).addTo(routes);
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
     new StorageApi(node).addTo(routes);
@@ -169,6 +183,7 @@ public final class Server implements AutoCloseable {
     sources.close();
     loops.stop();
     porch.close();
+    malformedCopies.close();
     ingest.close();
     ticking.close();
     pauses.close();

@@ -20,6 +20,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.ingest.Turns;
+import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.mqtt.MqttService;
 import dev.waypost.server.tracker.TrackerApi;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -50,6 +51,7 @@ final class TestNodes implements AutoCloseable {
   final Budget budget = new Budget(new MemoryBudget(1L << 30));
   final Credit credit = new Credit(32 << 20, System::nanoTime);
   final Queue<Holdup> reported = new ConcurrentLinkedQueue<>();
+  final MalformedList malformed = new MalformedList(System::currentTimeMillis);
   final FakeShards shards;
   final Routes routes;
   final List<Integer> ports = new ArrayList<>();
@@ -81,10 +83,16 @@ final class TestNodes implements AutoCloseable {
             bodyPatience,
             new SimpleMeterRegistry());
     new UploadApi(
-            ingest, (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)))
+            ingest,
+            malformed,
+            (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)))
         .addTo(routes);
     new KeysApi(keys).addTo(routes);
-    new TrackerApi(ingest, Path.of(System.getProperty("java.io.tmpdir")), new SimpleMeterRegistry())
+    new TrackerApi(
+            ingest,
+            Path.of(System.getProperty("java.io.tmpdir")),
+            malformed,
+            new SimpleMeterRegistry())
         .addTo(routes);
     for (int i = 0; i < count; i++) {
       ports.add(freePorts());
@@ -143,7 +151,9 @@ final class TestNodes implements AutoCloseable {
             budget,
             credit);
     var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
-    var mqtt = new MqttService(keys, ingest, credit, budget, parsers, new SimpleMeterRegistry());
+    var mqtt =
+        new MqttService(
+            keys, ingest, credit, budget, parsers, malformed, new SimpleMeterRegistry());
     var others =
         List.of(
             new Listeners.Port(ports.get(node) + 1, binary::serve),

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -100,6 +101,13 @@ public final class ControlView {
   /// In order of id.
   public Collection<Member> members() {
     return list(Member.TABLE).values();
+  }
+
+  /// A node and those that follow it among the members, `most` in all.
+  public List<NodeId> membersFrom(NodeId first, int most) {
+    List<NodeId> members = new ArrayList<>(members().stream().map(Member::id).toList());
+    Collections.rotate(members, -members.indexOf(first));
+    return members.subList(0, Math.min(most, members.size()));
   }
 
   public Optional<Member> member(NodeId id) {

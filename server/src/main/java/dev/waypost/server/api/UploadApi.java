@@ -12,6 +12,7 @@ import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.problem.Problem;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /// refused for its form has saved nothing.
 ///
 /// @param hasDevice whether an operator has a device of this id; it may block
-public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
+public record UploadApi(
+    Ingest ingest, MalformedList malformed, BiPredicate<String, String> hasDevice) {
   private static final String PATH = "/v1/positions";
 
   /// Each row repeats its operator and device, so tiny rows with long implied ids can outgrow the
@@ -38,6 +41,7 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
   /// The answer lists every malformed row, and must not grow without end.
   private static final int MAX_MALFORMED_RUNS = 100_000;
 
+  private static final int HEAD_BYTES = 2_000;
   private static final byte[] ZIP_MARK = {'P', 'K', 3, 4};
 
   /// @param moreMalformedLines first and last lines of the malformed rows beyond those explained
@@ -49,7 +53,8 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
 
   private static final byte[] ONE_SAVED = Json.write(new Answer(1, List.of(), null, null));
 
-  private record Parsed(PositionWriter rows, Answer answer) {}
+  /// @param head the start of the body, if it has malformed rows
+  private record Parsed(PositionWriter rows, byte[] head, Answer answer) {}
 
   public void addTo(Routes routes) {
     routes.addDirect(
@@ -105,7 +110,17 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
                   : "no row could be read; " + answer.malformed().getFirst())
           .with("malformed", answer.malformed());
     }
-    return ingest.submit(call, parsed.rows()).thenApply(_ -> answer);
+    var saved = ingest.submit(call, parsed.rows());
+    if (answer.malformed().isEmpty()) {
+      return saved.thenApply(_ -> answer);
+    }
+    // A gateway that looks only at the status would never learn of these rows.
+    Consumer<String> list =
+        malformed.causesOf(call.operatorOrAll(), "http", call.caller().keyId(), parsed.head());
+    return saved
+        .thenRun(() -> answer.malformed().forEach(row -> list.accept(row.toString())))
+        .thenCompose(_ -> malformed.copied())
+        .thenApply(_ -> answer);
   }
 
   private static Parsed parse(Call call, Spellings spellings) {
@@ -140,6 +155,7 @@ public record UploadApi(Ingest ingest, BiPredicate<String, String> hasDevice) {
     }
     return new Parsed(
         rows,
+        Arrays.copyOf(body, explained.isEmpty() ? 0 : Math.min(body.length, HEAD_BYTES)),
         new Answer(
             rows.rows(),
             explained,

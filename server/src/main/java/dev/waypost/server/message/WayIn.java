@@ -1,25 +1,31 @@
 package dev.waypost.server.message;
 
+import dev.waypost.server.malformed.MalformedList;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Accounts for one protocol. Its senders mostly cannot be told of a bad message, so each is
-/// counted here, and some are logged. Thread-safe.
+/// counted and listed here, and some are logged. Thread-safe.
 public final class WayIn {
   private static final Logger LOG = LoggerFactory.getLogger(WayIn.class);
   private static final long LOG_GAP_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final String protocol;
+  private final MalformedList malformed;
   private final Counter saved;
   private final Counter refused;
   private final Counter lost;
   private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
 
-  public WayIn(String protocol, MeterRegistry registry) {
+  public WayIn(String protocol, MalformedList malformed, MeterRegistry registry) {
+    this.malformed = malformed;
     this.protocol = protocol;
     saved =
         Counter.builder("waypost.tracker.saved")
@@ -46,6 +52,20 @@ public final class WayIn {
     saved.increment(rows);
   }
 
+  /// As in [MalformedList#causesOf].
+  public Consumer<String> causesOf(@Nullable String operator, String sender, byte[] message) {
+    return malformed
+        .causesOf(operator, protocol, sender, message)
+        .andThen(cause -> refused(operator == null ? sender : operator + ", " + sender, cause));
+  }
+
+  /// As in [MalformedList#copied].
+  public CompletableFuture<Void> listed() {
+    return malformed.copied();
+  }
+
+  /// For a sender that has not signed in, and so is on no operator's list.
+  ///
   /// @param origin helps an administrator find the sender
   public void refused(String origin, String cause) {
     refused.increment();

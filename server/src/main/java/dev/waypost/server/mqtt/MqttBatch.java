@@ -2,6 +2,7 @@ package dev.waypost.server.mqtt;
 
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.server.auth.Caller;
 import dev.waypost.server.message.MessageFormat;
 import dev.waypost.server.message.WayIn;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
@@ -14,6 +15,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,6 +46,7 @@ final class MqttBatch {
 
   private final List<Publication> publications;
   private final int partBytes;
+  private final @Nullable String operator;
   private final PositionOptions options;
   private final WayIn way;
   private final BitSet malformed = new BitSet();
@@ -51,10 +54,11 @@ final class MqttBatch {
   private MessageFormat.@Nullable Reading reading;
 
   /// `bytes` is what the publications took on the wire.
-  MqttBatch(List<Publication> publications, int bytes, PositionOptions options, WayIn way) {
+  MqttBatch(List<Publication> publications, int bytes, Caller caller, WayIn way) {
     this.publications = publications;
     partBytes = bytes + bytes / 2;
-    this.options = options;
+    operator = caller.operator();
+    options = PositionOptions.actingFor(operator);
     this.way = way;
   }
 
@@ -92,6 +96,11 @@ final class MqttBatch {
     return new Part(rows, awaited);
   }
 
+  /// Completes once its malformed messages so far may be acknowledged.
+  CompletableFuture<Void> listed() {
+    return malformed.isEmpty() ? CompletableFuture.completedFuture(null) : way.listed();
+  }
+
   boolean isRead() {
     return next == publications.size();
   }
@@ -114,10 +123,8 @@ final class MqttBatch {
     String topic = publications.get(index).topic();
     byte[] payload = publications.get(index).payload();
     Consumer<String> refused =
-        cause -> {
-          malformed.set(index);
-          way.refused("operator " + options.operator() + ", topic " + topic, cause);
-        };
+        way.causesOf(operator, topic, payload == null ? new byte[0] : payload)
+            .andThen(_ -> malformed.set(index));
     if (topic.startsWith("$SYS/")) {
       return null;
     }

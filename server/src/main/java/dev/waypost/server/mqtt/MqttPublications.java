@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.owner.FlowKey;
-import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Caller;
@@ -96,6 +95,10 @@ final class MqttPublications {
     saver = new MqttSaver(rows -> parts.ingest().submit(caller, rows), parsers);
   }
 
+  Caller caller() {
+    return caller;
+  }
+
   /// As in [MqttFramer.Gate].
   boolean admits(MqttFramer.Run run) {
     if (!channel.isActive()) {
@@ -179,8 +182,7 @@ final class MqttPublications {
     }
     gatheredBytes -= bytes;
     gatheredPublications -= publications.size();
-    var options = PositionOptions.actingFor(caller.operator());
-    var batch = new MqttBatch(publications, bytes, options, parts.way());
+    var batch = new MqttBatch(publications, bytes, caller, parts.way());
     var room = new CompletableFuture<Boolean>();
     forSave.begin();
     working =
@@ -224,7 +226,8 @@ final class MqttPublications {
   private void save(MqttBatch batch, MqttSaver.Saving part) {
     whenDone(
         CompletableFuture.runAsync(() -> parts.keys().checkLive(caller), Runnable::run)
-            .thenCompose(_ -> part.attempt()),
+            .thenCompose(_ -> part.attempt())
+            .thenCombine(batch.listed(), (leftOut, _) -> leftOut),
         leftOut -> {
           limited = false;
           forSave.end();

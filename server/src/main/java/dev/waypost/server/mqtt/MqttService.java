@@ -5,6 +5,7 @@ import dev.waypost.server.http.Budget;
 import dev.waypost.server.http.Parsers;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.message.WayIn;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.FixedRecvByteBufAllocator;
@@ -38,6 +39,7 @@ public final class MqttService {
       Credit credit,
       Budget budget,
       Parsers parsers,
+      MalformedList malformed,
       MeterRegistry registry) {
     parts =
         new Parts(
@@ -46,7 +48,7 @@ public final class MqttService {
             credit,
             new MqttRoom(budget),
             parsers,
-            new WayIn("mqtt", registry),
+            new WayIn("mqtt", malformed, registry),
             new MqttResumptions(System::nanoTime));
   }
 

@@ -112,7 +112,13 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
 
   @Override
   public void onBrokenPacket() {
-    parts.way().refused(String.valueOf(channel.remoteAddress()), "the packet breaks the protocol");
+    String sender = String.valueOf(channel.remoteAddress());
+    String cause = "the packet breaks the protocol";
+    if (publications == null) {
+      parts.way().refused(sender, cause);
+    } else {
+      parts.way().causesOf(publications.caller().operator(), sender, new byte[0]).accept(cause);
+    }
     hangUp();
   }
 

@@ -64,7 +64,7 @@ final class KafkaLedgers {
   /// For a reader that gives up their partitions. Blocks for a moment.
   void leave(List<Ledger> ledgers) {
     if (!ledgers.isEmpty()) {
-      List<NodeId> keepers = KafkaTrials.following(peers.self().id(), control.view(), KEEPERS);
+      List<NodeId> keepers = control.view().membersFrom(peers.self().id(), KEEPERS);
       var _ = askAll(keepers, KEEP, new Some(ledgers), KEEP_PATIENCE);
     }
   }

@@ -27,6 +27,7 @@ final class KafkaRecords {
   private final PositionOptions options;
   private final PositionWriter rows = new PositionWriter();
   private volatile @Nullable String malformed;
+  private boolean unlisted;
   private @Nullable String stored;
   private long nextStoreNanos = System.nanoTime();
 
@@ -44,7 +45,7 @@ final class KafkaRecords {
     if (record.value() == null) {
       return; // A tombstone.
     }
-    Consumer<String> refused = isNew ? cause -> passOver(record, cause) : _ -> {};
+    Consumer<String> refused = isNew ? causesOf(record) : _ -> {};
     MessageFormat.Reading reading =
         source.format().open(record.value(), options.withDevice(device(record.key())), refused);
     for (boolean more = true; more; ) {
@@ -88,9 +89,22 @@ final class KafkaRecords {
     return text;
   }
 
-  private void passOver(ConsumerRecord<byte[], byte[]> record, String cause) {
-    String place = "partition " + record.partition() + ", offset " + record.offset();
-    malformed = place + ": " + cause;
-    way.refused("source " + source.name() + ", " + place, cause);
+  /// Blocks until the records that were passed over may be committed.
+  void awaitListed() {
+    if (unlisted) {
+      way.listed().join();
+      unlisted = false;
+    }
+  }
+
+  private Consumer<String> causesOf(ConsumerRecord<byte[], byte[]> record) {
+    Consumer<String> list = way.causesOf(source.operator(), source.name(), record.value());
+    return cause -> {
+      String placed =
+          "partition " + record.partition() + ", offset " + record.offset() + ": " + cause;
+      malformed = placed;
+      unlisted = true;
+      list.accept(placed);
+    };
   }
 }

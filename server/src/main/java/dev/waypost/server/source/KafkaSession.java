@@ -370,6 +370,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     if (offsets.isEmpty()) {
       return;
     }
+    records.awaitListed();
     try {
       consumer.commitSync(offsets);
       offsets.forEach((partition, at) -> requireNonNull(places.get(partition)).onCommitted(at));

@@ -8,6 +8,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.message.WayIn;
 import dev.waypost.server.source.KafkaReader.Status;
 import dev.waypost.server.source.KafkaReaders.Report;
@@ -45,13 +46,18 @@ public final class KafkaSources implements AutoCloseable {
 
   /// `outage` tells whether some node of the cluster may be out just now.
   public KafkaSources(
-      Control control, Peers peers, Ingest ingest, BooleanSupplier outage, MeterRegistry registry) {
+      Control control,
+      Peers peers,
+      Ingest ingest,
+      BooleanSupplier outage,
+      MalformedList malformed,
+      MeterRegistry registry) {
     this.control = control;
     this.peers = peers;
     this.ingest = ingest;
     trials = new KafkaTrials(control, peers, ingest);
     ledgers = new KafkaLedgers(control, peers);
-    way = new WayIn("kafka", registry);
+    way = new WayIn("kafka", malformed, registry);
     readers = new KafkaReaders(peers.self().id(), this::ask);
     var outages =
         new KafkaOutages(

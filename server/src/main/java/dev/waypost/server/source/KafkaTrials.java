@@ -1,8 +1,6 @@
 package dev.waypost.server.source;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -11,8 +9,6 @@ import dev.waypost.model.SlotRange;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.problem.Problem;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,17 +56,10 @@ final class KafkaTrials {
       @Override
       public CompletableFuture<Boolean> isStranded(PositionWriter row) {
         var trial = new Trial(source.name(), source.operator(), row.toByteArray());
-        List<NodeId> asked = following(peers.self().id(), control.view(), MOST_ASKED);
+        List<NodeId> asked = control.view().membersFrom(peers.self().id(), MOST_ASKED);
         return allFail(asked.stream().map(node -> peers.call(node, TRY, trial, PATIENCE)).toList());
       }
     };
-  }
-
-  /// A node and those that follow it among the members, `most` in all.
-  static List<NodeId> following(NodeId first, ControlView view, int most) {
-    List<NodeId> members = new ArrayList<>(view.members().stream().map(Member::id).toList());
-    Collections.rotate(members, -members.indexOf(first));
-    return members.subList(0, Math.min(most, members.size()));
   }
 
   /// True if none says that it can save, and at least half say that they cannot. With fewer answers

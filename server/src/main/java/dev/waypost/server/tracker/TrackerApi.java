@@ -2,7 +2,9 @@ package dev.waypost.server.tracker;
 
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.Causes;
@@ -11,6 +13,7 @@ import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.message.MessageFormat;
 import dev.waypost.server.message.OsmAndJson;
 import dev.waypost.server.message.WayIn;
@@ -39,7 +42,12 @@ public final class TrackerApi {
   record Answer(int saved, List<String> malformed) {}
 
   private interface Decoder {
-    void read(Call call, PositionOptions options, PositionWriter out, Consumer<String> refused);
+    void read(
+        Call call,
+        byte[] body,
+        PositionOptions options,
+        PositionWriter out,
+        Consumer<String> refused);
   }
 
   private final Ingest ingest;
@@ -48,11 +56,12 @@ public final class TrackerApi {
   private final WayIn traccar;
 
   /// A batch that is too long for memory lies in `stagingFolder` until it is answered.
-  public TrackerApi(Ingest ingest, Path stagingFolder, MeterRegistry registry) {
+  public TrackerApi(
+      Ingest ingest, Path stagingFolder, MalformedList malformed, MeterRegistry registry) {
     this.stagingFolder = stagingFolder;
     this.ingest = ingest;
-    osmAnd = new WayIn("osmand", registry);
-    traccar = new WayIn("traccar", registry);
+    osmAnd = new WayIn("osmand", malformed, registry);
+    traccar = new WayIn("traccar", malformed, registry);
   }
 
   public void addTo(Routes routes) {
@@ -63,8 +72,7 @@ public final class TrackerApi {
       }
     }
     Decoder forwarded =
-        (call, options, out, refused) ->
-            MessageFormat.TRACCAR.read(call.body(), options, out, refused);
+        (_, body, options, out, refused) -> MessageFormat.TRACCAR.read(body, options, out, refused);
     routes.addDirect(
         POST,
         "/v1/traccar",
@@ -82,8 +90,11 @@ public final class TrackerApi {
   }
 
   private void readOsmAnd(
-      Call call, PositionOptions options, PositionWriter out, Consumer<String> refused) {
-    byte[] body = call.body();
+      Call call,
+      byte[] body,
+      PositionOptions options,
+      PositionWriter out,
+      Consumer<String> refused) {
     try {
       if (isJson(body)) {
         readOsmAndJson(call, body, options, out, refused);
@@ -140,31 +151,41 @@ public final class TrackerApi {
     List<String> malformed = new ArrayList<>();
     PositionOptions options = withDeviceInUrl(call, PositionOptions.forOperator(call.operator()));
     int saved =
-        new LongBatch(ingest, osmAnd, call).save(options, explaining(call, osmAnd, malformed));
+        new LongBatch(ingest, osmAnd, call)
+            .save(options, explaining(call, osmAnd, new byte[0], malformed));
+    osmAnd.listed().join();
     return new Answer(saved, malformed);
   }
 
-  private static Consumer<String> explaining(Call call, WayIn way, List<String> malformed) {
-    String operator = call.operator();
-    return cause -> {
-      way.refused("operator " + operator, cause);
-      if (malformed.size() < MAX_EXPLAINED) {
-        malformed.add(cause);
-      }
-    };
+  private static Consumer<String> explaining(
+      Call call, WayIn way, byte[] message, List<String> malformed) {
+    return way.causesOf(call.operator(), call.caller().keyId(), message)
+        .andThen(
+            cause -> {
+              if (malformed.size() < MAX_EXPLAINED) {
+                malformed.add(cause);
+              }
+            });
+  }
+
+  private static byte[] messageOf(Call call, byte[] body) {
+    String query = call.request().query();
+    return body.length > 0 || query == null ? body : query.getBytes(ISO_8859_1);
   }
 
   private CompletableFuture<Answer> take(Call call, WayIn way, Decoder decoder) {
     String operator = call.operator();
     var rows = new PositionWriter(64);
     List<String> malformed = new ArrayList<>();
-    Consumer<String> refused = explaining(call, way, malformed);
     return call.parse(
             () -> {
-              decoder.read(call, PositionOptions.forOperator(operator), rows, refused);
+              byte[] body = call.body();
+              Consumer<String> refused = explaining(call, way, messageOf(call, body), malformed);
+              decoder.read(call, body, PositionOptions.forOperator(operator), rows, refused);
               return rows;
             })
         .thenCompose(_ -> ingest.submit(call, rows))
+        .thenCompose(_ -> malformed.isEmpty() ? completedFuture(null) : way.listed())
         .thenApply(
             _ -> {
               way.saved(rows.rows());

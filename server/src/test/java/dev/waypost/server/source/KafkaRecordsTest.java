@@ -3,6 +3,7 @@ package dev.waypost.server.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.message.MessageFormat;
 import dev.waypost.server.message.WayIn;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -17,7 +18,7 @@ class KafkaRecordsTest {
   private final KafkaRecords records =
       new KafkaRecords(
           new KafkaSource("s", "acme", "b:1", "t", MessageFormat.POSITIONS, "g", 3, Map.of()),
-          new WayIn("kafka", registry));
+          new WayIn("kafka", new MalformedList(() -> 0), registry));
 
   @Test
   void aKeyThatIsNoTextNamesNoDevice() {

@@ -9,6 +9,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.message.WayIn;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.server.source.KafkaPlace.Sender;
@@ -24,7 +25,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class KafkaSaverTest implements KafkaStrandings.Cluster {
   private final KafkaSaver saver =
-      new KafkaSaver(this::submit, this, new WayIn("kafka", new SimpleMeterRegistry()));
+      new KafkaSaver(
+          this::submit,
+          this,
+          new WayIn("kafka", new MalformedList(() -> 0), new SimpleMeterRegistry()));
   private final List<String> submitted = new ArrayList<>();
   private boolean failsHere = true;
   private boolean failsElsewhere = true;

@@ -1,0 +1,124 @@
+package dev.waypost.server.malformed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// The malformed messages that this node has seen, and its copies of other nodes'. Thread-safe.
+public final class MalformedList {
+  private static final int MOST_ROWS_OF_A_MESSAGE = 20;
+  private static final int MOST_CHARS = 400;
+
+  /// A key that a sender has put into its message must not reach a reader with fewer rights.
+  private static final Pattern KEY = Pattern.compile("wp[a-z]*_[a-z0-9_]{20,}");
+
+  private final UUID counter = UUID.randomUUID();
+  private final LongSupplier clock;
+  private final Faults faults = new Faults();
+  private Faults uncopied = new Faults();
+  private boolean hasUncopied;
+  private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
+  private @Nullable Runnable onNews;
+  private long version;
+
+  /// `clock` gives milliseconds since 1970.
+  public MalformedList(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  /// Returns what takes the causes of one message, on one thread at a time. It costs nothing more
+  /// unless there are any.
+  ///
+  /// @param operator null if the sender's rows name their own
+  /// @param sender the topic, source or key
+  public Consumer<String> causesOf(
+      @Nullable String operator, String way, String sender, byte[] message) {
+    return new Consumer<>() {
+      private int rows;
+
+      @Override
+      public void accept(String cause) {
+        if (rows++ < MOST_ROWS_OF_A_MESSAGE) {
+          add(
+              new Fault.Subject(operator, way, shown(sender), shown(cause)),
+              shown(new String(message, 0, Math.min(message.length, 4 * MOST_CHARS), UTF_8)));
+        }
+      }
+    };
+  }
+
+  /// Completes once another node has all that was listed so far, or none could be reached. A
+  /// message is acknowledged only then, so that this node's death does not hide it. Never fails.
+  public synchronized CompletableFuture<Void> copied() {
+    return lastCopy.copy();
+  }
+
+  private synchronized void add(Fault.Subject subject, String message) {
+    long nowMillis = clock.getAsLong();
+    Fault sum = faults.count(new Fault(counter, subject, message, 1, nowMillis, nowMillis));
+    version++;
+    if (onNews != null) {
+      uncopied.keep(sum);
+      lastCopy = hasUncopied ? lastCopy : new CompletableFuture<>();
+      hasUncopied = true;
+      onNews.run();
+    }
+  }
+
+  private static String shown(String text) {
+    String hidden = KEY.matcher(text).replaceAll("[key]");
+    return hidden.codePointCount(0, hidden.length()) <= MOST_CHARS
+        ? hidden
+        : hidden.substring(0, hidden.offsetByCodePoints(0, MOST_CHARS)) + "…";
+  }
+
+  /// From now on `wake` is run whenever there is something to [#copy], and must not block.
+  synchronized void onNews(Runnable wake) {
+    onNews = wake;
+  }
+
+  /// Hands what is new to `sender`, whose answer says when that is on another node. Returns that
+  /// answer, which never fails.
+  CompletableFuture<Void> copy(Function<List<Fault>, CompletableFuture<Void>> sender) {
+    List<Fault> news;
+    CompletableFuture<Void> copy;
+    synchronized (this) {
+      if (!hasUncopied) {
+        return copied();
+      }
+      news = uncopied.newest(null, Faults.MOST).reversed();
+      copy = lastCopy;
+      uncopied = new Faults();
+      hasUncopied = false;
+    }
+    var _ =
+        CompletableFuture.completedFuture(news)
+            .thenCompose(sender)
+            .whenComplete((_, _) -> copy.complete(null));
+    return copy.copy();
+  }
+
+  synchronized void keep(Collection<Fault> copies) {
+    copies.forEach(faults::keep);
+    version++;
+  }
+
+  /// As in [Faults#newest].
+  synchronized List<Fault> newest(@Nullable String operator, int limit) {
+    return faults.newest(operator, limit);
+  }
+
+  /// Drops what is too old, and returns a number that rises with every change.
+  synchronized long tidy() {
+    version += faults.expire(clock.getAsLong()) ? 1 : 0;
+    return version;
+  }
+}
