@@ -4,7 +4,7 @@
 
 # Prints the scene for $EXAMPLE, or nothing if there is none.
 scene() {
-  local name='^(\./)?waypost [a-z]+( [a-z]+)*$'
+  local name='^(\./)?waypost [a-z]+( [a-z][a-z-]*)*$'
   case $EXAMPLE in
     *'mvn '* | npm\ * | comparisons/run\ *) echo in_a_checkout ;;
     GET\ * | PUT\ * | POST\ * | DELETE\ *) echo as_a_request ;;
@@ -89,6 +89,10 @@ as_a_request() {
       ;;
     'POST /v1/positions') body=(--data-binary @FILE) ;;
     'POST /v1/zones') body=(--data-binary @zones.csv) ;;
+    *' /v1/sinks/{id}/'*)
+      path=${path/'{id}'/$(api /v1/sinks -d "{\"url\": \"$WAYPOST_URL/healthz\"}" | jq -r .id)}
+      if [[ $path == */headers ]]; then body=(-d '{"headers": {"X-Api-Key": "3f9c2a"}}'); fi
+      ;;
     'POST /v1/sinks') body=(-d "{\"url\": \"$WAYPOST_URL/healthz\"}") ;;
     'PUT /v1/retention') body=(-d '{"positions_s": 86400}') ;;
   esac

@@ -638,6 +638,39 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Sink" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/sinks/{id}/secret:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/operator"
+    post:
+      operationId: rotateSecret
+      tags: [sinks]
+      summary: Give a webhook a new secret, which only this answer shows
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/SecretChange" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Sink" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/sinks/{id}/headers:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/operator"
+    put:
+      operationId: setHeaders
+      tags: [sinks]
+      summary: Replace all of a webhook's headers
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/HeaderChange" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Sink" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/retention:
     get:
       operationId: getRetention
@@ -1190,6 +1223,7 @@ components:
         url: { type: string }
         batch: { type: integer, format: int64, minimum: 1, maximum: 1000, description: Without it each alert is a request's whole body. }
         concurrency: { type: integer, format: int64, minimum: 1, maximum: 512, description: "Requests open from each node; by default, 32." }
+        headers: { type: object, additionalProperties: { type: string }, description: Sent with each request. Their values are never shown again. }
         brokers: { type: string }
         topic: { type: string }
         tls: { type: boolean }
@@ -1213,7 +1247,9 @@ components:
         url: { type: string }
         batch: { type: integer, format: int64 }
         concurrency: { type: integer, format: int64 }
-        secret: { type: string, description: Only when a webhook is added. }
+        secret: { type: string, description: "Only when a webhook is added, or its secret is changed." }
+        old_secret_until: { $ref: "#/components/schemas/Time", description: "Until then, requests are signed with an earlier secret as well." }
+        header_names: { type: array, items: { type: string } }
         brokers: { type: string }
         topic: { type: string }
         types: { type: array, items: { type: string } }
@@ -1234,6 +1270,14 @@ components:
       type: object
       required: [sinks]
       properties: { sinks: { type: array, items: { $ref: "#/components/schemas/Sink" } } }
+    SecretChange:
+      type: object
+      properties:
+        overlap_s: { type: integer, format: int64, minimum: 0, maximum: 2592000, description: "How long the old secret signs as well; by default, a day." }
+    HeaderChange:
+      type: object
+      required: [headers]
+      properties: { headers: { type: object, additionalProperties: { type: string } } }
     Redelivery:
       type: object
       required: [from]

@@ -23,6 +23,10 @@ final class Answers {
     return parse(http.post(path, JSON.writeValueAsString(body)));
   }
 
+  static void put(HttpApi http, String path, Object body) throws IOException {
+    http.send("PUT", path, "application/json", JSON.writeValueAsBytes(body));
+  }
+
   /// Prints an answer of any length as it arrives.
   static void copy(ClusterOptions cluster, String path) throws IOException {
     try (var client = cluster.connect();

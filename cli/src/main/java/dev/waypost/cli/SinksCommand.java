@@ -2,9 +2,11 @@ package dev.waypost.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
+import dev.waypost.model.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,8 +71,13 @@ final class SinksCommand {
           Map.of("types", types, "causes", causes, "zones", zones, "tags", tags, "from", from));
       settings.put("devices", devices);
       try (var client = cluster.connect()) {
-        return Answers.post(
-            client.http(), HttpApi.path("/v1/sinks", "operator", operator.name()), settings);
+        JsonNode added =
+            Answers.post(
+                client.http(), HttpApi.path("/v1/sinks", "operator", operator.name()), settings);
+        System.err.printf(
+            "Added sink %s, for the alerts of operator '%s'.%n",
+            added.required("id").asText(), added.required("operator").asText());
+        return added;
       }
     }
   }
@@ -92,14 +99,17 @@ final class SinksCommand {
                 paramLabel = "N",
                 description = "Keep up to N requests open from each node (default: 32).")
             @Nullable Integer concurrency,
+        @Mixin HeaderFlags headerFlags,
         @Mixin Common common)
         throws IOException {
       Map<String, @Nullable Object> settings = new HashMap<>(Map.of("type", "webhook", "url", url));
       settings.put("batch", batch);
       settings.put("concurrency", concurrency);
-      JsonNode added = common.add(settings);
-      System.err.println("Added sink " + added.required("id").asText() + ".");
-      System.out.println(added.required("secret").asText());
+      Map<String, String> headers = headerFlags.read();
+      if (!headers.isEmpty()) {
+        settings.put("headers", headers);
+      }
+      System.out.println(common.add(settings).required("secret").asText());
     }
 
     @Command(
@@ -169,6 +179,43 @@ final class SinksCommand {
     sink.post("/redeliver", Map.of("from", from));
   }
 
+  @Command(
+      name = "rotate-secret",
+      description = "Give a webhook a new secret, and print it. It is shown only this once.")
+  void rotateSecret(
+      @Mixin One sink,
+      @Option(
+              names = "--overlap",
+              paramLabel = "DURATION",
+              defaultValue = "24h",
+              description = "Sign with the old secret as well for this long. Default: 24h.")
+          Duration overlap)
+      throws IOException {
+    JsonNode changed =
+        sink.post("/secret", Map.of("overlap_s", Math.ceilDiv(overlap.toMillis(), 1000)));
+    JsonNode until = changed.path("old_secret_until");
+    System.err.println(
+        until.isMissingNode()
+            ? "The old secret signs no more."
+            : "The old secret signs as well until " + until.asText() + ".");
+    System.out.println(changed.required("secret").asText());
+  }
+
+  @Command(name = "set-headers", description = "Replace all of a webhook's headers.")
+  void setHeaders(
+      @Mixin One sink,
+      @Mixin HeaderFlags flags,
+      @Option(names = "--none", description = "Remove them.") boolean none)
+      throws IOException {
+    Map<String, String> headers = flags.read();
+    if (headers.isEmpty() != none) {
+      throw new MalformedException("give either some headers or --none");
+    }
+    try (var client = sink.cluster.connect()) {
+      Answers.put(client.http(), sink.path("/headers"), Map.of("headers", headers));
+    }
+  }
+
   /// The sink that a command acts on.
   static final class One {
     @Parameters(paramLabel = "ID", description = "From 'sinks list'.")
@@ -181,9 +228,9 @@ final class SinksCommand {
       return HttpApi.path("/v1/sinks/" + HttpApi.escape(id) + action, "operator", operator.name());
     }
 
-    void post(String action, Map<String, String> body) throws IOException {
+    JsonNode post(String action, Map<String, ?> body) throws IOException {
       try (var client = cluster.connect()) {
-        Answers.post(client.http(), path(action), body);
+        return Answers.post(client.http(), path(action), body);
       }
     }
   }

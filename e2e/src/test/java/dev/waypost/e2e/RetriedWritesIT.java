@@ -173,6 +173,23 @@ class RetriedWritesIT {
   }
 
   @Test
+  void copiesChangeASecretOnceAndShowNoLaterOne() throws Exception {
+    Write addition = sink("secrets");
+    String path = "sinks/" + addition.done().get("id").asText() + "/secret";
+    Write first = write("POST", path, "");
+    JsonNode changed = first.done();
+    assertThat(first.done()).isEqualTo(changed);
+
+    Write second = write("POST", path, "{\"overlap_s\": 0}");
+    JsonNode last = second.done();
+    assertThat(last.get("secret")).isNotEqualTo(changed.get("secret"));
+    assertThat(last.has("old_secret_until")).isFalse();
+    assertThat(first.call().status).isEqualTo(409);
+    assertThat(addition.done().has("secret")).isFalse();
+    assertThat(second.done()).isEqualTo(last);
+  }
+
+  @Test
   void copiesSaveAndRemoveASourceOnce() throws Exception {
     String source =
         "{\"bootstrap_servers\":\"127.0.0.1:%d\",\"topic\":\"t\",\"consumers\":1}"

@@ -102,6 +102,42 @@ class SinksIT {
   }
 
   @Test
+  void aWebhooksTokenAndSecretChangeThroughANodesDeathAndAreNeverShown() throws Exception {
+    try (var cluster =
+            LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3).start().awaitHealthy();
+        var receiver = new WebhookReceiver();
+        var shuttles = new Shuttles(cluster.clientOptions(), 10)) {
+      Shell shell = new Shell(folder.resolve("shell")).use(cluster);
+      shell.write("headers", "Authorization: Bearer s3cret-1\r\n");
+      receiver.token = "Bearer s3cret-1";
+      String options = "webhook %s --batch 50 --header-file headers".formatted(receiver.url());
+      receiver.expect(shell.lines(ADD.formatted(options)).getFirst());
+      await().atMost(Shuttles.PATIENCE).until(() -> receiver.deliveries.distinct() > 0);
+      HttpApi http = shuttles.client().http();
+      String id = JSON.readTree(http.get("/v1/sinks")).at("/sinks/0/id").asText();
+
+      String secret = shell.lines("waypost sinks rotate-secret " + id).getFirst();
+      cluster.node(0).kill();
+      shuttles.awaitProgress();
+      receiver.expect(secret);
+      receiver.token = "Bearer s3cret-2";
+      await().atMost(Shuttles.PATIENCE).until(() -> http.get("/v1/sinks").contains("answered 401"));
+      assertThat(http.get("/v1/sinks"))
+          .contains("Authorization", "old_secret_until")
+          .doesNotContain("s3cret", "whsec_");
+      shell.lines(
+          "waypost sinks set-headers %s --header 'Authorization: Bearer s3cret-2'".formatted(id));
+
+      shuttles.assertNothingLostOrRepeated();
+      receiver.deliveries.assertComeTo(shuttles.readLog("shuttles"));
+      assertThat(receiver.rejected).isEmpty();
+      assertThat(shell.lines("cat ../cluster/*.log"))
+          .isNotEmpty()
+          .noneMatch(line -> line.contains("s3cret"));
+    }
+  }
+
+  @Test
   void aSinkKeepsItsPlaceWhileShardsMoveAndSplit() throws Exception {
     try (var cluster =
             LocalCluster.onFreePorts(folder, 1, 4)

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /// An endpoint on loopback that checks each signature with the reference library.
 final class WebhookReceiver implements AutoCloseable {
@@ -33,7 +35,11 @@ final class WebhookReceiver implements AutoCloseable {
   final LongAccumulator mostAtOnce = new LongAccumulator(Math::max, 0);
   volatile IntSupplier status = () -> 204;
 
-  private final CompletableFuture<String> secret = new CompletableFuture<>();
+  /// If it is set, a request without it as its `Authorization` gets 401.
+  volatile @Nullable String token;
+
+  private final CompletableFuture<?> told = new CompletableFuture<>();
+  private volatile String secret = "";
   private final AtomicInteger open = new AtomicInteger();
   private final HttpServer server;
 
@@ -61,7 +67,8 @@ final class WebhookReceiver implements AutoCloseable {
   }
 
   void expect(String signingSecret) {
-    secret.complete(signingSecret);
+    secret = signingSecret;
+    told.complete(null);
   }
 
   private void receive(HttpExchange exchange) throws IOException {
@@ -69,7 +76,8 @@ final class WebhookReceiver implements AutoCloseable {
       mostAtOnce.accumulate(open.incrementAndGet());
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       verify(body, exchange.getRequestHeaders());
-      int answer = status.getAsInt();
+      String given = exchange.getRequestHeaders().getFirst("Authorization");
+      int answer = token == null || Objects.equals(token, given) ? status.getAsInt() : 401;
       if (answer == HANG_UP || answer / 100 == 2) {
         JsonNode json = JSON.readTree(body);
         (json.has("alerts") ? json.get("alerts").valueStream().toList() : List.of(json))
@@ -84,7 +92,8 @@ final class WebhookReceiver implements AutoCloseable {
 
   private void verify(String body, Map<String, List<String>> headers) {
     try {
-      new Webhook(secret.join()).verify(body, headers);
+      told.join();
+      new Webhook(secret).verify(body, headers);
     } catch (Exception e) {
       rejected.add(e);
     }

@@ -1,7 +1,6 @@
 package dev.waypost.server.sink;
 
 import dev.waypost.cluster.control.Table;
-import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /// Where one operator's alerts go. It has a `webhook` or a `kafka`, not both.
@@ -20,10 +19,6 @@ record Sink(
     @Nullable String pausedBecause) {
   static final Table<Sink> TABLE = new Table<>("sinks", Sink.class);
 
-  /// @param batch the most alerts in one request, or 0 for each alone as the whole body
-  /// @param concurrency the most requests that one node has open
-  record Webhook(URI url, String secret, int batch, int concurrency) {}
-
   /// @param ca PEM certificates to trust, in place of the JVM's
   /// @param sasl `PLAIN`, `SCRAM-SHA-256` or `SCRAM-SHA-512`, with `username` and `password`
   record Kafka(
@@ -37,6 +32,10 @@ record Sink(
 
   Sink paused(@Nullable String because) {
     return new Sink(id, operator, webhook, kafka, filter, from, generation, because);
+  }
+
+  Sink with(Webhook changed) {
+    return new Sink(id, operator, changed, kafka, filter, from, generation, pausedBecause);
   }
 
   Sink redeliveredFrom(String cursor) {

@@ -5,6 +5,7 @@ import io.netty.handler.ipfilter.IpFilterRuleType;
 import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -37,10 +38,21 @@ public final class SinkNetworks {
 
   public static final SinkNetworks PUBLIC_ONLY = new SinkNetworks(List.of());
 
+  @FunctionalInterface
+  interface Names {
+    InetAddress[] lookUp(String host) throws UnknownHostException;
+  }
+
   private final List<IpSubnetFilterRule> allowed;
+  private final Names names;
 
   /// Each is a network such as `10.1.0.0/16`, or `loopback`.
   public SinkNetworks(List<String> networks) {
+    this(networks, InetAddress::getAllByName);
+  }
+
+  SinkNetworks(List<String> networks, Names names) {
+    this.names = names;
     allowed =
         rules(
             networks.stream()
@@ -57,9 +69,19 @@ public final class SinkNetworks {
         || NOT_PUBLIC.stream().noneMatch(rule -> rule.matches(socket));
   }
 
-  static String refusal(String host) {
-    return host
-        + " is a private or loopback address; an administrator can allow it with the nodes' --sink-networks";
+  /// Those of a name's addresses that may be called, of which there is at least one.
+  List<InetAddress> addressesOf(String host) throws Backoff.Failure {
+    try {
+      List<InetAddress> addresses = Stream.of(names.lookUp(host)).filter(this::allows).toList();
+      if (addresses.isEmpty()) {
+        throw new Backoff.Failure(
+            host
+                + " is a private or loopback address; an administrator can allow it with the nodes' --sink-networks");
+      }
+      return addresses;
+    } catch (UnknownHostException _) {
+      throw new Backoff.Failure("the name " + host + " does not resolve");
+    }
   }
 
   private static List<IpSubnetFilterRule> rules(Stream<String> networks) {

@@ -6,16 +6,13 @@ import static java.util.Objects.requireNonNullElse;
 import dev.waypost.model.Ids;
 import dev.waypost.server.problem.Problem;
 import java.io.ByteArrayInputStream;
-import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.net.UnknownHostException;
-import java.security.SecureRandom;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,6 +25,7 @@ record SinkRequest(
     @Nullable String url,
     @Nullable Integer batch,
     @Nullable Integer concurrency,
+    @Nullable Map<String, @Nullable String> headers,
     @Nullable String brokers,
     @Nullable String topic,
     @Nullable Boolean tls,
@@ -46,7 +44,6 @@ record SinkRequest(
   private static final int MAX_CONCURRENCY = 512;
   private static final int MAX_URL_LENGTH = 2000;
   private static final int MAX_FILTER_VALUES = 100;
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   boolean isKafka() {
     return switch (requireNonNullElse(type, url != null ? "webhook" : "")) {
@@ -76,7 +73,7 @@ record SinkRequest(
         null);
   }
 
-  private Sink.Webhook webhook(SinkNetworks networks) {
+  private Webhook webhook(SinkNetworks networks) {
     if (Stream.of(brokers, topic, tls, ca, sasl, username, password).anyMatch(Objects::nonNull)) {
       throw Problem.badRequest(
           "brokers, topic, tls, ca, sasl, username and password are for Kafka sinks");
@@ -90,17 +87,15 @@ record SinkRequest(
     }
     URI target = parseUrl(requireNonNullElse(url, "").strip());
     try {
-      if (!networks.allows(InetAddress.getByName(target.getHost()))) {
-        throw Problem.badRequest(SinkNetworks.refusal(target.getHost()));
-      }
-    } catch (UnknownHostException _) {
-      throw Problem.badRequest("the name " + target.getHost() + " does not resolve");
+      var _ = networks.addressesOf(target.getHost());
+    } catch (Backoff.Failure e) {
+      throw Problem.badRequest(String.valueOf(e.getMessage()));
     }
-    return new Sink.Webhook(
-        target,
-        "whsec_" + Base64.getEncoder().encodeToString(randomBytes(32)),
-        requireNonNullElse(batch, 0),
-        requireNonNullElse(concurrency, USUAL_CONCURRENCY));
+    return new Webhook(
+            target,
+            requireNonNullElse(batch, 0),
+            requireNonNullElse(concurrency, USUAL_CONCURRENCY))
+        .withHeaders(WebhookHeaders.checked(requireNonNullElse(headers, Map.of())));
   }
 
   private static URI parseUrl(String text) {
@@ -115,7 +110,7 @@ record SinkRequest(
       }
       if (url.getRawUserInfo() != null) {
         throw Problem.badRequest(
-            "url may not hold a user name or password; check the requests' signatures instead");
+            "url may not hold a user name or password; give an Authorization header instead");
       }
       if (text.length() > MAX_URL_LENGTH) {
         throw Problem.badRequest("url may have " + MAX_URL_LENGTH + " characters at most");
@@ -127,8 +122,8 @@ record SinkRequest(
   }
 
   private Sink.Kafka kafka() {
-    if (url != null || batch != null || concurrency != null) {
-      throw Problem.badRequest("url, batch and concurrency are for webhooks");
+    if (url != null || batch != null || concurrency != null || headers != null) {
+      throw Problem.badRequest("url, batch, concurrency and headers are for webhooks");
     }
     if (brokers == null
         || brokers.length() > MAX_URL_LENGTH
@@ -194,11 +189,5 @@ record SinkRequest(
               + (field.equals("zones") ? "; to pick more, tag them" : ""));
     }
     return values;
-  }
-
-  private static byte[] randomBytes(int count) {
-    byte[] bytes = new byte[count];
-    RANDOM.nextBytes(bytes);
-    return bytes;
   }
 }

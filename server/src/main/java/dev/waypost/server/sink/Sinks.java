@@ -70,6 +70,11 @@ public final class Sinks implements AutoCloseable {
         .collect(toMap(Sink::id, sink -> sink.paused("restored from a backup")));
   }
 
+  /// By the majority of the nodes' clocks.
+  long nowMillis() {
+    return node.catalog().likelyMillis();
+  }
+
   /// The status of an operator's sinks, or of all, by id, from the nodes that answer.
   Map<String, Outlet.Status> statuses(@Nullable String operator) {
     List<CompletableFuture<Statuses>> asked =
@@ -133,7 +138,7 @@ public final class Sinks implements AutoCloseable {
   private Outlet open(Sink sink, long controlVersion) {
     Destination destination =
         sink.webhook() != null
-            ? new WebhookDestination(sink.webhook(), networks, vertx)
+            ? new WebhookDestination(sink.webhook(), networks, vertx, this::nowMillis)
             : new KafkaDestination(Objects.requireNonNull(sink.kafka()));
     return new Outlet(
         sink,
@@ -141,7 +146,7 @@ public final class Sinks implements AutoCloseable {
         destination,
         tags,
         node.registry(),
-        node.catalog()::likelyMillis,
+        this::nowMillis,
         () -> pauseGone(sink));
   }
 

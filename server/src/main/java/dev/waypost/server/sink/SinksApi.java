@@ -3,86 +3,40 @@ package dev.waypost.server.sink;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
-import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
-import java.net.URI;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/// `/v1/sinks`: adding, watching, pausing and removing sinks, and redelivery.
+/// `/v1/sinks`: adding, watching, changing and removing sinks, and redelivery.
 public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks networks) {
   private static final int MAX_PER_OPERATOR = 20;
+  private static final Duration USUAL_OVERLAP = Duration.ofDays(1);
+  private static final Duration LONGEST_OVERLAP = Duration.ofDays(30);
 
   record Redelivery(@Nullable String from) {}
 
-  /// `partial` is there when some shard's owner did not report.
-  record ShownStatus(double lagS, @Nullable String error, @Nullable Boolean partial) {}
+  record SecretChange(@Nullable Long overlapS) {}
 
-  @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  record Shown(
-      String id,
-      String operator,
-      String type,
-      @Nullable URI url,
-      @Nullable Integer batch,
-      @Nullable Integer concurrency,
-      @Nullable String secret,
-      @Nullable String brokers,
-      @Nullable String topic,
-      Set<String> types,
-      Set<String> causes,
-      Set<String> zones,
-      Set<String> tags,
-      Set<String> devices,
-      @Nullable String paused,
-      @Nullable ShownStatus status) {
-    static Shown of(Sink sink, boolean withSecret, Outlet.@Nullable Status status) {
-      Sink.Webhook webhook = sink.webhook();
-      Sink.Kafka kafka = sink.kafka();
-      AlertFilter filter = sink.filter();
-      return new Shown(
-          sink.id(),
-          sink.operator(),
-          webhook != null ? "webhook" : "kafka",
-          webhook != null ? webhook.url() : null,
-          webhook != null && webhook.batch() > 0 ? webhook.batch() : null,
-          webhook != null ? webhook.concurrency() : null,
-          webhook != null && withSecret ? webhook.secret() : null,
-          kafka != null ? kafka.brokers() : null,
-          kafka != null ? kafka.topic() : null,
-          filter.types(),
-          filter.causes(),
-          filter.zones(),
-          filter.tags(),
-          filter.devices(),
-          sink.pausedBecause(),
-          status == null
-              ? null
-              : new ShownStatus(
-                  status.lagSeconds(),
-                  status.error(),
-                  status.slots() < SlotRange.SLOTS ? true : null));
-    }
-  }
+  record HeaderChange(@Nullable Map<String, @Nullable String> headers) {}
 
   public void addTo(Routes routes) {
     routes.add(POST, "/v1/sinks", Scope.MANAGE, this::add);
@@ -100,6 +54,8 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
         Scope.MANAGE,
         call -> change(call, sink -> sink.paused(null)));
     routes.add(POST, "/v1/sinks/:id/redeliver", Scope.MANAGE, this::redeliver);
+    routes.add(POST, "/v1/sinks/:id/secret", Scope.MANAGE, this::changeSecret);
+    routes.add(PUT, "/v1/sinks/:id/headers", Scope.MANAGE, this::replaceHeaders);
   }
 
   private void add(Call call) throws InterruptedException {
@@ -118,11 +74,15 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
             operator,
             readableCursor(operator, requireNonNullElse(request.from(), "now")),
             networks);
+    if (request.headers() != null && !request.headers().isEmpty()) {
+      requireUpgradedCluster();
+    }
     CountedRows.add(
         new RequestControl(control, call), "sinks of " + operator, view -> addition(view, sink));
-    // Another copy of the request may have chosen the secret.
+    // Another copy of the request may have chosen the secret, or a later request changed it.
     Sink saved = control.view().get(Sink.TABLE, sink.id()).orElse(sink);
-    call.header("Cache-Control", "no-store").json(201, Shown.of(saved, true, null));
+    boolean withSecret = saved.webhook() != null && saved.webhook().secretFrom() == null;
+    call.header("Cache-Control", "no-store").json(201, shown(saved, withSecret, null));
   }
 
   private static Change addition(ControlView view, Sink sink) {
@@ -153,14 +113,14 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
             all.stream()
                 .map(
                     sink ->
-                        Shown.of(sink, false, statuses.getOrDefault(sink.id(), Outlet.Status.NONE)))
+                        shown(sink, false, statuses.getOrDefault(sink.id(), Outlet.Status.NONE)))
                 .toList()));
   }
 
   private void show(Call call) {
     Sink sink = find(call);
     call.json(
-        Shown.of(
+        shown(
             sink,
             false,
             sinks.statuses(sink.operator()).getOrDefault(sink.id(), Outlet.Status.NONE)));
@@ -175,12 +135,66 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
     change(call, sink -> sink.redeliveredFrom(cursor));
   }
 
+  private void changeSecret(Call call) {
+    long seconds =
+        requireNonNullElse(call.body(SecretChange.class).overlapS(), USUAL_OVERLAP.toSeconds());
+    if (seconds < 0 || seconds > LONGEST_OVERLAP.toSeconds()) {
+      throw Problem.badRequest(
+          "the overlap must be from 0 to " + LONGEST_OVERLAP.toDays() + " days");
+    }
+    String request = call.id().toString();
+    long now = sinks.nowMillis();
+    updateWebhook(call, webhook -> webhook.withNewSecret(request, now, now + 1000 * seconds));
+    // Another copy of the request may have chosen the secret.
+    Sink saved =
+        control.view().get(Sink.TABLE, call.pathParam("id")).orElseThrow(() -> noSuchSink(call));
+    if (!request.equals(webhookOf(saved).secretFrom())) {
+      throw new Problem(409, "another request has changed the secret since this one did");
+    }
+    call.header("Cache-Control", "no-store").json(shown(saved, true, null));
+  }
+
+  private void replaceHeaders(Call call) {
+    Map<String, @Nullable String> given = call.body(HeaderChange.class).headers();
+    if (given == null) {
+      throw Problem.badRequest("headers must be an object of names and values, which may be empty");
+    }
+    Map<String, String> headers = WebhookHeaders.checked(given);
+    call.json(shown(updateWebhook(call, webhook -> webhook.withHeaders(headers)), false, null));
+  }
+
+  private Sink updateWebhook(Call call, UnaryOperator<Webhook> change) {
+    requireUpgradedCluster();
+    return update(call, sink -> sink.with(change.apply(webhookOf(sink))));
+  }
+
+  private static Webhook webhookOf(Sink sink) {
+    if (sink.webhook() == null) {
+      throw Problem.badRequest("only a webhook has a secret and headers");
+    }
+    return sink.webhook();
+  }
+
+  /// Release 0.3.0 would post without them, and drop them when it paused the sink.
+  private void requireUpgradedCluster() {
+    if (Level.isBeforeV4(control.refresh())) {
+      throw new Problem(
+          409, "a webhook's headers and a change of its secret need release 0.4.0 on every node");
+    }
+  }
+
   private void change(Call call, UnaryOperator<Sink> change) {
-    Sink changed =
-        new RequestControl(control, call)
-            .update(Sink.TABLE, find(call).id(), row -> row.map(change))
-            .orElseThrow(() -> noSuchSink(call));
-    call.json(Shown.of(changed, false, null));
+    call.json(shown(update(call, change), false, null));
+  }
+
+  private Sink update(Call call, UnaryOperator<Sink> change) {
+    return new RequestControl(control, call)
+        .update(Sink.TABLE, find(call).id(), row -> row.map(change))
+        .orElseThrow(() -> noSuchSink(call));
+  }
+
+  private ShownSink shown(Sink sink, boolean withSecret, Outlet.@Nullable Status status) {
+    return ShownSink.of(sink, withSecret, status, sinks.nowMillis());
   }
 
   /// Refuses a cursor that has expired, as the feed does.

@@ -1,51 +1,35 @@
 package dev.waypost.server.sink;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.standardwebhooks.Webhook;
-import com.standardwebhooks.exceptions.EmptyWebhookSecretException;
-import com.standardwebhooks.exceptions.WebhookSigningException;
-import dev.waypost.cluster.peer.Peers;
 import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import io.netty.handler.codec.DateFormatter;
-import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.PoolOptions;
-import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.SocketAddress;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Posts alerts to a URL, signed as Standard Webhooks.
@@ -56,35 +40,19 @@ import org.jspecify.annotations.Nullable;
 final class WebhookDestination implements Destination {
   private static final int REQUESTS_PER_PLACE = 8;
   private static final int MAX_PAGE_ALERTS = 8_000;
-  private static final int TIMEOUT_SECONDS = 15;
-  private static final int MAX_HEADER_BYTES = 64 << 10;
 
-  /// The status has settled the matter. The body is awaited only to keep the connection.
-  private static final int BODY_WAIT_MILLIS = 250;
-
-  private final Sink.Webhook settings;
-  private final SinkNetworks networks;
-  private final Webhook signer;
-  private final HttpClient client;
+  private final Webhook settings;
+  private final LongSupplier clockMillis;
+  private final WebhookConnections connections;
   private final Semaphore places;
 
-  WebhookDestination(Sink.Webhook settings, SinkNetworks networks, Vertx vertx) {
+  /// @param clockMillis the cluster's time, since receivers refuse a request that is minutes out
+  WebhookDestination(
+      Webhook settings, SinkNetworks networks, Vertx vertx, LongSupplier clockMillis) {
     this.settings = settings;
-    this.networks = networks;
+    this.clockMillis = clockMillis;
     places = new Semaphore(settings.concurrency(), true);
-    try {
-      signer = new Webhook(settings.secret());
-    } catch (EmptyWebhookSecretException e) {
-      throw new IllegalArgumentException(e);
-    }
-    client =
-        vertx
-            .httpClientBuilder()
-            .with(
-                new HttpClientOptions().setKeepAliveTimeout(30).setMaxHeaderSize(MAX_HEADER_BYTES))
-            .with(new PoolOptions().setHttp1MaxSize(settings.concurrency()))
-            .withConnectHandler(FinalStatus::install)
-            .build();
+    connections = new WebhookConnections(settings.url(), settings.concurrency(), networks, vertx);
   }
 
   @Override
@@ -170,19 +138,7 @@ final class WebhookDestination implements Destination {
   }
 
   private void post(String id, byte[] body) throws Backoff.Failure, InterruptedException {
-    HttpClientResponse response;
-    Future<HttpClientRequest> request = client.request(signed(options(), id, body));
-    // The answer's body is dropped as it comes, and never shown: it could be anything.
-    Future<HttpClientResponse> answered =
-        request.compose(
-            open -> open.send(Buffer.buffer(body)).compose(WebhookDestination::withoutBody));
-    try {
-      response = await(answered);
-    } finally {
-      if (!answered.succeeded()) {
-        var _ = request.compose(HttpClientRequest::reset);
-      }
-    }
+    HttpClientResponse response = connections.post(headers(id, body), body);
     if (response.statusCode() / 100 != 2) {
       throw new Backoff.Failure(
           "the endpoint answered " + response.statusCode(),
@@ -191,72 +147,31 @@ final class WebhookDestination implements Destination {
     }
   }
 
-  private static Future<HttpClientResponse> withoutBody(HttpClientResponse head) {
-    return head.exceptionHandler(_ -> {})
-        .end()
-        .timeout(BODY_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-        .onFailure(_ -> head.request().reset())
-        .otherwiseEmpty()
-        .map(head);
-  }
-
-  private RequestOptions signed(RequestOptions options, String id, byte[] body) {
-    long now = Instant.now().getEpochSecond();
-    try {
-      return options
-          .putHeader("content-type", "application/json")
-          .putHeader("user-agent", "waypost")
-          .putHeader("webhook-id", id)
-          .putHeader("webhook-timestamp", Long.toString(now))
-          .putHeader("webhook-signature", signer.sign(id, now, new String(body, UTF_8)));
-    } catch (WebhookSigningException e) {
-      throw new IllegalStateException(e);
-    }
-  }
-
-  /// Connects to the very address that was checked, so a name cannot change its meaning in between.
-  /// It is given as a literal, since Vert.x looks up any name that an address carries.
-  private RequestOptions options() throws Backoff.Failure {
-    RequestOptions options =
-        new RequestOptions()
-            .setMethod(HttpMethod.POST)
-            .setAbsoluteURI(settings.url().toASCIIString());
-    InetAddress address;
-    try {
-      address = InetAddress.getByName(settings.url().getHost());
-    } catch (UnknownHostException _) {
-      throw new Backoff.Failure("the name " + settings.url().getHost() + " does not resolve");
-    }
-    if (!networks.allows(address)) {
-      throw new Backoff.Failure(SinkNetworks.refusal(settings.url().getHost()));
-    }
-    return options
-        .setServer(SocketAddress.inetSocketAddress(options.getPort(), address.getHostAddress()))
-        .setFollowRedirects(false)
-        .setConnectTimeout(TimeUnit.SECONDS.toMillis(TIMEOUT_SECONDS - 1));
-  }
-
-  private static <T> T await(Future<T> step) throws Backoff.Failure, InterruptedException {
-    try {
-      return step.toCompletionStage().toCompletableFuture().get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    } catch (ExecutionException e) {
-      throw new Backoff.Failure(Peers.messageOf(e));
-    } catch (TimeoutException _) {
-      throw new Backoff.Failure("the endpoint did not answer within " + TIMEOUT_SECONDS + " s");
-    }
+  private Map<String, String> headers(String id, byte[] body) {
+    long nowMillis = clockMillis.getAsLong();
+    Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    headers.put("content-type", "application/json");
+    headers.put("user-agent", "waypost");
+    headers.putAll(settings.headers());
+    headers.put("webhook-id", id);
+    headers.put("webhook-timestamp", Long.toString(nowMillis / 1000));
+    headers.put("webhook-signature", settings.signatures(id, nowMillis, body));
+    return headers;
   }
 
   @SuppressWarnings("JavaUtilDate") // Netty's parser gives one.
-  private static Duration retryAfter(@Nullable String header) {
+  private Duration retryAfter(@Nullable String header) {
     if (header != null && header.matches("[0-9]{1,9}")) {
       return Duration.ofSeconds(Long.parseLong(header));
     }
     Date date = header == null ? null : DateFormatter.parseHttpDate(header);
-    return date == null ? Duration.ZERO : Duration.between(Instant.now(), date.toInstant());
+    return date == null
+        ? Duration.ZERO
+        : Duration.ofMillis(date.getTime() - clockMillis.getAsLong());
   }
 
   @Override
   public void close() {
-    var _ = client.close();
+    connections.close();
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// These judge addresses and bodies. Nothing here opens a connection or looks up a name.
@@ -64,6 +65,32 @@ class SinkRequestTest {
         .hasMessageContaining("--sink-networks");
   }
 
+  static List<String> wrongHeaders() {
+    return List.of(
+        "\"X-Key\": \"s3cret\\r\\nHost: other\"",
+        "\"X-Key\": \"s3cret\\u0000\"",
+        "\"X-Key\": \"s3cret\u010d\"",
+        "\"X-Key\": null",
+        "\"X-Key\": \" \"",
+        "\"X-Key\": \"" + "s3cret".repeat(1_001) + "\"",
+        "\"X-Key\": \"s3cret\", \"x-key\": \"s3cret\"",
+        "\"Authorization s3cret\": \"x\"",
+        "\"Host\": \"s3cret\"",
+        "\"Transfer-Encoding\": \"s3cret\"",
+        "\"Webhook-Signature\": \"s3cret\"");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("wrongHeaders")
+  void aHeaderThatIsNotSafeIsRefusedWithoutItsValue(String members) throws Exception {
+    SinkRequest request =
+        Json.MAPPER.readValue(
+            "{\"url\": \"http://127.0.0.1/\", \"headers\": {" + members + "}}", SinkRequest.class);
+    assertThatThrownBy(() -> request.toSink("id", "acme", "start", LOOPBACK))
+        .hasMessageContaining("header")
+        .hasMessageNotContaining("s3cret");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -79,6 +106,7 @@ class SinkRequestTest {
           {"url": "http://127.0.0.1/", "zones": [null]}                     | is empty
           {"url": "http://127.0.0.1/", "topic": "t"}                        | for Kafka sinks
           {"url": "http://127.0.0.1/", "concurrency": 0}                    | concurrency must be
+          {"type": "kafka", "headers": {}}                                  | for webhooks
           {"type": "kafka", "brokers": "b", "topic": "t"}                   | host:9092
           {"type": "kafka", "brokers": "b:1", "topic": "a b"}               | topic must be
           {"type": "kafka", "brokers": "b:1", "topic": "t", "sasl": "PLAIN"} | go together

@@ -68,11 +68,10 @@ class WebhookAnswersTest {
                         }))
             .listen(0, "127.0.0.1")
             .await();
-    var settings =
-        new Sink.Webhook(
-            URI.create("http://127.0.0.1:" + receiver.actualPort()), "whsec_c2VjcmV0", 0, 1);
+    var settings = new Webhook(URI.create("http://127.0.0.1:" + receiver.actualPort()), 0, 1);
     try (var sink =
-        new WebhookDestination(settings, new SinkNetworks(List.of("loopback")), vertx)) {
+        new WebhookDestination(
+            settings, new SinkNetworks(List.of("loopback")), vertx, System::currentTimeMillis)) {
       sink.deliver(
           List.of(ALERT, ALERT, ALERT),
           failure -> {
@@ -96,14 +95,14 @@ class WebhookAnswersTest {
                 })
             .listen(0, "127.0.0.1")
             .await();
-    var settings =
-        new Sink.Webhook(
-            URI.create("http://127.0.0.1:" + receiver.actualPort()), "whsec_c2VjcmV0", 0, 1);
+    var settings = new Webhook(URI.create("http://127.0.0.1:" + receiver.actualPort()), 0, 1);
     var other =
         new Alert(
             Alert.Type.ENTER, "acme", "bus", "depot", 1, "f", 0, 1, 1, 0, 1, 1, 0, 0, 0, 0, 0);
     var refusal = new CountDownLatch(1);
-    try (var sink = new WebhookDestination(settings, new SinkNetworks(List.of("loopback")), vertx);
+    try (var sink =
+            new WebhookDestination(
+                settings, new SinkNetworks(List.of("loopback")), vertx, System::currentTimeMillis);
         var lanes = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         var _ = lanes.submit(delivery(sink, ALERT, _ -> refusal.countDown()));
@@ -130,14 +129,16 @@ class WebhookAnswersTest {
                 })
             .listen(0, "127.0.0.1")
             .await();
-    var settings =
-        new Sink.Webhook(
-            URI.create("http://localhost:" + receiver.actualPort()), "whsec_c2VjcmV0", 0, 1);
+    var settings = new Webhook(URI.create("http://localhost:" + receiver.actualPort()), 0, 1);
     var secondAnswer =
         new AddressResolverOptions().setHostsValue(Buffer.buffer("127.0.0.2 localhost"));
     Vertx misled = Vertx.vertx(new VertxOptions().setAddressResolverOptions(secondAnswer));
     try (var sink =
-        new WebhookDestination(settings, new SinkNetworks(List.of("127.0.0.1/32")), misled)) {
+        new WebhookDestination(
+            settings,
+            new SinkNetworks(List.of("127.0.0.1/32")),
+            misled,
+            System::currentTimeMillis)) {
       sink.deliver(
           List.of(ALERT),
           failure -> {

@@ -1,0 +1,145 @@
+package dev.waypost.server.sink;
+
+import dev.waypost.cluster.peer.Peers;
+import io.netty.handler.codec.TooLongFrameException;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.SocketAddress;
+import java.net.InetAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/// Makes single tries at posting to a URL, by whichever allowed address of its name works.
+///
+/// A try goes on to the next address if it cannot connect. Once it has sent its request it has had
+/// its turn, since the receiver may have acted on it; if that fails, the next try starts at the
+/// next address.
+final class WebhookConnections implements AutoCloseable {
+  private static final int TIMEOUT_SECONDS = 15;
+  private static final int CONNECT_SECONDS = TIMEOUT_SECONDS - 1;
+
+  /// For each of several addresses. It lets TCP send its first packet three times.
+  private static final int SHARED_CONNECT_SECONDS = 4;
+
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
+  /// The status has settled the matter. The body is awaited only to keep the connection.
+  private static final int BODY_WAIT_MILLIS = 250;
+
+  private final URI url;
+  private final SinkNetworks networks;
+  private final HttpClient client;
+  private volatile @Nullable InetAddress preferred;
+
+  WebhookConnections(URI url, int most, SinkNetworks networks, Vertx vertx) {
+    this.url = url;
+    this.networks = networks;
+    client =
+        vertx
+            .httpClientBuilder()
+            .with(
+                new HttpClientOptions().setKeepAliveTimeout(30).setMaxHeaderSize(MAX_HEADER_BYTES))
+            .with(new PoolOptions().setHttp1MaxSize(most))
+            .withConnectHandler(FinalStatus::install)
+            .build();
+  }
+
+  /// Returns the head of the answer. Its body is dropped as it comes, and never shown: it could be
+  /// anything.
+  HttpClientResponse post(Map<String, String> headers, byte[] body)
+      throws Backoff.Failure, InterruptedException {
+    List<InetAddress> addresses = new ArrayList<>(networks.addressesOf(url.getHost()));
+    Collections.rotate(addresses, -Math.max(0, addresses.indexOf(preferred)));
+    int connectSeconds = addresses.size() > 1 ? SHARED_CONNECT_SECONDS : CONNECT_SECONDS;
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+    for (int i = 0; ; i++) {
+      InetAddress address = addresses.get(i);
+      Future<HttpClientRequest> request = client.request(options(address, headers, connectSeconds));
+      boolean taken = false;
+      try {
+        HttpClientResponse answer = exchange(request, body, endNanos);
+        taken = answer.statusCode() / 100 == 2;
+        return answer;
+      } catch (Backoff.Failure failure) {
+        boolean hasTime = endNanos - System.nanoTime() > TimeUnit.SECONDS.toNanos(connectSeconds);
+        if (!request.failed() || i + 1 == addresses.size() || !hasTime) {
+          throw failure;
+        }
+      } finally {
+        preferred = taken ? address : addresses.get((i + 1) % addresses.size());
+      }
+    }
+  }
+
+  /// Connects to the very address that was checked, so a name cannot change its meaning in between.
+  /// It is given as a literal, since Vert.x looks up any name that an address carries.
+  private RequestOptions options(
+      InetAddress address, Map<String, String> headers, int connectSeconds) {
+    var options =
+        new RequestOptions().setMethod(HttpMethod.POST).setAbsoluteURI(url.toASCIIString());
+    headers.forEach(options::putHeader);
+    return options
+        .setServer(SocketAddress.inetSocketAddress(options.getPort(), address.getHostAddress()))
+        .setFollowRedirects(false)
+        .setConnectTimeout(TimeUnit.SECONDS.toMillis(connectSeconds));
+  }
+
+  private static HttpClientResponse exchange(
+      Future<HttpClientRequest> request, byte[] body, long endNanos)
+      throws Backoff.Failure, InterruptedException {
+    Future<HttpClientResponse> answered =
+        request.compose(
+            open -> open.send(Buffer.buffer(body)).compose(WebhookConnections::withoutBody));
+    try {
+      return answered
+          .toCompletionStage()
+          .toCompletableFuture()
+          .get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw new Backoff.Failure(describe(e));
+    } catch (TimeoutException _) {
+      throw new Backoff.Failure("the endpoint did not answer within " + TIMEOUT_SECONDS + " s");
+    } finally {
+      if (!answered.succeeded()) {
+        var _ = request.compose(HttpClientRequest::reset);
+      }
+    }
+  }
+
+  /// The decoder's own words quote the answer, which may echo a secret header.
+  private static String describe(ExecutionException failure) {
+    return failure.getCause() instanceof IllegalArgumentException
+            || failure.getCause() instanceof TooLongFrameException
+        ? "the endpoint's answer is not well-formed HTTP"
+        : Peers.messageOf(failure);
+  }
+
+  private static Future<HttpClientResponse> withoutBody(HttpClientResponse head) {
+    return head.exceptionHandler(_ -> {})
+        .end()
+        .timeout(BODY_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+        .onFailure(_ -> head.request().reset())
+        .otherwiseEmpty()
+        .map(head);
+  }
+
+  @Override
+  public void close() {
+    var _ = client.close();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.waypost.server.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.model.Alert;
+import io.vertx.core.MultiMap;
+import io.vertx.core.Vertx;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/// Where a webhook's requests go, and what they carry. Every address is one of the test's own
+/// sockets.
+@Timeout(60)
+class WebhookRequestsTest {
+  private static final long NOW_MILLIS = 1_700_000_000_000L;
+  private static final Alert ALERT =
+      new Alert(Alert.Type.ENTER, "acme", "van", "depot", 1, "e", 0, 1, 1, 0, 1, 1, 0, 0, 0, 0, 0);
+
+  private final Vertx vertx = Vertx.vertx();
+  private final List<String> called = new CopyOnWriteArrayList<>();
+  private final List<MultiMap> heads = new CopyOnWriteArrayList<>();
+  private final List<String> failures = new ArrayList<>();
+  private final int port = listen("127.0.0.1", 0, 204);
+  private final Webhook webhook = new Webhook(URI.create("http://hooks.test:" + port), 0, 1);
+
+  @AfterEach
+  void close() {
+    vertx.close().await();
+  }
+
+  @Test
+  void anAddressThatIsDownCostsNoTry() throws Exception {
+    try (var refusing = new Socket()) {
+      refusing.bind(new InetSocketAddress("127.0.0.2", port));
+      deliver(webhook, networks("loopback", "127.0.0.2", "127.0.0.1"), 1);
+    }
+    assertThat(called).containsExactly("127.0.0.1");
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void theNextTryGoesElsewhereAndStaysWhereItIsTaken() throws Exception {
+    listen("127.0.0.2", port, 502);
+    deliver(webhook, networks("loopback", "127.0.0.2", "127.0.0.1"), 2);
+    assertThat(called).containsExactly("127.0.0.2", "127.0.0.1", "127.0.0.1");
+  }
+
+  @Test
+  void anAddressThatIsNotAllowedIsNeverTheNext() throws Exception {
+    listen("127.0.0.2", port, 502);
+    listen("127.0.0.3", port, 204);
+    deliver(
+        webhook,
+        networks("127.0.0.0/31,127.0.0.2/32", "127.0.0.3", "127.0.0.2", "127.0.0.3", "127.0.0.1"),
+        1);
+    assertThat(called).containsExactly("127.0.0.2", "127.0.0.1");
+  }
+
+  @Test
+  void aRequestHasItsOwnersHeadersAndTheClustersTime() throws Exception {
+    deliver(
+        webhook.withHeaders(Map.of("Authorization", "Bearer s3cret", "User-Agent", "ours")),
+        networks("loopback", "127.0.0.1"),
+        1);
+    MultiMap head = heads.getFirst();
+    assertThat(head.get("authorization")).isEqualTo("Bearer s3cret");
+    assertThat(head.getAll("user-agent")).containsExactly("ours");
+    assertThat(head.get("webhook-timestamp")).isEqualTo("1700000000");
+  }
+
+  @Test
+  void aBrokenAnswerThatEchoesAHeaderIsNotQuoted() {
+    vertx
+        .createNetServer()
+        .connectHandler(socket -> socket.handler(_ -> socket.write("s3cret is wrong\r\n\r\n")))
+        .listen(port, "127.0.0.2")
+        .await();
+    try (var connections =
+        new WebhookConnections(webhook.url(), 1, networks("loopback", "127.0.0.2"), vertx)) {
+      assertThatThrownBy(() -> connections.post(Map.of("X-Key", "s3cret"), new byte[1]))
+          .hasMessage("the endpoint's answer is not well-formed HTTP");
+    }
+  }
+
+  @Test
+  void earlierSecretsSignUntilTheirOverlapEnds() throws Exception {
+    Webhook second = webhook.withNewSecret("a", 0, 10_000);
+    Webhook third = second.withNewSecret("b", 1_000, 20_000);
+    Webhook last = third.withNewSecret("c", 2_000, 2_000);
+
+    assertThat(second.withNewSecret("a", 500, 10_500)).as("after a copy").isEqualTo(second);
+    assertSignedBy(third, 9_999, third, second, webhook);
+    assertSignedBy(third, 10_000, third, second);
+    assertSignedBy(third, 20_000, third);
+    assertSignedBy(last, 2_000, last);
+  }
+
+  private static void assertSignedBy(Webhook signer, long millis, Webhook... owners)
+      throws Exception {
+    List<String> expected = new ArrayList<>();
+    for (Webhook owner : owners) {
+      expected.add(
+          new com.standardwebhooks.Webhook(owner.secret()).sign("id", millis / 1000, "{}"));
+    }
+    assertThat(signer.signatures("id", millis, "{}".getBytes(UTF_8)))
+        .isEqualTo(String.join(" ", expected));
+  }
+
+  private int listen(String address, int wantedPort, int status) {
+    return vertx
+        .createHttpServer()
+        .requestHandler(
+            request -> {
+              called.add(address);
+              heads.add(request.headers());
+              request.response().setStatusCode(status).end();
+            })
+        .listen(wantedPort, address)
+        .await()
+        .actualPort();
+  }
+
+  private static SinkNetworks networks(String allowed, String... addresses) {
+    return new SinkNetworks(
+        List.of(allowed.split(",", -1)),
+        _ -> Stream.of(addresses).map(InetAddress::ofLiteral).toArray(InetAddress[]::new));
+  }
+
+  private void deliver(Webhook settings, SinkNetworks networks, int alerts) throws Exception {
+    try (var sink = new WebhookDestination(settings, networks, vertx, () -> NOW_MILLIS)) {
+      for (int i = 0; i < alerts; i++) {
+        sink.deliver(List.of(ALERT), failure -> failures.add(failure.getMessage()));
+      }
+    }
+  }
+}
