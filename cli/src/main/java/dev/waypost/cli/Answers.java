@@ -27,15 +27,21 @@ final class Answers {
     http.send("PUT", path, "application/json", JSON.writeValueAsBytes(body));
   }
 
-  /// Prints an answer of any length as it arrives.
-  static void copy(ClusterOptions cluster, String path) throws IOException {
+  /// Prints an answer of any length as it arrives, and returns whether it has more than one line,
+  /// which for CSV means any rows.
+  static boolean copy(ClusterOptions cluster, String path) throws IOException {
     try (var client = cluster.connect();
         InputStream in = client.http().stream(path, Answers::warnOfLoss);
         OutputStream out = Output.open()) {
       byte[] chunk = new byte[1 << 16];
+      int lines = 0;
       for (int count = read(in, chunk); count >= 0; count = read(in, chunk)) {
         out.write(chunk, 0, count);
+        for (int i = 0; i < count && lines < 2; i++) {
+          lines += chunk[i] == '\n' ? 1 : 0;
+        }
       }
+      return lines > 1;
     }
   }
 

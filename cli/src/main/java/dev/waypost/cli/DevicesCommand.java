@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
 final class DevicesCommand {
   @Command(description = "Print each device's last place as a line of JSON.")
   void list(@Mixin OperatorOption operator, @Mixin ClusterOptions cluster) throws IOException {
+    boolean any = false;
     try (var client = cluster.connect();
         OutputStream out = Output.open()) {
       String cursor = null;
@@ -25,9 +26,13 @@ final class DevicesCommand {
         JsonNode page = Answers.parse(client.http().get(path));
         for (JsonNode device : page.required("devices")) {
           out.write((device + "\n").getBytes(UTF_8));
+          any = true;
         }
         cursor = page.path("next").textValue();
       } while (cursor != null);
+    }
+    if (!any) {
+      operator.explainNothingFound(cluster);
     }
   }
 

@@ -21,8 +21,7 @@ final class PositionsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Answers.copy(
-        cluster,
+    String path =
         HttpApi.path(
             "/v1/positions",
             "operator",
@@ -36,7 +35,11 @@ final class PositionsCommand implements Callable<Integer> {
             "partial",
             period.partial(),
             "history",
-            "true"));
+            "true");
+    // With no device, the admin key reads every operator's.
+    if (!Answers.copy(cluster, path) && device != null) {
+      operator.explainNothingFound(cluster);
+    }
     return 0;
   }
 }

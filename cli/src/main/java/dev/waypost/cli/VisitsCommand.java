@@ -77,8 +77,10 @@ final class VisitsCommand implements Callable<Integer> {
             period.resolve(exitedTo, "--exited-to"),
             "min_dwell_s",
             minDwell == null ? null : Long.toString(Math.ceilDiv(minDwell.toMillis(), 1000)));
-    Answers.copy(
-        cluster, path + tags.stream().map(tag -> "&tag=" + HttpApi.escape(tag)).collect(joining()));
+    path += tags.stream().map(tag -> "&tag=" + HttpApi.escape(tag)).collect(joining());
+    if (!Answers.copy(cluster, path)) {
+      operator.explainNothingFound(cluster);
+    }
     return 0;
   }
 

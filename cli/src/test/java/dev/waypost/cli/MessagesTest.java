@@ -27,7 +27,7 @@ class MessagesTest {
           replay --zones DIR/pins.csv --radius 9 --positions DIR/pins.csv | 1 | --column device=NAME
           replay --zones DIR/pins.csv --radius 9 --positions DIR/empty | 1 | empty: it holds no positions
           replay --zones a --positions b --timezone Mars        | 2 | is not a time zone
-          visits --from 2027-13-01                              | 1 | --from "2027-13-01T00:00" is not a time
+          visits --from 2027-13-01                              | 1 | --from "2027-13-01" is not a day
           backup s3://bucket/waypost                            | 2 | is a URL
           alerts --url=                                         | 1 | set WAYPOST_URL
           snd                                                   | 2 | waypost send?

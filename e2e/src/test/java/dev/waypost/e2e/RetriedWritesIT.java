@@ -130,6 +130,32 @@ class RetriedWritesIT {
   }
 
   @Test
+  void aZoneEditThatAQuotaRefusedStaysRefusedAndOneThatWasMadeStaysMade() throws Exception {
+    String limits = "operators/quota/limits";
+    String depot = "zones/depot?operator=quota";
+    Write made = write("PUT", depot, circle(100));
+    JsonNode outcome = made.done();
+    write("DELETE", depot, "").done();
+    write("PATCH", limits, "{\"zones\":0}").done();
+    assertThat(made.done()).isEqualTo(outcome);
+
+    List<Write> refused =
+        List.of(
+            write("PUT", depot, circle(200)),
+            write("POST", "zones?operator=quota", "id,lat,lon,radius_m\ndepot,52,21,200"));
+    for (Write each : refused) {
+      assertThat(each.call().status).isEqualTo(403);
+    }
+    write("PATCH", limits, "{\"zones\":5}").done();
+    write("PUT", depot, circle(300)).done();
+    for (Write each : refused) {
+      Answer copy = each.call();
+      assertThat(copy.status + " " + copy.body.path("limit").asText()).isEqualTo("403 zones");
+    }
+    assertThat(get(depot).at("/properties/radius_m").asInt()).isEqualTo(300);
+  }
+
+  @Test
   void aLateCopyUndoesNoSetting() throws Exception {
     // The second of each has nothing to change when it first comes.
     List<Write> earlier = new ArrayList<>();

@@ -130,7 +130,7 @@ public final class Server implements AutoCloseable {
     alerts.addTo(routes);
     new ZonesApi(edits, node.shares().readers(), node.stateFolder()).addTo(routes);
     zoneUploads = new ZoneUploads(node.catalog(), node.shares(), node.usage());
-    new ZoneEditsApi(edits, zoneUploads).addTo(routes);
+    new ZoneEditsApi(edits, zoneUploads, node.control()).addTo(routes);
     new EditsApi(edits, node.queries()).addTo(routes);
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
     new HistoryApi(node.queries(), edits, node.shares().readers(), node.stateFolder())

@@ -135,7 +135,7 @@ public final class FieldNames<F extends Enum<F> & FieldNames.Field> {
   }
 
   /// Only the letters and digits, in lower case.
-  private static String fold(String name) {
+  public static String fold(String name) {
     StringBuilder folded = new StringBuilder();
     for (int i = 0; i < name.length(); i++) {
       if (Character.isLetterOrDigit(name.charAt(i))) {

@@ -4,7 +4,10 @@ import static dev.waypost.formats.FormatException.quote;
 
 import dev.waypost.formats.FormatException;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,13 +47,22 @@ public record Times(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
     return IsoTime.format(millis);
   }
 
-  /// As [#millis(String, String)], but a day such as `2027-01-05` stands for its start.
+  /// As [#millis(String, String)], but a day such as `2027-01-05` stands for its first moment, also
+  /// where a change of clocks skips or repeats its midnight.
   public long boundMillis(String text, String name) {
     Matcher digits = DAY.matcher(text);
     String day = digits.matches() ? digits.replaceFirst("$1-$2-$3") : text;
-    return day.matches("\\d{4}-\\d\\d-\\d\\d")
-        ? millis(day + "T00:00" + (zone == null ? "Z" : ""), name)
-        : typedMillis(Slice.of(text).trim(), name);
+    if (!day.matches("\\d{4}-\\d\\d-\\d\\d")) {
+      return typedMillis(Slice.of(text).trim(), name);
+    }
+    try {
+      return LocalDate.parse(day)
+          .atStartOfDay(zone == null ? ZoneOffset.UTC : zone)
+          .toInstant()
+          .toEpochMilli();
+    } catch (DateTimeParseException _) {
+      throw new FormatException(name + " " + quote(text) + " is not a day such as 2027-01-05");
+    }
   }
 
   /// For a time in a file or a flag, where a number may be a date written as digits.

@@ -54,6 +54,7 @@ public final class ZoneReader implements Closeable {
   private final ZoneOptions options;
   private final Consumer<String> warnings;
   private final FieldNames<ZoneField> names;
+  private final MisspeltRules misspelt;
   private final ZoneDraft.Source source;
   private final ZoneIds ids = new ZoneIds();
 
@@ -63,6 +64,7 @@ public final class ZoneReader implements Closeable {
     this.options = options;
     this.warnings = warnings;
     names = ZoneField.NAMES.with(options.properties());
+    misspelt = new MisspeltRules(names);
     int first = text.skipBlanks();
     if (first == '<') {
       source = new KmlDrafts(text, warnings);
@@ -177,6 +179,11 @@ public final class ZoneReader implements Closeable {
     Reading(ZoneDraft draft) {
       this.draft = draft;
       properties = new ZoneProperties(draft, names, options);
+      draft
+          .properties
+          .fieldNames()
+          .forEachRemaining(
+              name -> misspelt.check(name, rule -> properties.text(rule) != null, notes::add));
       // An export has each id as it is stored.
       ZoneSpelling spelling =
           draft.revision > 0 && options.spelling().equals(ZoneSpelling.USUAL)

@@ -10,6 +10,9 @@ import dev.waypost.catalog.SavedZone;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.RefusedEditException;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.Zone;
@@ -21,55 +24,96 @@ import dev.waypost.server.problem.Problem;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/zones`: saving and deleting zones.
-public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
+public record ZoneEditsApi(Edits edits, ZoneUploads uploads, Control control) {
 
   private static final Pattern ENTITY_TAG = Pattern.compile("(?:W/)?\"?([0-9]{1,9})\"?");
 
   /// The reason for a 404. That for a 412 is one more than the zone's revision.
   private static final int NO_SUCH_ZONE = 0;
 
+  /// The reason for a 403, less the quota's place in [ZoneQuotas#ALL].
+  private static final int OVER_QUOTA = Integer.MAX_VALUE;
+
+  private interface Edit {
+    /// @param counted false if a copy has been made, so that this one only fetches the outcome
+    void make(Call call, boolean counted);
+  }
+
   /// @param revision the zone's, after an edit of one zone
   record Saved(
       String edit, int changed, int unchanged, @Nullable Integer revision, List<String> warnings) {}
 
   public void addTo(Routes routes) {
-    routes.add(POST, "/v1/zones", Scope.MANAGE, this::saveMany);
+    routes.add(POST, "/v1/zones", Scope.MANAGE, explainingRefusals(this::saveMany));
     routes.add(PUT, "/v1/zones/:id", Scope.MANAGE, explainingRefusals(this::saveOne));
     routes.add(DELETE, "/v1/zones/:id", Scope.MANAGE, explainingRefusals(this::delete));
     routes.add(
-        DELETE, "/v1/zones/:id/pending", Scope.MANAGE, explainingRefusals(this::cancelPending));
+        DELETE,
+        "/v1/zones/:id/pending",
+        Scope.MANAGE,
+        explainingRefusals((call, _) -> cancelPending(call)));
   }
 
-  private static Routes.Endpoint explainingRefusals(Consumer<Call> edit) {
+  private Routes.Endpoint explainingRefusals(Edit edit) {
     return call -> {
       try {
-        edit.accept(call);
+        withinQuotas(call, edit);
       } catch (RefusedEditException e) {
-        throw e.reason() == NO_SUCH_ZONE ? Edits.noSuchZone(call) : mismatch(call, e.reason() - 1);
+        throw explained(call, e.reason());
       }
     };
   }
 
-  private void saveMany(Call call) {
-    try (ZoneUploads.Upload upload = uploads.read(call, options(call))) {
-      answer(call, save(call, upload.zones, null), null, upload.warnings);
+  private void withinQuotas(Call call, Edit edit) {
+    try {
+      edit.make(call, true);
+    } catch (LimitException over) {
+      int quota = ZoneQuotas.placeOf(over.limit());
+      // Release 0.3.0 would take the reason for a revision.
+      if (quota < 0 || !call.mayHaveCopies() || Level.isBeforeV4(control.view())) {
+        throw over;
+      }
+      try {
+        edits.catalog().refuse(call.id(), OVER_QUOTA - quota);
+      } catch (RefusedEditException logged) {
+        throw logged.reason() == OVER_QUOTA - quota ? over : logged;
+      }
+      edit.make(call, false);
     }
   }
 
-  private void saveOne(Call call) {
+  private static RuntimeException explained(Call call, int reason) {
+    if (reason > OVER_QUOTA - ZoneQuotas.ALL.size()) {
+      String limit = ZoneQuotas.ALL.get(OVER_QUOTA - reason).limit().key();
+      return new LimitException(
+          limit,
+          "an earlier try of this edit was refused at the limit '%s'; to make it now, give it a new Idempotency-Key"
+              .formatted(limit),
+          false);
+    }
+    return reason == NO_SUCH_ZONE ? Edits.noSuchZone(call) : mismatch(call, reason - 1);
+  }
+
+  private void saveMany(Call call, boolean counted) {
+    try (ZoneUploads.Upload upload = uploads.read(call, options(call), counted)) {
+      answer(call, save(call, upload.zones, null, counted), null, upload.warnings);
+    }
+  }
+
+  private void saveOne(Call call, boolean counted) {
     try (ZoneUploads.Upload upload =
-        uploads.read(call, options(call).withId(call.pathParam("id")))) {
+        uploads.read(call, options(call).withId(call.pathParam("id")), counted)) {
       if (upload.features != 1 || upload.first == null) {
         throw Problem.badRequest(
             "PUT takes one zone, not %d; POST /v1/zones takes many".formatted(upload.features));
       }
-      editOne(call, upload.first, upload.zones, upload.warnings);
+      editOne(call, upload.first, upload.zones, upload.warnings, counted);
     }
   }
 
@@ -80,13 +124,13 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
   }
 
   /// Deleting what is already deleted succeeds, so that a retry does.
-  private void delete(Call call) {
+  private void delete(Call call, boolean counted) {
     var _ = requireKnown(call, edits.catalog().checked());
     Zone deletion = Zone.deletion(call.operator(), call.pathParam("id"));
     Long effectiveAt = Params.millis(call, "effective_at");
     deletion = effectiveAt == null ? deletion : deletion.withEffectiveAt(effectiveAt);
     StagedZones staged = edits.catalog().stage().addAll(List.of(deletion));
-    editOne(call, deletion, staged, List.of());
+    editOne(call, deletion, staged, List.of(), counted);
   }
 
   /// Saves the revision in force once more, which overrides all that are pending.
@@ -110,18 +154,21 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads) {
         List.of());
   }
 
-  private void editOne(Call call, Zone zone, StagedZones staged, List<String> warnings) {
+  private void editOne(
+      Call call, Zone zone, StagedZones staged, List<String> warnings, boolean counted) {
     Integer expected = expectedRevision(call);
     if (expected != null && edits.catalog().store().saved().mismatch(zone, expected).isPresent()) {
       // So that an edit which must fail takes no disk.
       requireMatch(call, edits.saved(), zone, expected);
     }
-    finish(call, zone, save(call, staged, expected), warnings);
+    finish(call, zone, save(call, staged, expected, counted), warnings);
   }
 
-  private EditOutcome save(Call call, StagedZones staged, @Nullable Integer expected) {
-    return uploads.quotas.withRoom(
-        staged, () -> edits.catalog().edit(call.asker(), staged, expected, EditRules.SCHEDULE));
+  private EditOutcome save(
+      Call call, StagedZones staged, @Nullable Integer expected, boolean counted) {
+    Supplier<EditOutcome> edit =
+        () -> edits.catalog().edit(call.asker(), staged, expected, EditRules.SCHEDULE);
+    return counted ? uploads.quotas.withRoom(staged, edit) : edit.get();
   }
 
   private List<ZoneRevision> requireKnown(Call call, SavedZones saved) {

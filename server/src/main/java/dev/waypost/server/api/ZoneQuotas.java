@@ -28,6 +28,7 @@ final class ZoneQuotas {
     }
   }
 
+  /// The catalog's log names them by their places, so add only at the end.
   static final List<Quota> ALL =
       List.of(
           new Quota(Limit.ZONES, SavedZones::count, Growth::zones),
@@ -43,6 +44,11 @@ final class ZoneQuotas {
   ZoneQuotas(Supplier<SavedZones> saved, OperatorLimits limits) {
     this.saved = saved;
     this.limits = limits;
+  }
+
+  /// The place in [#ALL] of the limit with this key, or -1.
+  static int placeOf(String key) {
+    return ALL.stream().map(quota -> quota.limit().key()).toList().indexOf(key);
   }
 
   /// Throws [LimitException] if the zones would take an operator over a quota.

@@ -14,6 +14,7 @@ import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.formats.zone.ZoneReader;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Causes;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
 import java.io.ByteArrayInputStream;
@@ -80,10 +81,12 @@ public final class ZoneUploads implements AutoCloseable {
 
     @Nullable Zone first;
     private final String payer;
+    private final boolean counted;
     private long heldBytes;
     private long warned;
 
-    private Upload(String payer) {
+    private Upload(String payer, boolean counted) {
+      this.counted = counted;
       this.payer = payer;
     }
 
@@ -148,7 +151,9 @@ public final class ZoneUploads implements AutoCloseable {
             "the zones of one request may take 48 MiB when stored, and the first %d take more; send them in parts, as 'waypost zones import' does"
                 .formatted(zones.count()));
       }
-      quotas.requireRoom(zones);
+      if (counted) {
+        quotas.requireRoom(zones);
+      }
     }
 
     private void warn(String warning) {
@@ -184,7 +189,9 @@ public final class ZoneUploads implements AutoCloseable {
   }
 
   /// Reads the request's body. Blocks.
-  Upload read(Call call, ZoneOptions options) {
+  ///
+  /// @param counted whether its zones must fit their operators' quotas
+  Upload read(Call call, ZoneOptions options, boolean counted) {
     String payer = Objects.requireNonNullElse(call.operatorOrAll(), MemoryBudget.NO_OPERATOR);
     SavedZones saved = catalog.store().saved();
     ZoneOptions spelled =
@@ -193,7 +200,7 @@ public final class ZoneUploads implements AutoCloseable {
                 id == null ? saved.operator(operator).isPresent() : saved.has(operator, id));
     Semaphore turn = turns.get(payer);
     turn.acquireUninterruptibly();
-    Upload upload = new Upload(payer);
+    Upload upload = new Upload(payer, counted);
     try {
       return call.parse(
               () -> {
@@ -204,7 +211,7 @@ public final class ZoneUploads implements AutoCloseable {
           .join();
     } catch (RuntimeException e) {
       upload.close();
-      throw e;
+      throw Causes.unwrap(e) instanceof LimitException over ? over : e;
     } finally {
       turn.release();
     }
