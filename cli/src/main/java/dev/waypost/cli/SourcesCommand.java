@@ -62,7 +62,8 @@ final class SourcesCommand {
     @Option(
         names = "--format",
         paramLabel = "FORMAT",
-        description = "positions (the default), traccar or osmand.")
+        hidden = true) // Records are read by their shape. Scripts may still give it.
+
     private @Nullable String format;
 
     @Option(

@@ -173,6 +173,21 @@ class MqttTest {
   }
 
   @Test
+  void traccarAndOwnTracksAreReadAtTheirDefaultTopics() throws Exception {
+    MqttPublisher bridge = connected(key);
+    String forwarded =
+        "{'position': {'fixTime': 1, 'latitude': 5, 'longitude': 2}, 'device': {'uniqueId': 'van'}}";
+    String phone = "{'_type': 'location', 'tst': 1, 'lat': 5, 'lon': 2}";
+    bridge.write(bridge.publication(1, "positions", forwarded.replace('\'', '"')));
+    bridge.write(bridge.publication(2, "owntracks/jane/phone", phone.replace('\'', '"')));
+    bridge.acknowledged();
+    bridge.acknowledged();
+    assertThat(nodes.shards.saved())
+        .extracting(Position::device)
+        .containsExactlyInAnyOrder("van", "jane/phone");
+  }
+
+  @Test
   void aConnectionThatMixesOperatorsHoldsUpOnlyThose() throws Exception {
     MqttPublisher gateway = connected(nodes.secret.adminKey());
     String header = "operator,device,seq,lat,lon\n";

@@ -16,8 +16,9 @@ final class FlatObjects {
     "null".toCharArray(), "true".toCharArray(), "false".toCharArray()
   };
 
-  /// `quoted` is the name with both its quotes.
-  private record Member(char[] quoted, FieldNames.@Nullable Match<PositionField> match) {}
+  /// @param quoted the name with both its quotes
+  /// @param mark the name, if its value may show the object to be of a [Dialect]
+  private record Member(char[] quoted, FieldNames.@Nullable Match<PositionField> match, @Nullable String mark) {}
 
   private final FieldNames<PositionField> names;
   private final @Nullable Member[] expected = new Member[MAX_MEMBERS];
@@ -46,7 +47,7 @@ final class FlatObjects {
         return false;
       }
       at = afterSpaces(at + member.quoted().length);
-      at = chars[at] == ':' ? readValue(afterSpaces(at + 1), member.match(), row) : FAILED;
+      at = chars[at] == ':' ? readValue(afterSpaces(at + 1), member, row) : FAILED;
       if (at >= end || chars[at] != ',') {
         return at == end;
       }
@@ -64,19 +65,24 @@ final class FlatObjects {
       return null;
     }
     String name = new String(chars, at + 1, after - at - 2);
-    expected[index] = new Member(Arrays.copyOfRange(chars, at, after), names.find(name));
+    expected[index] = new Member(Arrays.copyOfRange(chars, at, after), names.find(name), ForeignMembers.mayMark(name) ? name : null);
     return expected[index];
   }
 
   /// Returns where the next token starts.
   private int readValue(
-      int at, FieldNames.@Nullable Match<PositionField> match, PositionBuilder row) {
+      int at, Member member, PositionBuilder row) {
     char first = chars[at];
     int quotes = first == '"' ? 1 : 0;
     int after = first == '"' ? afterString(at) : first <= '9' ? afterNumber(at) : afterWord(at);
     if (after - at > MAX_TOKEN_CHARS || after == FAILED) {
       return FAILED;
     }
+    if (member.mark() != null
+        && ForeignMembers.marks(member.mark(), value.wrap(chars, at + quotes, after - quotes))) {
+      return FAILED;
+    }
+    FieldNames.Match<PositionField> match = member.match();
     if (match != null && first != 'n') {
       row.set(match.field(), match.rank(), value.wrap(chars, at + quotes, after - quotes));
     }

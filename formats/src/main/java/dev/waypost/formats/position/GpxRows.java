@@ -66,15 +66,19 @@ final class GpxRows implements PositionRows {
         .set(PositionField.LAT, xml.attribute("lat"))
         .set(PositionField.LON, xml.attribute("lon"));
     int depth = xml.depth();
+    String accuracy = null;
+    String hdop = null;
     while (xml.nextBelow(depth)) {
       switch (xml.name()) {
         case "time" -> row.set(PositionField.TIME, zoned(xml.text()));
         case "fix" -> row.set(PositionField.VALID, xml.text());
         case "speed" -> row.set(PositionField.SPEED_MPS, xml.text());
-        case "accuracy" -> row.set(PositionField.ACCURACY_M, xml.text());
+        case "accuracy" -> accuracy = xml.text();
+        case "hdop" -> hdop = xml.text();
         default -> {}
       }
     }
+    row.set(PositionField.ACCURACY_M, Hdop.accuracy(accuracy, hdop));
   }
 
   /// GPX defines its times as UTC, with or without the Z. Some apps write local times all the same.

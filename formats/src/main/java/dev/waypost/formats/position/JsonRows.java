@@ -31,6 +31,7 @@ final class JsonRows implements PositionRows {
   private final FieldNames<PositionField> names;
   private final FieldNames<PositionField> plainNames;
   private final FlatObjects flat;
+  private final ForeignMembers foreign = new ForeignMembers();
   private final Slice view = new Slice();
   private @Nullable JsonParser parser;
   private @Nullable Wrapper wrapper;
@@ -493,7 +494,9 @@ final class JsonRows implements PositionRows {
       throws IOException {
     String fault = null;
     boolean wrapsNothing = false;
+    String nested = null;
     plainDevice = false;
+    foreign.clear();
     FieldNames<PositionField> usable =
         wrapper != null && wrapper.hasPlainDevice() ? plainNames : names;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
@@ -506,11 +509,10 @@ final class JsonRows implements PositionRows {
             return false;
           }
         }
-        json.skipChildren();
         if (name.equals("features")) {
           fault = "this is a GeoJSON collection, which is for zones, not positions";
         } else if (match != null && match.rank() == 0) {
-          fault = match.field().label() + " must be text or a number";
+          nested = match.field().label() + " must be text or a number";
         }
       } else if (match != null && value != JsonToken.VALUE_NULL) {
         char[] chars = json.getTextCharacters();
@@ -521,7 +523,17 @@ final class JsonRows implements PositionRows {
                 && !view.isEmpty()
                 && plainNames.find(name) != null;
       }
+      foreign.take(name, json);
     }
+    Dialect dialect = foreign.dialect(row);
+    try {
+      if (dialect != null && !dialect.read(foreign, row)) {
+        return false;
+      }
+    } catch (FormatException e) {
+      fault = e.getMessage();
+    }
+    fault = fault == null && dialect == null ? nested : fault;
     if (fault != null) {
       refused.accept(refusal(fault));
     }

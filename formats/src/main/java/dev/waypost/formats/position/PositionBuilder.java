@@ -58,6 +58,14 @@ public final class PositionBuilder {
   private boolean replaying;
   private boolean exactId;
 
+  /// A receiver's port that the row gives as its device. Any other name for the device outranks it.
+  private @Nullable String port;
+
+  private boolean portIsRefused;
+
+  /// The device if neither the row nor the options name one.
+  private @Nullable String lastResort;
+
   public PositionBuilder(PositionOptions options) {
     this.options = options;
     times = new RowTimes(options);
@@ -68,6 +76,9 @@ public final class PositionBuilder {
 
   public void clear() {
     used = 0;
+    port = null;
+    portIsRefused = false;
+    lastResort = null;
     Arrays.fill(ranks, UNSET);
   }
 
@@ -77,6 +88,27 @@ public final class PositionBuilder {
       set(field, 0, Slice.of(text));
     }
     return this;
+  }
+
+  PositionBuilder setIfAbsent(PositionField field, @Nullable String text) {
+    return has(field) ? this : set(field, text);
+  }
+
+  void setLastResort(@Nullable String device) {
+    lastResort = device;
+  }
+
+  boolean hasPort() {
+    return port != null;
+  }
+
+  void demoteDeviceToPort() {
+    port = text(PositionField.DEVICE).toString();
+    ranks[PositionField.DEVICE.ordinal()] = UNSET;
+  }
+
+  void refusePortAsDevice() {
+    portIsRefused = true;
   }
 
   /// Keeps the value unless the field has one under a better name. It is trimmed, unless it is an
@@ -95,6 +127,10 @@ public final class PositionBuilder {
     }
     int length = text.length();
     if (length == 0 || rank > ranks[i]) {
+      return;
+    }
+    if (field == PositionField.DEVICE && text.charAt(0) == '/' && text.toString().startsWith("/dev/")) {
+      port = text.toString();
       return;
     }
     if (used + length > chars.length) {
@@ -246,11 +282,7 @@ public final class PositionBuilder {
     } else {
       operatorBytes.raw(defaultOperator);
     }
-    if (!has(PositionField.DEVICE)
-        && !set(PositionField.DEVICE, options.device()).has(PositionField.DEVICE)) {
-      throw new FormatException("device is missing");
-    }
-    Slice device = text(PositionField.DEVICE);
+    Slice device = device();
     Numbers.requireAllDigits(device, "device");
     deviceBytes.clear();
     encode(device, "device", deviceBytes);
@@ -259,6 +291,22 @@ public final class PositionBuilder {
     }
     key.clear();
     DeviceKey.write(key, operatorBytes, deviceBytes);
+  }
+
+  private Slice device() {
+    setIfAbsent(PositionField.DEVICE, options.device()).setIfAbsent(PositionField.DEVICE, lastResort);
+    if (has(PositionField.DEVICE)) {
+      return text(PositionField.DEVICE);
+    }
+    if (port == null) {
+      throw new FormatException("device is missing");
+    }
+    if (portIsRefused) {
+      throw new FormatException(
+          "gpsd's device %s is a receiver's port, which other vehicles share: name the vehicle with the topic positions/DEVICE, a Kafka key, ?device= or --device"
+              .formatted(quote(port)));
+    }
+    return Slice.of(port);
   }
 
   /// Only an id with more than ASCII in it has other spellings.

@@ -1,5 +1,6 @@
 package dev.waypost.formats.value;
 
+import org.jspecify.annotations.Nullable;
 import static dev.waypost.formats.FormatException.quote;
 
 import dev.waypost.formats.FormatException;
@@ -248,5 +249,14 @@ public final class Numbers {
 
   private static FormatException notANumber(CharSequence text, String name) {
     return new FormatException(name + " " + quote(text) + " is not a number");
+  }
+
+  /// For a value that is a help but no need: NaN if it is absent or no number.
+  public static double orNaN(@Nullable String text) {
+    try {
+      return text == null || text.isBlank() ? Double.NaN : measure(Slice.of(text).trim(), "it");
+    } catch (FormatException _) {
+      return Double.NaN;
+    }
   }
 }

@@ -1,5 +1,8 @@
 package dev.waypost.server.message;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.util.Arrays;
+import java.util.regex.Pattern;
 import static dev.waypost.formats.position.PositionField.ACCURACY_M;
 import static dev.waypost.formats.position.PositionField.DEVICE;
 import static dev.waypost.formats.position.PositionField.EPOCH;
@@ -45,6 +48,11 @@ public final class OsmAndJson implements Closeable {
           "/extras/epoch",
           "/extras/valid");
 
+  private static final byte[] LOCATION = "\"location\"".getBytes(US_ASCII);
+
+  /// Beside one of these, a `location` only describes a row.
+  private static final Pattern OWN_ROWS = Pattern.compile("(?i)(gps_?)?lat(itude)?(_?deg(rees)?)?|y|positions?");
+
   /// Parses a message from its start.
   public interface Message {
     JsonParser open() throws IOException;
@@ -86,6 +94,38 @@ public final class OsmAndJson implements Closeable {
     }
   }
 
+  /// Whether a message is an object that has its fixes under `location`, and no `lat` of its own.
+  public static boolean fits(byte[] message) {
+    if (!namesLocation(message)) {
+      return false;
+    }
+    boolean hasFixes = false;
+    try (JsonParser in = Json.MAPPER.createParser(message)) {
+      in.nextToken();
+      for (String name; (name = in.nextFieldName()) != null; in.skipChildren()) {
+        boolean nested = in.nextToken().isStructStart();
+        if (OWN_ROWS.matcher(name).matches()) {
+          return false;
+        }
+        hasFixes |= nested && name.equals("location");
+      }
+    } catch (IOException _) {
+      // The reader of whatever it seems so far says what is wrong.
+    }
+    return hasFixes;
+  }
+
+  /// Spares most messages the parser.
+  private static boolean namesLocation(byte[] message) {
+    for (int at = 0; at + LOCATION.length < message.length; at++) {
+      if (message[at + LOCATION.length - 2] == 'n'
+          && Arrays.equals(message, at, at + LOCATION.length, LOCATION, 0, LOCATION.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /// Throws a 400 if neither the message nor the options name one.
   public void requireDevice() {
     if ((device == null || device.isBlank()) && options.device() == null) {
@@ -120,7 +160,7 @@ public final class OsmAndJson implements Closeable {
           .set(SPEED_MPS, fix.get("/coords/speed"))
           .writeTo(out);
     } catch (MalformedException e) {
-      refused.accept(MessageFormat.causeOf(e));
+      refused.accept(MessageReader.causeOf(e));
     }
     return true;
   }

@@ -1,9 +1,10 @@
 package dev.waypost.server.mqtt;
 
+import dev.waypost.formats.position.OwnTracks;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Caller;
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import dev.waypost.server.message.WayIn;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -51,7 +52,7 @@ final class MqttBatch {
   private final WayIn way;
   private final BitSet malformed = new BitSet();
   private int next;
-  private MessageFormat.@Nullable Reading reading;
+  private @Nullable MessageReader reading;
 
   /// `bytes` is what the publications took on the wire.
   MqttBatch(List<Publication> publications, int bytes, Caller caller, WayIn way) {
@@ -119,7 +120,7 @@ final class MqttBatch {
   }
 
   /// Null if there is nothing to read. A bridge also publishes its own state, under `$SYS`.
-  private MessageFormat.@Nullable Reading open(int index) {
+  private @Nullable MessageReader open(int index) {
     String topic = publications.get(index).topic();
     byte[] payload = publications.get(index).payload();
     Consumer<String> refused =
@@ -129,15 +130,11 @@ final class MqttBatch {
       return null;
     }
     if (payload == null) {
-      refused.accept(MessageFormat.TOO_LARGE);
+      refused.accept(MessageReader.TOO_LARGE);
       return null;
     }
-    Matcher device = DEVICE_TOPIC.matcher(topic);
-    if (device.find()) {
-      return MessageFormat.POSITIONS.open(payload, options.withDevice(device.group(1)), refused);
-    }
-    boolean traccar = topic.equals("traccar") || topic.endsWith("/traccar");
-    return (traccar ? MessageFormat.TRACCAR : MessageFormat.POSITIONS)
-        .open(payload, options, refused);
+    Matcher ours = DEVICE_TOPIC.matcher(topic);
+    String device = ours.find() ? ours.group(1) : OwnTracks.deviceOf(topic);
+    return new MessageReader(payload, options.withDevice(device), refused);
   }
 }

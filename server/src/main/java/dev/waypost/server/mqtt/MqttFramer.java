@@ -2,7 +2,7 @@ package dev.waypost.server.mqtt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// limit, and would send that message again at each connection, ahead of all the others.
 final class MqttFramer extends ChannelInboundHandlerAdapter {
   /// Room for the largest message, with its topic and properties.
-  static final int MAX_PACKET_BYTES = MessageFormat.MAX_MESSAGE_BYTES + (128 << 10);
+  static final int MAX_PACKET_BYTES = MessageReader.MAX_MESSAGE_BYTES + (128 << 10);
 
   /// The socket is read by this much, and a packet that is no longer is read without asking.
   static final int READ_BYTES = 2 << 10;

@@ -8,7 +8,7 @@ import dev.waypost.model.Ids;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import dev.waypost.server.message.WayIn;
 import dev.waypost.server.source.KafkaSource.Trouble;
 import java.time.Duration;
@@ -46,8 +46,7 @@ final class KafkaRecords {
       return; // A tombstone.
     }
     Consumer<String> refused = isNew ? causesOf(record) : _ -> {};
-    MessageFormat.Reading reading =
-        source.format().open(record.value(), options.withDevice(device(record.key())), refused);
+    var reading = new MessageReader(record.value(), options.withDevice(device(record.key())), refused);
     for (boolean more = true; more; ) {
       rows.clear();
       more = reading.fill(rows, PART_BYTES);

@@ -1,7 +1,7 @@
 package dev.waypost.server.source;
 
 import dev.waypost.cluster.control.Table;
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.waypost.server.source;
 
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,7 +32,7 @@ import org.apache.kafka.common.utils.internals.CloseableIterator;
 /// fields of it, to put its own reader round each batch that is fetched.
 final class KafkaUnpacking {
   /// Leaves room for a key and headers beside the largest message.
-  private static final int MAX_RECORD_BYTES = 2 * MessageFormat.MAX_MESSAGE_BYTES;
+  private static final int MAX_RECORD_BYTES = 2 * MessageReader.MAX_MESSAGE_BYTES;
 
   /// We read none, and two bytes of header are fifty on the heap.
   private static final int MAX_KEPT_HEADERS = 100;
@@ -119,7 +119,7 @@ final class KafkaUnpacking {
         if (bytes > MAX_RECORD_BYTES) {
           return standIn(
               DefaultRecord.readPartiallyFrom(in, offset, time, sequence, null, bytes),
-              new SimpleRecord(new byte[MessageFormat.MAX_MESSAGE_BYTES + 1]));
+              new SimpleRecord(new byte[MessageReader.MAX_MESSAGE_BYTES + 1]));
         }
         Record record = DefaultRecord.readFrom(in, offset, time, sequence, null, bytes);
         return record.headers().length <= MAX_KEPT_HEADERS

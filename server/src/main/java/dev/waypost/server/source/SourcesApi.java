@@ -13,7 +13,7 @@ import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.server.source.KafkaGaps.Losses;
 import dev.waypost.server.source.KafkaGaps.Origin;

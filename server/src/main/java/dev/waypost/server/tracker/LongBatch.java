@@ -9,7 +9,7 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import dev.waypost.server.message.OsmAndJson;
 import dev.waypost.server.message.WayIn;
 import dev.waypost.server.problem.Problem;
@@ -44,7 +44,7 @@ record LongBatch(Ingest ingest, WayIn way, Call call) {
       fixes.requireDevice();
       return saveAll(fixes);
     } catch (MalformedException e) {
-      refused.accept(MessageFormat.causeOf(e));
+      refused.accept(MessageReader.causeOf(e));
       return 0;
     } catch (StreamConstraintsException _) {
       throw new Problem(413, "a name or value in this batch is too long, or too deeply nested");

@@ -1,5 +1,7 @@
 package dev.waypost.server.tracker;
 
+import dev.waypost.formats.position.Hdop;
+import dev.waypost.formats.value.Numbers;
 import static dev.waypost.formats.position.PositionField.ACCURACY_M;
 import static dev.waypost.formats.position.PositionField.DEVICE;
 import static dev.waypost.formats.position.PositionField.EPOCH;
@@ -38,6 +40,12 @@ final class OsmAndQuery {
       Pattern.compile(
           "(?i)((?:\\d:\\d\\d|[T ]\\d{6})(?:[.,]\\d{1,9})?(?: ?[AP]M)?(?: ?(?:UTC|GMT))? ?) (?=\\d)");
 
+  private static final Pattern MILLIS = Pattern.compile("\\d{13}");
+
+  /// As GPSLogger writes a `time`. Other senders' may be a time of day, or the time since a start.
+  private static final Pattern DATED =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]{8,}(Z|[-+ ]\\d\\d:\\d\\d)|1\\d{9}(\\d{3})?");
+
   private final Map<String, String> parameters = new HashMap<>();
 
   OsmAndQuery(@Nullable String query, String form) {
@@ -54,30 +62,71 @@ final class OsmAndQuery {
       throw Problem.badRequest("name the device with id=");
     }
     String[] location = parameters.getOrDefault("location", "").split(",", -1);
-    boolean unordered = !parameters.containsKey("timestamp") && !parameters.containsKey("seq");
+    String time = timestamp();
+    boolean unordered = time == null && !parameters.containsKey("seq");
     new PositionBuilder(options.withTimes(IN_UTC))
         .set(DEVICE, device())
         .set(SEQ, parameters.get("seq"))
         .set(EPOCH, parameters.get("epoch"))
         .set(FLOOR, parameters.get("floor"))
-        .set(TIME, unordered ? Long.toString(nowMillis) : timestamp())
-        .set(LAT, location.length == 2 ? location[0] : parameters.get("lat"))
-        .set(LON, location.length == 2 ? location[1] : parameters.get("lon"))
+        .set(TIME, unordered ? Long.toString(nowMillis) : time)
+        .set(LAT, location.length == 2 ? location[0] : first("lat", "latitude"))
+        .set(LON, location.length == 2 ? location[1] : first("lon", "longitude", "long", "lng"))
         .set(VALID, parameters.get("valid"))
-        .set(ACCURACY_M, parameters.get("accuracy"))
+        .set(ACCURACY_M, accuracy())
+        .set(SPEED_MPS, ifNumber(isGpsLoggersOwnUrl() ? first("spd", "s") : first("spd")))
+        .set(speedIsInMps() ? SPEED_MPS : SPEED_KNOTS, parameters.get("speed"))
         .set(SPEED_MPS, parameters.get("speed_mps"))
+        .set(SPEED_KMH, ifNumber(parameters.get("spd_kph")))
         .set(SPEED_KMH, parameters.get("speed_kmh"))
-        .set(SPEED_KNOTS, parameters.get("speed"))
         .writeTo(out);
   }
 
+  /// GPSLogger's `acc` is in metres. A tracker's is its ignition, which is as small as a true HDOP.
+  private @Nullable String accuracy() {
+    String stated = Hdop.accuracy(first("accuracy", "accuracy_m"), parameters.get("acc"));
+    return Hdop.accuracy(stated, parameters.get("hdop"));
+  }
+
+  /// The protocol's `speed` is in knots, and so is Traccar Client's. Two apps fill it with metres a
+  /// second all the same. OsmAnd shows itself by an `hdop` in place of `accuracy` beside a time in
+  /// milliseconds, and GPSLogger by its own names.
+  private boolean speedIsInMps() {
+    boolean osmAnd =
+        parameters.containsKey("hdop")
+            && !parameters.containsKey("accuracy")
+            && MILLIS.matcher(parameters.getOrDefault("timestamp", "")).matches();
+    return (osmAnd || first("aid", "prov") != null) && !parameters.containsKey("speed_kmh");
+  }
+
+  /// Elsewhere an `s` may be anything.
+  private boolean isGpsLoggersOwnUrl() {
+    return Stream.of("lat", "longitude", "time").allMatch(parameters::containsKey);
+  }
+
+  private @Nullable String first(String... names) {
+    for (String name : names) {
+      if (parameters.containsKey(name)) {
+        return parameters.get(name);
+      }
+    }
+    return null;
+  }
+
+  /// A name that is not the protocol's may have another meaning, and must not cost the fix.
+  private static @Nullable String ifNumber(@Nullable String text) {
+    return Double.isNaN(Numbers.orNaN(text)) ? null : text;
+  }
+
   @Nullable String device() {
-    return parameters.getOrDefault("id", parameters.get("deviceid"));
+    return first("id", "deviceid", "aid");
   }
 
   /// The plus of an offset that was not escaped arrives as a blank.
   private @Nullable String timestamp() {
-    String text = parameters.get("timestamp");
+    String time = parameters.get("time");
+    boolean dated = time != null && DATED.matcher(time).matches();
+    String text = parameters.getOrDefault("timestamp", dated ? time : null);
     return text == null ? null : BLANK_FOR_PLUS.matcher(text).replaceFirst("$1+");
   }
 

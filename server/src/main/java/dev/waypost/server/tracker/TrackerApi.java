@@ -14,7 +14,7 @@ import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.malformed.MalformedList;
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import dev.waypost.server.message.OsmAndJson;
 import dev.waypost.server.message.WayIn;
 import dev.waypost.server.problem.Problem;
@@ -72,7 +72,7 @@ public final class TrackerApi {
       }
     }
     Decoder forwarded =
-        (_, body, options, out, refused) -> MessageFormat.TRACCAR.read(body, options, out, refused);
+        (_, body, options, out, refused) -> new MessageReader(body, options, refused).readAll(out);
     routes.addDirect(
         POST,
         "/v1/traccar",
@@ -96,10 +96,12 @@ public final class TrackerApi {
       PositionWriter out,
       Consumer<String> refused) {
     try {
-      if (isJson(body)) {
+      if (isJson(body) && body.length <= MessageReader.MAX_MESSAGE_BYTES && !OsmAndJson.fits(body)) {
+        new MessageReader(body, withDeviceInUrl(call, options), refused).readAll(out);
+      } else if (isJson(body)) {
         readOsmAndJson(call, body, options, out, refused);
-      } else if (body.length > MessageFormat.MAX_MESSAGE_BYTES) {
-        refused.accept(MessageFormat.TOO_LARGE);
+      } else if (body.length > MessageReader.MAX_MESSAGE_BYTES) {
+        refused.accept(MessageReader.TOO_LARGE);
       } else {
         new OsmAndQuery(call.request().query(), new String(body, UTF_8))
             .writeTo(out, options, ingest.nowMillis());
@@ -107,7 +109,7 @@ public final class TrackerApi {
     } catch (Problem ofSetUp) {
       throw ofSetUp;
     } catch (IOException | RuntimeException e) {
-      refused.accept(MessageFormat.causeOf(e));
+      refused.accept(MessageReader.causeOf(e));
     }
   }
 
@@ -116,7 +118,7 @@ public final class TrackerApi {
     while (at < body.length && Character.isWhitespace(body[at])) {
       at++;
     }
-    return at < body.length && body[at] == '{';
+    return at < body.length && (body[at] == '{' || body[at] == '[');
   }
 
   private static void readOsmAndJson(

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.server.ingest.Credit;
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import dev.waypost.server.source.KafkaPlace.Ledger;
 import dev.waypost.server.source.KafkaPlace.Sender;
 import dev.waypost.testing.KnownBug;
@@ -309,13 +309,11 @@ class KafkaPlaceTest {
 
   private static PositionCursor row(int device) {
     var rows = new PositionWriter(64);
-    MessageFormat.POSITIONS.read(
+    new MessageReader(
         "{\"device\":\"van-%d\",\"seq\":1,\"lat\":1,\"lon\":1}".formatted(device).getBytes(UTF_8),
-        PositionOptions.actingFor("fleet-" + device % 3),
-        rows,
-        cause -> {
+        PositionOptions.actingFor("fleet-" + device % 3), cause -> {
           throw new AssertionError(cause);
-        });
+        }).readAll(rows);
     PositionCursor row = rows.cursor();
     assertThat(row.next()).isTrue();
     return row;

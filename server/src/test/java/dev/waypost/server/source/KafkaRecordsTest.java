@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.server.malformed.MalformedList;
-import dev.waypost.server.message.MessageFormat;
+import dev.waypost.server.message.MessageReader;
 import dev.waypost.server.message.WayIn;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.waypost.server.tracker;
 
+import dev.waypost.model.Position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.formats.position.PositionOptions;
@@ -58,5 +59,27 @@ class OsmAndQueryTest {
     assertThat(row.next()).isTrue();
     assertThat(row.device()).isEqualTo("van");
     assertThat(row.toPosition().seq()).isEqualTo(7);
+  }
+
+  /// The URLs of Traccar Client, OsmAnd, GPSLogger and trackers. Accuracy and speed are in tenths.
+  @ParameterizedTest
+  @CsvSource({
+    "id=van&timestamp=1772352000&lat=52&lon=21&speed=10.0&bearing=9&accuracy=6.0&batt=80, 60, 51",
+    "id=van&lat=52&lon=21&timestamp=1772352000000&hdop=1900.0&altitude=9.0&speed=10.0, 19000, 100",
+    "id=van&lat=52&longitude=21&time=2026-03-01T08%3A00%3A00.000Z&s=10.0, -1, 100",
+    "lat=52&lon=21&acc=24.0&spd_kph=36.0&spd=10.0&timestamp=1772352000&aid=van&hdop=&, 240, 100",
+    "id=van&lat=52&lon=21&timestamp=1772352000&hdop=0.9&speed=10&acc=1&s=9&time=0800, -1, 51",
+    "id=van&lat=52&lon=21&timestamp=1772352000&hdop=120&accuracy=6&spd=fast&acc=on, 60, -1",
+    "id=van&lat=52&lon=21&timestamp=1772352000&hdop=40&accuracy=0.0, 400, -1"
+  })
+  void eachAppsValuesAreReadInTheirOwnUnits(String query, int accuracyDm, int speedDmps) {
+    var out = new PositionWriter();
+    new OsmAndQuery(query, "").writeTo(out, PositionOptions.DEFAULT, 0);
+
+    PositionCursor row = out.cursor();
+    assertThat(row.next()).isTrue();
+    assertThat(row.toPosition())
+        .extracting(Position::device, Position::timeMillis, Position::accuracyDm, Position::speedDmps)
+        .containsExactly("van", 1_772_352_000_000L, accuracyDm, speedDmps);
   }
 }

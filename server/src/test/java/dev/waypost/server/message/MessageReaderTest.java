@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class MessageFormatTest {
+class MessageReaderTest {
   private final PositionWriter rows = new PositionWriter();
   private final List<String> causes = new ArrayList<>();
 
@@ -43,7 +43,6 @@ class MessageFormatTest {
   }
 
   private void read(String message, PositionOptions options) {
-    MessageFormat.POSITIONS.read(
-        message.getBytes(UTF_8), options.withDevice("van"), rows, causes::add);
+    new MessageReader(message.getBytes(UTF_8), options.withDevice("van"), causes::add).readAll(rows);
   }
 }
