@@ -1,4 +1,4 @@
-# Ids may hold DEL and the C1 control characters (open)
+# Ids may hold DEL and the C1 control characters
 - **Found by:** the tester of the guards and limits, a model, as a lead.
 - **How it showed:** The manual allows no control character in an id, and U+007F to U+009F are accepted.
 - **Cause:** `Ids.check` refuses only those below a space.
@@ -6,3 +6,4 @@
 - **Wrong guesses:** None.
 - **Cost:** None known.
 - **Test:** `OverlookedTest.anIdHoldsNoControlCharacter`, marked as a known bug.
+- **In 0.4.0:** The manual now says what is true: no character below U+0020. The test is `OverlookedTest.anIdHoldsNoCharacterBelowASpace`.

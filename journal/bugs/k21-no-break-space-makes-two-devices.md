@@ -1,4 +1,4 @@
-# Open: an id with a no-break space is one device in a file, and another in a message
+# An id with a no-break space is one device in a file, and another in a message
 - **Found by:** the author of the audit, a model.
 - **How it showed:** A device that first came in a CSV file, and then in JSON with the same id, became two.
 - **Cause:** A file's ids get their usual spelling unless the device exists. A program's ids are exact.
@@ -6,3 +6,4 @@
 - **Wrong guesses:** None.
 - **Cost:** None.
 - **Test:** `PositionReaderTest.anIdWithANoBreakSpaceIsOneDeviceInAFileAndInAMessage`, which is expected to fail.
+- **In 0.4.0:** Each respelled id gets a warning that spells out its code points, and `--exact-ids` keeps it. The test is `PositionReaderTest.aNewIdIsRespelledWithAWarningUnlessIdsAreExact`.

@@ -10,3 +10,4 @@
 - **Wrong guesses:** None.
 - **Cost:** None known.
 - **Test:** `MqttTest.aDeviceOverALimitStopsNoOtherOnItsConnection`, marked as a known bug.
+- **In 0.4.0:** The test slept between its two messages, so a slow node could read both together, save the second, and pass. It now sends the second only once the first has been refused, and counts refusals instead of sleeping.

@@ -6,3 +6,4 @@
 - **Wrong guesses:** Counting only the offsets that were never read would hide waiting rows that are really gone. One count for each debt cannot be added up, since a record may hold several devices.
 - **Cost:** Beyond 1,024 runs in memory, or 8 in the note, neighbours are joined and keep only their count. If retention ends inside such a span, all of its waiting records may be counted: about 0.2% of those that wait, or a quarter just after a change of readers. The count is never too low. The note has room for about three devices fewer.
 - **Test:** `KafkaSourcesIT.recordsThatWereSavedBehindARefusedOneAreNotLost`, which fails without the fix, and `KafkaPlaceTest.onlyRecordsWithAnUnsavedRowCanBeLost`. With a real broker and 3 rows waiting, 1,003 lost records became 2, which were the two that were missing.
+- **In 0.4.0:** Each span also carries a least count, from which a cut takes every offset that it removes. A source shows both bounds. `KafkaWaitingTest` holds the true count between them in 2,000 random cases.

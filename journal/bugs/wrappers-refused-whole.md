@@ -1,4 +1,4 @@
-# Some JSON wrappers whose rows 0.2.0 saved are refused whole (open for a foreign `operator`)
+# Some JSON wrappers whose rows 0.2.0 saved were refused whole
 - **Found by:** the tester of the fixes to the ways in, a model.
 - **How it showed:** Three bodies get 400 over HTTP, and over MQTT are acknowledged with rows missing: `{"operator":"Vodafone","positions":[...]}` under an operator's key; NDJSON whose first wrapper is cut after a comma; and a wrapper with a row on each line, one of them broken.
 - **Cause:** A wrapper's `operator` now holds for its rows, and [a wrapper is one document](ways-wrapper-with-a-row-a-line.md) however it is broken into lines. Both rules keep rows from being saved for the wrong operator or device, which was worse.
@@ -7,3 +7,4 @@
 - **Wrong guesses:** Going on after any fault. A row that is cut inside an array of its own swallows the rows after it, and those would have been lost unlisted. The first fix still refused a text that is cut in a row of many lines, and an empty `vin` after the rows, as its tester, a model, showed.
 - **Cost:** After a broken wrapper, a live pipe waits for up to four more lines.
 - **Test:** `MisreadTest.brokenSyntaxInAWrapperOfManyLinesCostsOneLine` and `aRowThatMayLieOutsideABrokenWrapperMustNameItsDevice`, which fail without the fix. `aWrappersOperatorMayBeAMobileNetwork` is expected to fail.
+- **In 0.4.0:** A key or source can declare `ignore_operator`. Without it the rows are malformed, and [listed](../malformed-list.md). Rows under a broken head are malformed too, if its words name a device or operator (`BrokenHead`). My first rule doubted every row after any line that ended in `[`. That cost all later rows of an NDJSON file with one stray bracket, as two older tests showed. The tests are `MqttTest.aForeignOperatorIsMalformedUnlessTheKeyIgnoresIt` and `MisreadTest.aWrappersBrokenHeadNeverGivesItsRowsToTheTopic`.

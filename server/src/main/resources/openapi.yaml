@@ -38,6 +38,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/operator"
         - { name: device, in: query, schema: { type: string }, description: For rows that name none. }
+        - { name: exact_ids, in: query, schema: { type: boolean }, description: "Take the device ids of CSV and GPX letter for letter, as those of JSON are." }
       requestBody:
         required: true
         content:
@@ -755,7 +756,7 @@ paths:
     get:
       operationId: listSources
       tags: [trackers]
-      summary: List Kafka sources, with their last failure and `lost_records`
+      summary: List Kafka sources, with their last failure and the least and most records that they have lost
       security: [key: [admin]]
       responses:
         "200": { $ref: "#/components/responses/Object" }
@@ -1288,7 +1289,8 @@ components:
       properties:
         bootstrap_servers: { type: string }
         topic: { type: string }
-        format: { type: string, enum: [positions, osmand, traccar], description: "By default, `positions`." }
+        format: { type: string, enum: [positions, osmand, traccar], description: "Has no effect: each record is read by its shape." }
+        ignore_operator: { type: boolean, description: "Do not read `operator` in the records. It needs the parameter `operator`." }
         group: { type: string }
         consumers: { type: integer, format: int64, description: "How many nodes read it; by default, 3." }
         properties: { type: object, additionalProperties: { type: string } }
@@ -1371,6 +1373,7 @@ components:
         operator: { type: string, description: Absent for the admin key. }
         scopes: { type: array, items: { type: string, enum: [send, read, manage, admin] } }
         label: { type: string }
+        ignore_operator: { type: boolean }
         created_at: { $ref: "#/components/schemas/Time" }
         key: { type: string }
     KeyRequest:
@@ -1381,6 +1384,7 @@ components:
           type: array
           items: { type: string, enum: [send, read, manage] }
         label: { type: string }
+        ignore_operator: { type: boolean, description: "Do not read `operator` in the positions that it sends." }
     KeyList:
       type: object
       required: [keys]

@@ -27,6 +27,7 @@ final class InputFile implements Closeable {
   private static final long REPORT_GAP_NANOS = Duration.ofSeconds(ON_TERMINAL ? 1 : 5).toNanos();
   private static final String ERASE_LINE = "\r\u001b[K";
 
+  private final Path path;
   private final String name;
   private final long sizeBytes;
   private final BoundedInputStream in;
@@ -36,6 +37,7 @@ final class InputFile implements Closeable {
   private long complaints;
 
   private InputFile(Path path) throws IOException {
+    this.path = path;
     boolean standard = path.toString().equals("-");
     if (!standard && Files.isDirectory(path)) {
       throw new IOException(path + " is a folder, not a file");
@@ -63,6 +65,11 @@ final class InputFile implements Closeable {
 
   InputStream stream() {
     return in;
+  }
+
+  /// Another stream of the same bytes, unless it [#isLive].
+  InputStream reopen() throws IOException {
+    return Files.newInputStream(path);
   }
 
   /// True for a pipe, whose next row may be a long time coming.

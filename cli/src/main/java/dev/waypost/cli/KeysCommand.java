@@ -27,10 +27,18 @@ final class KeysCommand {
               defaultValue = "",
               description = "Says what the key is for.")
           String label,
+      @Option(
+              names = "--ignore-operator",
+              description =
+                  "Do not read 'operator' in what this key sends: it may be a mobile network.")
+          boolean ignoreOperator,
       @Mixin OperatorOption operator,
       @Mixin ClusterOptions cluster)
       throws IOException {
     Map<String, Object> wanted = new HashMap<>(Map.of("label", label));
+    if (ignoreOperator) {
+      wanted.put("ignore_operator", true);
+    }
     if (scopes != null) {
       wanted.put("scopes", scopes);
     }

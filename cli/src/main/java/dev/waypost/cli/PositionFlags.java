@@ -28,17 +28,24 @@ final class PositionFlags {
           "Read a field from this column, such as device=veh or speed_kmh=speed. With no NAME, ignore the field.")
   private Map<PositionField, String> columns = new EnumMap<>(PositionField.class);
 
+  @Option(
+      names = "--exact-ids",
+      order = 22,
+      description =
+          "Take device ids letter for letter, as trackers' are. Default: those that look the same are one.")
+  private boolean exactIds;
+
   /// @param options for the operator and the ids
   PositionReader open(InputFile file, PositionOptions options, Times times) throws IOException {
     var reader =
         PositionReader.open(
             file.stream(),
-            options.withDevice(device).withColumns(columns).withTimes(times),
+            options.withDevice(device).withColumns(columns).withTimes(times).withExactIds(exactIds),
             file::complain);
     if (reader.isEmpty()) {
       throw new FormatException("it holds no positions");
     }
-    return reader;
+    return file.isLive() ? reader : reader.rereadableBy(file::reopen);
   }
 
   /// Call at the end of the file.

@@ -63,7 +63,6 @@ final class SourcesCommand {
         names = "--format",
         paramLabel = "FORMAT",
         hidden = true) // Records are read by their shape. Scripts may still give it.
-
     private @Nullable String format;
 
     @Option(
@@ -84,6 +83,12 @@ final class SourcesCommand {
         description = "A Kafka client properties file, for SASL and TLS.")
     private @Nullable Path config;
 
+    @Option(
+        names = "--ignore-operator",
+        description =
+            "With --operator: do not read 'operator' in records. It may be a mobile network.")
+    private boolean ignoreOperator;
+
     @Mixin private OperatorOption operator;
     @Mixin private ClusterOptions cluster;
 
@@ -97,6 +102,9 @@ final class SourcesCommand {
               .put("format", format)
               .put("group", group)
               .put("consumers", consumers);
+      if (ignoreOperator) {
+        wanted.put("ignore_operator", true);
+      }
       if (config != null) {
         Properties properties = new Properties();
         try (Reader in = Files.newBufferedReader(config)) {

@@ -56,7 +56,8 @@ class WaysInIT {
       Traccar      => while read -r fix; do post --json "$fix" $NODE/v1/traccar; done < traccar
       MQTT 3.1     => publish -V 31 -q 1 -t fleet -l < trip.ndjson
       MQTT 3.1.1   => (echo '{broken'; cat bare.ndjson) | publish -V 311 -q 1 -t fleet/positions/van -l
-      MQTT 5       => publish -V 5 -q 2 -t fleet/traccar -l < traccar
+      MQTT 5       => publish -V 5 -q 2 -t positions -l < traccar
+      MQTT gpsd    => sed 's|^{|{"class":"TPV","device":"/dev/gps0","mode":3,|; s/accuracy_m/eph/' bare.ndjson | publish -q 1 -t positions/van -l
       MQTT QoS 0   => publish -q 0 -t positions -f trip.csv
       """;
 
@@ -142,11 +143,37 @@ class WaysInIT {
     await(() -> kafka.committed("ours") == Trip.FIXES.size() + 1);
     await(() -> admin.http().get("/v1/sources").contains("offset 0: line 1: lon is missing"));
 
+    assertThat(shell.lines("waypost malformed"))
+        .singleElement()
+        .asString()
+        .contains("\"sender\":\"trips\"", "lon is missing");
+
     assertThat(shell.run("waypost sources list").err()).contains("admin key");
     assertThat(
             shell.lines(
                 "waypost sources remove trips --key $ADMIN_KEY; waypost sources list --key $ADMIN_KEY"))
         .isEmpty();
+  }
+
+  @Test
+  void aKeyOrASourceMayIgnoreTheOperatorThatItsSenderNames() throws Exception {
+    String viaKafka = createOperator();
+    kafka.createTopic("networks", 1);
+    shell.lines(
+        "waypost sources add kafka $BROKERS networks --ignore-operator --key $ADMIN_KEY --operator "
+            + viaKafka);
+    List<String> records =
+        Trip.FIXES.stream().map(fix -> fix.json().replace("}", ",\"operator\":\"O2\"}")).toList();
+    kafka.produce("networks", records);
+    String viaHttp = createOperator();
+    shell.write("networks.ndjson", String.join("\n", records));
+    shell.lines(
+        HELPERS
+            + "WAYPOST_KEY=$(waypost keys create --ignore-operator); post --data-binary @networks.ndjson $NODE/v1/positions");
+
+    assertSameAlertsAsReplay(viaKafka);
+    assertSameAlertsAsReplay(viaHttp);
+    admin.http().delete("/v1/sources/networks");
   }
 
   @Test

@@ -7,11 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.formats.position.PositionOptions;
-import dev.waypost.formats.position.PositionReader;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.model.Position;
-import dev.waypost.model.PositionWriter;
-import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -89,11 +86,19 @@ class JoinedInputTest {
         kml("dock")
             .replace("<kml>", "<kml><NetworkLink><Link><href>./1.kml</href></Link></NetworkLink>");
 
-    Inputs.Zones read = kmz(kml("dock"), kml("dock"), redrawn);
+    Inputs.Zones read = kmz(kml("dock"), kml("dock"), kml("dock").replace("1,0", "1.1,0"));
     assertThat(read.ids()).containsExactly("dock");
     assertThat(read.warnings()).hasSize(2).allMatch(text -> text.contains("is taken for a copy"));
     assertThat(kmz(kml("dock"), elsewhere).ids()).hasSize(2);
     assertThat(kmz(linking, redrawn).ids()).hasSize(2);
+  }
+
+  /// The zone before it was redrawn, and a neighbour of the same name.
+  @ParameterizedTest
+  @ValueSource(strings = {"0,0 9,0 0,1", "1,0 2,0 1,1"})
+  void aNamesakeThatMeetsAZoneInAnotherShapeIsRefusedByName(String ring) {
+    assertThatThrownBy(() -> kmz(kml("dock"), kml("dock").replace("0,0 1,0 0,1", ring)))
+        .hasMessageContainingAll("dock", "1.kml", "backup");
   }
 
   @Test
@@ -109,7 +114,6 @@ class JoinedInputTest {
             .collect(joining("", "<kml>", "</kml>"));
 
     assertThat(kmz(first, "<kml>" + depot.apply(2) + "</kml>").ids()).as("between").hasSize(31);
-    assertThat(kmz(kml("dock"), kml("dock").replace("1,0", "9,0")).ids()).as("cut").hasSize(1);
     assertThat(kmz(first, first).ids()).hasSize(30);
 
     String withId = kml("dock").replace("<Placemark>", "<Placemark id='%s'>");
@@ -400,7 +404,7 @@ class JoinedInputTest {
             "device,seq,lat,lon\n# by hand, \"on Monday\n# v,1,5,2\n#7,1,5,2\n\"# 8\",1,5,2",
             PositionOptions.DEFAULT.asFile((_, _) -> false));
 
-    assertThat(read.refused()).isEmpty();
+    assertThat(read.refusedLines()).containsExactly(3L);
     assertThat(read.rows()).extracting(Position::device).containsExactly("#7", "# 8");
   }
 
@@ -419,26 +423,20 @@ class JoinedInputTest {
         .containsExactly("# 8");
   }
 
+  /// `# 7` is a new id, or the row of `7` was commented out.
   @Test
-  void aRowThatIsTakenForACommentGetsAWarning() throws IOException {
-    Inputs.Zones zones =
-        Inputs.zones("name,lat,lon,radius_m\n# note\n# 7,5,2,50\n# 8,5,2,50\ngate,5,2,50");
-    assertThat(zones.ids()).containsExactly("gate");
-    assertThat(zones.warnings()).singleElement().asString().startsWith("line 3: ");
-
-    byte[] csv = "device,seq,lat,lon\n# 7,1,5,2".getBytes(UTF_8);
-    try (var reader =
-        PositionReader.open(csv, PositionOptions.DEFAULT.asFile((_, _) -> false), _ -> {})) {
-      assertThat(reader.next(new PositionWriter())).isFalse();
-      assertThat(reader.warnings()).singleElement().asString().startsWith("line 2: ");
-    }
-  }
-
-  @Test
-  @KnownBug("csv-id-taken-for-comment")
-  void aNewDevicesIdMayBeginLikeAComment() {
+  void aRowThatMayBeACommentIsNeitherSavedNorDroppedUnseen() {
     PositionOptions file = PositionOptions.DEFAULT.asFile((_, _) -> false);
+    String csv = "device,seq,lat,lon\n# note\n# 7,1,5,2\nvan,1,5,2";
 
-    assertThat(Inputs.positions("device,seq,lat,lon\n# 7,1,5,2", file).rows()).hasSize(1);
+    assertThat(Inputs.positions(csv, file).refusedLines()).containsExactly(3L);
+    assertThat(Inputs.positions(csv, file).rows())
+        .extracting(Position::device)
+        .containsExactly("van");
+    assertThat(Inputs.positions(csv, file.withExactIds(true)).rows())
+        .extracting(Position::device)
+        .containsExactly("# 7", "van");
+    assertThatThrownBy(() -> Inputs.zones("name,lat,lon,radius_m\n# note\n# 7,5,2,50\ngate,5,2,50"))
+        .hasMessageContainingAll("line 3", "commented out");
   }
 }

@@ -17,6 +17,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -299,7 +300,7 @@ class MisreadTest {
           {'positions': [{'device': 'own', 'seq': 1, 'lat': 5, 'lon': 2}], 'device': 'van'}; default/own
           {'a': 1, 'positions': [@]}|{'positions': [@], 'device': 7}|@;  default/topic default/7 default/topic
           {'positions': [@], 'unit': 'km/h'};                            default/topic
-          {'positions': [@], 'plate': 'WX 1'}|@;                         default/topic default/topic
+          {'positions': [@], 'plate': 'WX1'}|@;                          default/WX1 default/topic
           """)
   void aMessagesWrapperMayNameItsDeviceAfterItsRows(String layout, String names)
       throws IOException {
@@ -316,26 +317,48 @@ class MisreadTest {
         .containsExactly(names.split(" "));
   }
 
-  @Test
-  void aPlateAfterAMessagesRowsLeavesThemWithItsTopic() throws IOException {
-    assertThat(deviceBefore("\"plate\": \"WX 1\"")).isEqualTo("van");
-  }
-
-  @Test
-  @KnownBug("wrapper-device-after-rows")
-  void aVehicleAfterAMessagesRowsHoldsForThem() throws IOException {
-    assertThat(deviceBefore("\"vehicle\": \"trailer\"")).isEqualTo("trailer");
-  }
-
-  /// That of the row which comes before a member, on the van's topic.
-  private static String deviceBefore(String member) throws IOException {
-    byte[] json = ("{\"positions\": [{" + FIX + "}], " + member + "}").getBytes(UTF_8);
-    var out = new PositionWriter();
-    try (var reader =
-        PositionReader.openMessage(json, PositionOptions.DEFAULT.withDevice("van"), _ -> {})) {
-      assertThat(reader.next(out)).isTrue();
+  @ParameterizedTest
+  @ValueSource(strings = {"'vehicle': 'trailer'", "'operator': 'globex'", "'unit': 'km/h'"})
+  void aWrappersMemberMeansTheSameBeforeAndAfterItsRows(String member) throws IOException {
+    PositionOptions topic = PositionOptions.forOperator("acme").withDevice("van");
+    String rows = "'positions': [{" + FIX + "}]";
+    List<List<Position>> readings = new ArrayList<>();
+    for (String members : List.of(member + ", " + rows, rows + ", " + member)) {
+      byte[] json = ("{" + members + "}").replace('\'', '"').getBytes(UTF_8);
+      for (PositionReader reader :
+          List.of(
+              PositionReader.openMessage(json, topic, _ -> {}),
+              PositionReader.open(json, topic, _ -> {}))) {
+        var out = new PositionWriter();
+        reader.fill(out, Integer.MAX_VALUE);
+        readings.add(Inputs.decode(out));
+      }
     }
-    return Inputs.decode(out).getFirst().device();
+    assertThat(readings).containsOnly(readings.getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'device': 'van', 'positions': [|@,|@,|@|]}",
+        "{'device': 'van', 'positions': [|@|]}",
+        "{'device': 'van', 'positions': [@,|@,|@]}",
+        "{'device': 'van',|'positions': [|@,|@|]}",
+        "{'device': 'van',|'positions':|[|@,|@|]}"
+      })
+  void aWrappersBrokenHeadNeverGivesItsRowsToTheTopic(String layout) {
+    for (int at = 1; at < layout.indexOf('@'); at++) {
+      if ("':,".indexOf(layout.charAt(at)) >= 0) {
+        String broken = layout.substring(0, at) + layout.substring(at + 1);
+        try {
+          assertThat(underTopic(broken, "\n").rows())
+              .as(broken)
+              .noneMatch(row -> row.device().equals("topic"));
+        } catch (FormatException _) {
+          // To refuse the whole is right too.
+        }
+      }
+    }
   }
 
   @Test
@@ -343,12 +366,17 @@ class MisreadTest {
     assertThat(underTopic("<|@,|" + "@,".repeat(40_000) + "|@|]}", "\n").rows()).hasSize(40_002);
   }
 
+  /// Another customer's rows under the wrong key would be the same bytes.
   @Test
-  @KnownBug("wrappers-refused-whole")
-  void aWrappersOperatorMayBeAMobileNetwork() {
+  void aWrappersOperatorIsAMobileNetworkOnlyIfTheSenderSaysSo() {
     String json = "{\"operator\": \"Vodafone\", \"positions\": [{" + FIX + "}]}";
 
-    assertThat(names(json, PositionOptions.forOperator("acme").withDevice("van")))
+    assertThat(
+            Inputs.positions(json, PositionOptions.forOperator("acme").withDevice("van")).refused())
+        .singleElement()
+        .asString()
+        .contains("Vodafone", "--ignore-operator");
+    assertThat(names(json, PositionOptions.actingFor("acme", true).withDevice("van")))
         .containsExactly("acme/van");
   }
 

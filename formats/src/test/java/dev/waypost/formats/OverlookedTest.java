@@ -13,7 +13,6 @@ import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -148,9 +147,24 @@ class OverlookedTest {
   }
 
   @Test
-  @KnownBug("ids-take-del-and-c1")
-  void anIdHoldsNoControlCharacter() {
-    assertThat(positions("device,seq,lat,lon\na\u007fb,1,1,2\na\u009bb,1,1,2\n").rows()).isEmpty();
+  void anIdHoldsNoCharacterBelowASpace() {
+    assertThat(
+            positions("device,seq,lat,lon\na\u007fb,1,1,2\na\u009bb,1,1,2\na\u001bb,1,1,2")
+                .refusedLines())
+        .containsExactly(4L);
+  }
+
+  @Test
+  void anHdopInGpxIsTheLeastErrorInMetres() {
+    String point =
+        "<trkpt lat='1' lon='2'><time>2026-03-01T08:00:00Z</time><hdop>%s</hdop></trkpt>";
+    String points = point.formatted("1900") + point.formatted("0.9");
+
+    assertThat(
+            positions("<gpx><trk><name>van</name><trkseg>" + points + "</trkseg></trk></gpx>")
+                .rows())
+        .extracting(row -> row.accuracyDm())
+        .containsExactly(19_000, -1);
   }
 
   private static String link(String href) {

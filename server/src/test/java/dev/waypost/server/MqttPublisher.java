@@ -22,6 +22,9 @@ final class MqttPublisher implements AutoCloseable {
   final Socket socket;
   private final EmbeddedChannel encoder = new EmbeddedChannel(MqttEncoder.INSTANCE);
 
+  String clientId = "van";
+  int keepAliveSeconds;
+
   MqttPublisher(TestNodes nodes) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), nodes.mqttPort(0));
     socket.setSoTimeout(30_000);
@@ -37,7 +40,8 @@ final class MqttPublisher implements AutoCloseable {
     return encode(
         MqttMessageBuilders.connect()
             .protocolVersion(version)
-            .clientId("van")
+            .clientId(clientId)
+            .keepAlive(keepAliveSeconds)
             .username("van")
             .password(key.getBytes(UTF_8))
             .build());
@@ -71,7 +75,7 @@ final class MqttPublisher implements AutoCloseable {
   }
 
   /// Returns the body of the next packet, which is short.
-  private byte[] read() throws IOException {
+  byte[] read() throws IOException {
     var in = new DataInputStream(socket.getInputStream());
     return in.readNBytes(in.readUnsignedShort() & 0x7f);
   }

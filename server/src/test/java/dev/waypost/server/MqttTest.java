@@ -4,6 +4,8 @@ import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_3_1_1;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
 import dev.waypost.cluster.owner.FlowKey;
@@ -15,6 +17,7 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -207,12 +210,16 @@ class MqttTest {
   @Test
   @KnownBug("mqtt-limit-stops-connection")
   void aDeviceOverALimitStopsNoOtherOnItsConnection() throws Exception {
-    nodes.shards.limited = row -> row.device().equals("new");
+    var refusals = new AtomicInteger();
+    nodes.shards.limitedFor = Duration.ofMillis(100);
+    nodes.shards.limited = row -> row.device().equals("new") && refusals.incrementAndGet() > 0;
     MqttPublisher bridge = connected(key);
     bridge.write(bridge.publication(1, "positions/new", fix(1)));
-    Thread.sleep(500);
+    // Only now is it sure that the two are not read together.
+    awaitThat(() -> refusals.get() > 2);
     bridge.write(bridge.publication(2, "positions/known", fix(1)));
-    Thread.sleep(1_000);
+    int before = refusals.get();
+    awaitThat(() -> refusals.get() > before + 5);
     assertIsWhole(nodes.shards.saved(), 1);
   }
 
@@ -286,7 +293,67 @@ class MqttTest {
     return both.toByteArray();
   }
 
-  /// 0 stands for hanging up without a word, and 128 is "unspecified error".
+  @Test
+  void aSecondConnectionOfOneClientEndsItsFirstAndNoOtherKeys() throws Exception {
+    try (var first = new MqttPublisher(nodes);
+        var stranger = new MqttPublisher(nodes);
+        var second = new MqttPublisher(nodes)) {
+      first.connect(key, MQTT_5);
+      stranger.connect(nodes.keys.issue("globex", Scope.OF_OPERATOR, "").key(), MQTT_5);
+      second.connect(key, MQTT_5);
+
+      first.socket.setSoTimeout(5_000);
+      assertThat(first.socket.getInputStream().readAllBytes()).startsWith(0xe0).contains(0x8e);
+      for (MqttPublisher open : List.of(stranger, second)) {
+        open.write(open.publication(1, "positions/van", fix(1)));
+        assertThat(open.acknowledged()).isOne();
+      }
+    }
+  }
+
+  @Test
+  void aSessionNeedsAClientId() throws Exception {
+    try (var client = new MqttPublisher(nodes)) {
+      client.clientId = "";
+      client.write(client.connection(key, MQTT_3_1_1));
+      assertThat(client.read()).containsExactly(0, 2);
+    }
+  }
+
+  @Test
+  void aClientIsHeldToItsOwnKeepAliveOrToldOurs() throws Exception {
+    try (var sleeper = new MqttPublisher(nodes)) {
+      sleeper.keepAliveSeconds = 1_200;
+      sleeper.connect(key, MQTT_5);
+      assertThat(nodes.lastMqttPipeline.toMap().values())
+          .filteredOn(IdleStateHandler.class::isInstance)
+          .map(timer -> ((IdleStateHandler) timer).getReaderIdleTimeInMillis())
+          .containsExactly(1_800_000L);
+    }
+    try (var other = new MqttPublisher(nodes)) {
+      other.write(other.connection(key, MQTT_5));
+      assertThat(other.read()).as("Server Keep Alive, 400 s").containsSequence(0x13, 0x01, 0x90);
+    }
+  }
+
+  /// The same bytes: a modem's network, and another customer's rows under the wrong key.
+  @Test
+  void aForeignOperatorIsMalformedUnlessTheKeyIgnoresIt() throws Exception {
+    var level = new Change();
+    Level.found(level);
+    nodes.control.commit(level);
+    String message = "{\"operator\": \"Vodafone\", \"positions\": [" + fix(1) + "]}";
+    for (boolean ignores : List.of(false, true)) {
+      MqttPublisher van = connected(nodes.keys.issue("acme", Scope.OF_OPERATOR, "", ignores).key());
+      van.write(van.publication(1, "positions/van", message));
+      van.acknowledged();
+      assertThat(nodes.shards.saved().stream().map(Position::operator))
+          .isEqualTo(ignores ? List.of("acme") : List.of());
+    }
+  }
+
+  /// A client that has lost its session and one on a bad link hang up alike, and only the second
+  /// has positions to lose. 0 stands for hanging up without a word, and 128 is "unspecified error".
   @ParameterizedTest
   @CsvSource({"MQTT_3_1_1,0", "MQTT_5,0", "MQTT_5,128"})
   void aClientWhoseConnectionsKeepFailingKeepsItsSession(MqttVersion version, int reason)
@@ -322,6 +389,7 @@ class MqttTest {
 
   private MqttPublisher connected(String withKey) throws IOException {
     var publisher = new MqttPublisher(nodes);
+    publisher.clientId = "van-" + publishers.size();
     publishers.add(publisher);
     publisher.connect(withKey, MQTT_3_1_1);
     return publisher;

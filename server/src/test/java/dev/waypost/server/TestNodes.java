@@ -24,7 +24,9 @@ import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.mqtt.MqttService;
 import dev.waypost.server.tracker.TrackerApi;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.ChannelPipeline;
 import io.vertx.core.Vertx;
+import io.vertx.core.internal.net.NetSocketInternal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
@@ -55,6 +57,7 @@ final class TestNodes implements AutoCloseable {
   final FakeShards shards;
   final Routes routes;
   final List<Integer> ports = new ArrayList<>();
+  volatile ChannelPipeline lastMqttPipeline;
   volatile Consumer<Duration> onAlertWait = _ -> {};
 
   private final Vertx vertx = Vertx.vertx();
@@ -157,7 +160,13 @@ final class TestNodes implements AutoCloseable {
     var others =
         List.of(
             new Listeners.Port(ports.get(node) + 1, binary::serve),
-            new Listeners.Port(mqttPort(node), (socket, _) -> mqtt.serve(socket)));
+            new Listeners.Port(
+                mqttPort(node),
+                (socket, _) -> {
+                  lastMqttPipeline =
+                      ((NetSocketInternal) socket).channelHandlerContext().pipeline();
+                  mqtt.serve(socket);
+                }));
     return List.of(
         vertx.deployVerticle(new HttpListener(binding, () -> routes)).await(),
         vertx.deployVerticle(new Listeners(binding, others)).await());

@@ -36,7 +36,6 @@ final class CsvRows implements PositionRows {
   private boolean seeksTime;
   private boolean seeksHemispheres;
   private @Nullable String foundTimeColumn;
-  private long firstCommentedLine;
 
   /// @param row the one that will be passed to [#next]
   CsvRows(TextInput text, PositionOptions options, PositionBuilder row) throws IOException {
@@ -137,7 +136,8 @@ final class CsvRows implements PositionRows {
     }
     row.setExactId(exported && csv.isQuoted(chosen.getOrDefault(PositionField.DEVICE, 0)));
     for (int i = 0; i < fields.length; i++) {
-      Slice value = exported ? csv.verbatimField(columns[i]) : csv.field(columns[i]);
+      boolean verbatim = exported || (options.exactIds() && fields[i] == PositionField.DEVICE);
+      Slice value = verbatim ? csv.verbatimField(columns[i]) : csv.field(columns[i]);
       row.set(fields[i], 0, CsvWriter.unguard(value));
     }
     return true;
@@ -152,7 +152,7 @@ final class CsvRows implements PositionRows {
         if (!csv.mayBeComment() || namesDevice()) {
           return true;
         }
-        firstCommentedLine = firstCommentedLine == 0 ? csv.line() : firstCommentedLine;
+        refused.accept(refusal(CsvReader.COMMENT_OR_ROW));
       } catch (FormatException e) {
         refused.accept(refusal(String.valueOf(e.getMessage())));
       }
@@ -162,7 +162,7 @@ final class CsvRows implements PositionRows {
   /// A program comments out no rows. In a file, it takes a device that is known under that id.
   private boolean namesDevice() {
     BiPredicate<String, String> hasDevice = options.hasDevice();
-    if (hasDevice == null) {
+    if (hasDevice == null || options.exactIds()) {
       return true;
     }
     Integer column = names.choose(csv.header()).get(PositionField.OPERATOR);
@@ -179,11 +179,6 @@ final class CsvRows implements PositionRows {
     } catch (MalformedException _) {
       return false;
     }
-  }
-
-  /// The first line that was taken for a row that is commented out, or 0.
-  long firstCommentedLine() {
-    return firstCommentedLine;
   }
 
   /// The first row that has a place shows whether its letters have columns with no usual name.

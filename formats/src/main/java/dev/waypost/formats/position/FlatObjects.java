@@ -18,7 +18,8 @@ final class FlatObjects {
 
   /// @param quoted the name with both its quotes
   /// @param mark the name, if its value may show the object to be of a [Dialect]
-  private record Member(char[] quoted, FieldNames.@Nullable Match<PositionField> match, @Nullable String mark) {}
+  private record Member(
+      char[] quoted, FieldNames.@Nullable Match<PositionField> match, @Nullable String mark) {}
 
   private final FieldNames<PositionField> names;
   private final @Nullable Member[] expected = new Member[MAX_MEMBERS];
@@ -65,13 +66,16 @@ final class FlatObjects {
       return null;
     }
     String name = new String(chars, at + 1, after - at - 2);
-    expected[index] = new Member(Arrays.copyOfRange(chars, at, after), names.find(name), ForeignMembers.mayMark(name) ? name : null);
+    expected[index] =
+        new Member(
+            Arrays.copyOfRange(chars, at, after),
+            names.find(name),
+            ForeignMembers.mayMark(name) ? name : null);
     return expected[index];
   }
 
   /// Returns where the next token starts.
-  private int readValue(
-      int at, Member member, PositionBuilder row) {
+  private int readValue(int at, Member member, PositionBuilder row) {
     char first = chars[at];
     int quotes = first == '"' ? 1 : 0;
     int after = first == '"' ? afterString(at) : first <= '9' ? afterNumber(at) : afterWord(at);

@@ -1,8 +1,8 @@
 package dev.waypost.formats.position;
 
-import dev.waypost.formats.value.Numbers;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.waypost.formats.value.Numbers;
 import dev.waypost.formats.value.Slice;
 import java.io.IOException;
 import java.util.HashMap;

@@ -1,13 +1,11 @@
 package dev.waypost.formats.position;
 
-import dev.waypost.formats.FormatException;
 import dev.waypost.formats.value.Numbers;
-import dev.waypost.formats.value.Slice;
 import org.jspecify.annotations.Nullable;
 
-/// Reads a value called `hdop`. From a receiver that is a factor of about 1, and the error in metres
-/// some five times it. The OsmAnd app puts the error itself there. So the error is at least that many
-/// metres, whichever is meant.
+/// Reads a value called `hdop`. From a receiver that is a factor of about 1, and the error in
+/// metres some five times it. The OsmAnd app puts the error itself there. So the error is at least
+/// that many metres, whichever is meant.
 public final class Hdop {
   /// Phones claim no better, so less is a factor, and says nothing that the track will not show.
   private static final double LEAST_METERS = 3;

@@ -11,10 +11,10 @@ import dev.waypost.formats.text.Json;
 import dev.waypost.formats.text.TextInput;
 import dev.waypost.formats.value.Slice;
 import java.io.IOException;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Positions from JSON: an object, an array, `{"positions": [...]}`, or one object a line.
@@ -31,6 +31,7 @@ final class JsonRows implements PositionRows {
   private final FieldNames<PositionField> names;
   private final FieldNames<PositionField> plainNames;
   private final FlatObjects flat;
+  private final BrokenHead brokenHead;
   private final ForeignMembers foreign = new ForeignMembers();
   private final Slice view = new Slice();
   private @Nullable JsonParser parser;
@@ -81,6 +82,7 @@ final class JsonRows implements PositionRows {
     names = options.names();
     plainNames = options.plainNames();
     flat = new FlatObjects(names);
+    brokenHead = new BrokenHead(names);
     firstLine = text.line();
     Layout layout = layout();
     byLine = layout == Layout.LINES;
@@ -91,8 +93,8 @@ final class JsonRows implements PositionRows {
     }
   }
 
-  void setLateMembers(LateMembers members) {
-    late = members;
+  void lookAheadIn(IOSupplier<TextInput> again) {
+    late = new LateMembers(again, options);
   }
 
   JsonRows noting(LateMembers members) {
@@ -220,16 +222,32 @@ final class JsonRows implements PositionRows {
       beginLines("");
       return;
     }
+    boolean entered = wrapper != null;
     if (wrapper != null && leftOpen) {
       wrapper.hasRowLines |= last == '[';
     } else {
       wrapper = null;
     }
     boolean endsBetweenRows = !inRow && e instanceof JsonEOFException;
+    if (!entered) {
+      doubtAfterBrokenHead(end);
+    }
     text.skipLine(end);
     goOn(json);
     if (byLine || !endsBetweenRows) {
       refused.accept(refusal(Json.cause(e)));
+    }
+  }
+
+  /// The line that ends here is no row. It may be a part of a wrapper's head.
+  private void doubtAfterBrokenHead(int end) throws IOException {
+    String content = text.view(view, 0, end).trim().toString();
+    brokenHead.add(line, content);
+    if (brokenHead.namesRowsAndOwner()
+        && (content.endsWith("[")
+            || JsonLines.sequel(text, text.afterLineEnd(end)) == JsonLines.Sequel.ARRAY)) {
+      doubted = Wrapper.unread(brokenHead.named(), options);
+      wrapperLine = line;
     }
   }
 
@@ -368,6 +386,7 @@ final class JsonRows implements PositionRows {
         locate(json, json.getParsingContext());
         refused.accept(refusal("a position must be a JSON object"));
         if (byLine && item < 0) {
+          doubtAfterBrokenHead(lineEnd);
           return false;
         }
       }
@@ -430,25 +449,15 @@ final class JsonRows implements PositionRows {
     if (wrapper != null
         && match != null
         && value.isScalarValue()
+        && Wrapper.shares(match.field())
         && value != JsonToken.VALUE_NULL) {
-      boolean holds = mayComeLate(match.field(), name);
       if (notesLate && late != null) {
-        if (holds) {
-          late.add(wrapper.number, name, json.getText());
-        }
-      } else if (late == null || holds || match.field() != PositionField.DEVICE) {
+        late.add(wrapper.number, name, json.getText());
+      } else if (late == null || !late.of(wrapper.number).containsKey(name)) {
         wrapper.requireNoNews(match.field(), json.getText(), plainNames.find(name) != null);
       }
     }
     json.skipChildren();
-  }
-
-  /// Beside a topic's device or a key's operator, a `plate` or an `operator` often only describes
-  /// the sender, and earlier releases have stored its rows under the former.
-  private boolean mayComeLate(PositionField field, String name) {
-    return field == PositionField.DEVICE
-        ? options.device() == null || name.toLowerCase(Locale.ROOT).startsWith("device")
-        : field == PositionField.OPERATOR && !options.onlyThatOperator();
   }
 
   private void locate(JsonParser json, JsonStreamContext container) {

@@ -10,8 +10,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/// The messages of the OwnTracks apps, as the OwnTracks Booklet has them. They name no device: their
-/// `tid` is two letters for display, and their topic says whose they are.
+/// The messages of the OwnTracks apps, as the OwnTracks Booklet has them. They name no device:
+/// their `tid` is two letters for display, and their topic says whose they are.
 public final class OwnTracks implements Dialect {
   private static final String TYPE = "_type";
   private static final String LOCATION = "location";
@@ -59,7 +59,8 @@ public final class OwnTracks implements Dialect {
   public boolean read(ForeignMembers members, PositionBuilder row) {
     String type = Objects.requireNonNullElse(members.get(TYPE), LOCATION);
     if (type.equals(ENCRYPTED)) {
-      throw new FormatException("OwnTracks has encrypted this: clear its encryption key, and use TLS");
+      throw new FormatException(
+          "OwnTracks has encrypted this: clear its encryption key, and use TLS");
     }
     String topic = members.get("topic");
     // Some phones give a speed of 0 whatever they do.

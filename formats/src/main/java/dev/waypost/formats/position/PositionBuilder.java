@@ -19,6 +19,8 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Reclassification;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class PositionBuilder {
   private static final int FIELDS = PositionField.values().length;
   private static final int UNSET = Integer.MAX_VALUE;
+  private static final int MOST_RESPELLED = 20;
   private static final double MPS_PER_KMH = 1 / 3.6;
   private static final double MPS_PER_MPH = 0.44704;
   private static final double MPS_PER_KNOT = 1852 / 3600.0;
@@ -41,6 +44,7 @@ public final class PositionBuilder {
   private final PositionOptions options;
   private final RowTimes times;
   private final byte[] defaultOperator;
+  private final Set<String> respelled = new LinkedHashSet<>();
   private final Slice view = new Slice();
   private final ByteWriter key = new ByteWriter(64);
   private final ByteWriter operatorBytes = new ByteWriter(32);
@@ -69,7 +73,7 @@ public final class PositionBuilder {
   public PositionBuilder(PositionOptions options) {
     this.options = options;
     times = new RowTimes(options);
-    exactId = !options.isFile();
+    exactId = options.hasExactIds();
     defaultOperator = Ids.encode("operator", options.operator());
     clear();
   }
@@ -129,7 +133,9 @@ public final class PositionBuilder {
     if (length == 0 || rank > ranks[i]) {
       return;
     }
-    if (field == PositionField.DEVICE && text.charAt(0) == '/' && text.toString().startsWith("/dev/")) {
+    if (field == PositionField.DEVICE
+        && text.charAt(0) == '/'
+        && text.toString().startsWith("/dev/")) {
       port = text.toString();
       return;
     }
@@ -154,7 +160,7 @@ public final class PositionBuilder {
 
   /// Says whether our own export has quoted the device, which is then as exact as a program's.
   void setExactId(boolean quoted) {
-    exactId = quoted || !options.isFile();
+    exactId = quoted || options.hasExactIds();
   }
 
   /// Says which column holds the operator, for refusals.
@@ -165,6 +171,11 @@ public final class PositionBuilder {
   /// Whether a refusal casts doubt on a file's whole column, and so ends its reading.
   boolean endsReading(MalformedException refusal) {
     return options.isFile() && refusal instanceof FormatException.Unsettled && !times.arePlain();
+  }
+
+  /// The first ids that were not taken as the file has them.
+  Set<String> respelled() {
+    return respelled;
   }
 
   long untimedRows() {
@@ -273,7 +284,7 @@ public final class PositionBuilder {
               0,
               defaultOperator.length)) {
         throw new FormatException(
-            "%s says %s, but these positions are for operator %s. If it means something else, ignore it with --column operator="
+            "%s says %s, but these positions are for operator %s. If it means something else, use --column operator=, or a key with --ignore-operator"
                 .formatted(
                     operatorSource,
                     quote(text(PositionField.OPERATOR)),
@@ -294,7 +305,8 @@ public final class PositionBuilder {
   }
 
   private Slice device() {
-    setIfAbsent(PositionField.DEVICE, options.device()).setIfAbsent(PositionField.DEVICE, lastResort);
+    setIfAbsent(PositionField.DEVICE, options.device())
+        .setIfAbsent(PositionField.DEVICE, lastResort);
     if (has(PositionField.DEVICE)) {
       return text(PositionField.DEVICE);
     }
@@ -316,6 +328,9 @@ public final class PositionBuilder {
         && !hasDevice.test(new String(operatorBytes.toByteArray(), UTF_8), device)) {
       deviceBytes.clear();
       deviceBytes.raw(Ids.encode("device", usual));
+      if (respelled.size() < MOST_RESPELLED) {
+        respelled.add(device);
+      }
     }
   }
 

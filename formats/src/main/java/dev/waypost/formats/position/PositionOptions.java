@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
 /// @param hasDevice for a file, whose ids get their [usual spelling][TypedIds]: whether an operator
 ///   already has a device under just this other spelling, which it then keeps. Null where ids come
 ///   from a program, and are exact
+/// @param exactIds whether a file's ids are as exact as a program's
 public record PositionOptions(
     String operator,
     boolean onlyThatOperator,
     @Nullable String device,
     Map<PositionField, String> columns,
     Times times,
-    @Nullable BiPredicate<String, String> hasDevice) {
+    @Nullable BiPredicate<String, String> hasDevice,
+    boolean exactIds) {
   public static final PositionOptions DEFAULT = withDefaultOperator(Ids.DEFAULT_OPERATOR);
 
   /// For the operator that a key or a flag names, if one does.
@@ -32,25 +34,46 @@ public record PositionOptions(
 
   /// For rows that must all be one operator's.
   public static PositionOptions forOperator(String operator) {
-    return new PositionOptions(operator, true, null, Map.of(), Times.UNAMBIGUOUS, null);
+    return new PositionOptions(operator, true, null, Map.of(), Times.UNAMBIGUOUS, null, false);
   }
 
   /// For an administrator, whose rows may name any operator.
   public static PositionOptions withDefaultOperator(String operator) {
-    return new PositionOptions(operator, false, null, Map.of(), Times.UNAMBIGUOUS, null);
+    return new PositionOptions(operator, false, null, Map.of(), Times.UNAMBIGUOUS, null, false);
   }
 
   public PositionOptions withDevice(@Nullable String newDevice) {
-    return new PositionOptions(operator, onlyThatOperator, newDevice, columns, times, hasDevice);
+    return new PositionOptions(
+        operator, onlyThatOperator, newDevice, columns, times, hasDevice, exactIds);
   }
 
   public PositionOptions withColumns(Map<PositionField, String> newColumns) {
     return new PositionOptions(
-        operator, onlyThatOperator, device, Map.copyOf(newColumns), times, hasDevice);
+        operator, onlyThatOperator, device, Map.copyOf(newColumns), times, hasDevice, exactIds);
   }
 
   public PositionOptions withTimes(Times newTimes) {
-    return new PositionOptions(operator, onlyThatOperator, device, columns, newTimes, hasDevice);
+    return new PositionOptions(
+        operator, onlyThatOperator, device, columns, newTimes, hasDevice, exactIds);
+  }
+
+  public PositionOptions withExactIds(boolean exact) {
+    return new PositionOptions(
+        operator, onlyThatOperator, device, columns, times, hasDevice, exact);
+  }
+
+  /// For the operator that a key or a source names, if one does.
+  ///
+  /// @param ignoreOperator whether its sender means something else by `operator`, such as a mobile
+  ///   network
+  public static PositionOptions actingFor(@Nullable String operator, boolean ignoreOperator) {
+    PositionOptions options = actingFor(operator);
+    return ignoreOperator ? options.withColumns(Map.of(PositionField.OPERATOR, "")) : options;
+  }
+
+  /// Whether ids are taken letter for letter.
+  boolean hasExactIds() {
+    return exactIds || !isFile();
   }
 
   boolean isFile() {
@@ -70,6 +93,7 @@ public record PositionOptions(
 
   /// Reads the input as a file that a person may have edited, or with null as a program's message.
   public PositionOptions asFile(@Nullable BiPredicate<String, String> newHasDevice) {
-    return new PositionOptions(operator, onlyThatOperator, device, columns, times, newHasDevice);
+    return new PositionOptions(
+        operator, onlyThatOperator, device, columns, times, newHasDevice, exactIds);
   }
 }

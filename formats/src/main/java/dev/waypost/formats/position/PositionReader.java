@@ -1,9 +1,9 @@
 package dev.waypost.formats.position;
 
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.text.CsvReader;
 import dev.waypost.formats.text.Json;
 import dev.waypost.formats.text.TextInput;
+import dev.waypost.formats.value.TypedIds;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionWriter;
 import java.io.ByteArrayInputStream;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOSupplier;
 
 /// Reads positions from CSV, NDJSON, JSON or GPX, gzipped or not, in bounded memory. The content
 /// decides the format, so file names and content types do not matter.
@@ -65,7 +66,8 @@ public final class PositionReader implements Closeable {
         body.length > 1 && body.length <= SMALL_BODY_BYTES && body[0] == '{' && body[1] != 0;
     TextInput text =
         smallJson ? TextInput.of(body) : TextInput.open(new ByteArrayInputStream(body));
-    return new PositionReader(text, options, options.asFile(null), refused);
+    return new PositionReader(text, options, options.asFile(null), refused)
+        .rereadableBy(() -> new ByteArrayInputStream(body));
   }
 
   /// Adds all the good rows of one message, which is plain UTF-8. Much cheaper than [#open] for a
@@ -79,15 +81,25 @@ public final class PositionReader implements Closeable {
     }
   }
 
-  /// For a caller that takes a message's rows in parts, and cannot take them back. So a wrapper's
-  /// device may come after its rows.
+  /// For a caller that takes a message's rows in parts.
   public static PositionReader openMessage(
       byte[] message, PositionOptions options, Consumer<BadRow> refused) throws IOException {
-    var reader = new PositionReader(TextInput.of(message), options, options, refused);
-    if (reader.rows instanceof JsonRows json) {
-      json.setLateMembers(new LateMembers(message, options));
+    return new PositionReader(TextInput.of(message), options, options, refused)
+        .lookingAhead(() -> TextInput.of(message));
+  }
+
+  /// Lets a wrapper's members come after its rows, which is otherwise refused. Call before reading.
+  ///
+  /// @param again opens the same input from its start
+  public PositionReader rereadableBy(IOSupplier<InputStream> again) {
+    return lookingAhead(() -> TextInput.open(again.get()));
+  }
+
+  private PositionReader lookingAhead(IOSupplier<TextInput> again) {
+    if (rows instanceof JsonRows json) {
+      json.lookAheadIn(again);
     }
-    return reader;
+    return this;
   }
 
   /// Has `cluster_time` stand for the time of arrival, and gives the rows of `cluster_event`s too.
@@ -115,15 +127,17 @@ public final class PositionReader implements Closeable {
                     .formatted(FormatException.quote(column)));
   }
 
-  /// That, and whether lines that have the values of a row were passed over as comments.
+  /// That, and the ids that were not taken as the file spells them.
   public List<String> warnings() {
-    return Stream.concat(warning().stream(), commentWarning().stream()).toList();
-  }
-
-  private Optional<String> commentWarning() {
-    return rows instanceof CsvRows csv && csv.firstCommentedLine() > 0
-        ? Optional.of(CsvReader.commentWarning(csv.firstCommentedLine()))
-        : Optional.empty();
+    Stream<String> respelled =
+        row.respelled().stream()
+            .map(
+                id ->
+                    "the new device \"%s\" is saved as \"%s\". If its tracker sends the former, keep it with --exact-ids, or exact_ids=true"
+                        .formatted(
+                            TypedIds.spelledOut(id),
+                            TypedIds.spelledOut(TypedIds.usualSpelling(id))));
+    return Stream.concat(warning().stream(), respelled).toList();
   }
 
   /// How many of the rows so far have neither `time` nor `received_at`.

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Wrapper {
   static final String MEMBER = "positions";
 
+  /// Equals no id.
+  private static final String ANYONE = "";
+
   private static final Set<PositionField> SHARED =
       EnumSet.of(PositionField.OPERATOR, PositionField.DEVICE);
 
@@ -41,6 +44,17 @@ final class Wrapper {
     SHARED.stream()
         .filter(before::has)
         .forEach(field -> values.put(field, before.text(field).toString()));
+  }
+
+  /// One whose head is broken, and has given these fields any value.
+  static Wrapper unread(Set<PositionField> named, PositionOptions options) {
+    var wrapper = new Wrapper(0, new PositionBuilder(options), false, options);
+    named.forEach(field -> wrapper.values.put(field, ANYONE));
+    return wrapper;
+  }
+
+  static boolean shares(PositionField field) {
+    return SHARED.contains(field);
   }
 
   boolean hasPlainDevice() {

@@ -12,6 +12,10 @@ import java.util.stream.IntStream;
 /// Splits delimited text into records, in place. Unlike a general CSV parser it recovers from a
 /// stray quote: that line alone is lost, not everything up to the next quote.
 public final class CsvReader {
+  /// The cause for a record that [#mayBeComment].
+  public static final String COMMENT_OR_ROW =
+      "this is either a row that is commented out, or one whose id begins \"# \": delete it, or put quotes round the id";
+
   private static final char[] DELIMITERS = {',', ';', '\t', '|'};
   private static final int MAX_LINES_ABOVE_HEADER = 30;
   private static final int MAX_HEADER_CHARS = 1 << 16;
@@ -172,11 +176,6 @@ public final class CsvReader {
   /// Whether the current record is either a row whose id begins `# `, or one that is commented out.
   public boolean mayBeComment() {
     return mayBeComment;
-  }
-
-  public static String commentWarning(long line) {
-    return "line %d: rows that begin with \"# \" are taken for comments: if that is part of an id, put quotes round the id"
-        .formatted(line);
   }
 
   /// Takes up the header of another file that was joined on.

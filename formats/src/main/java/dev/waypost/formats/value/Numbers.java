@@ -1,6 +1,5 @@
 package dev.waypost.formats.value;
 
-import org.jspecify.annotations.Nullable;
 import static dev.waypost.formats.FormatException.quote;
 
 import dev.waypost.formats.FormatException;
@@ -10,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /// Numbers as people and programs write them. Plain decimals take a path that allocates nothing;
 /// other spellings go through regular expressions. A spelling with two meanings is refused.

@@ -20,13 +20,19 @@ import org.jspecify.annotations.Nullable;
 /// A date and a time of day as spreadsheets, databases and loggers spell them. Guesses neither the
 /// time zone nor which number is the month.
 public final class SpelledTime {
-  private static final int MAX_CHARS = 80;
+  private static final int MAX_CHARS = 120;
   private static final Pattern WHOLE =
       Pattern.compile(
           "(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*,? )?(?<date>.+?)(?:T|,? (?:AT )?)"
-              + "(?<clock>\\d{1,2}:\\d\\d(?::\\d\\d)?|\\d{6})(?:[.,](?<fraction>\\d{1,9}))?"
-              + " ?(?:(?<half>[AP])\\.?M\\.?)? ?(?<utc>Z|UTC|GMT)? ?(?<offset>[-+]\\d\\d?(?::?\\d\\d)?)?"
-              + "(?:\\[[^]]+])?");
+              + "(?<clock>\\d{1,2}:\\d\\d(?::\\d\\d)?|\\d{6})(?:[.,](?<fraction>\\d{1,9})\\d*)?"
+              + " ?(?:(?<half>[AP])\\.?M\\.?)? ?(?<zone>[-+(\\[A-Z].*)?",
+          Pattern.CASE_INSENSITIVE);
+
+  /// As C, Java, `date` and Git write it: `May 4 06:17:43 UTC 2026`, `May 4 06:17:43 2026 +0200`.
+  private static final Pattern YEAR_AFTER_CLOCK =
+      Pattern.compile(
+          "(.*[A-Za-z] \\d\\d?) (\\d\\d:\\d\\d:[\\d.]+(?: \\S+){0,2}) (\\d{4})( \\S+)?");
+
   private static final Pattern SEPARATORS = Pattern.compile("[-/., ]+");
   private static final Pattern BLANKS = Pattern.compile("\\h+");
   private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d\\d|\\d{6}([.,Z+-]|$)");
@@ -72,15 +78,21 @@ public final class SpelledTime {
   }
 
   private static long parse(String text, Times times) {
-    Matcher parts = WHOLE.matcher(BLANKS.matcher(text).replaceAll(" ").toUpperCase(Locale.ROOT));
-    if (text.length() > MAX_CHARS || !parts.matches()) {
+    if (text.length() > MAX_CHARS) {
       throw new DateTimeException(text);
     }
-    boolean zoneless = parts.group("utc") == null && parts.group("offset") == null;
-    ZoneId zone = zoneless ? times.zone() : offset(parts.group("offset"));
-    LocalDate date = date(parts.group("date"), times.dateOrder());
+    String spaced = BLANKS.matcher(text).replaceAll(" ");
+    Matcher yearLate = YEAR_AFTER_CLOCK.matcher(spaced);
+    Matcher parts =
+        WHOLE.matcher(yearLate.matches() ? yearLate.replaceFirst("$1 $3 $2$4") : spaced);
+    if (!parts.matches()) {
+      throw new DateTimeException(text);
+    }
+    ZoneId zone = parts.group("zone") == null ? times.zone() : SpelledZone.of(parts.group("zone"));
+    String day = parts.group("date").toUpperCase(Locale.ROOT);
+    LocalDate date = date(day, times.dateOrder());
     if (date == null) {
-      requireSomeOrder(parts.group("date"));
+      requireSomeOrder(day);
       throw new FormatException.Unsettled(
           "does not show the order of day, month and year: give --date-order dmy, mdy or ymd"
               + (zone == null ? ", and --timezone" : ""));
@@ -113,18 +125,12 @@ public final class SpelledTime {
     throw new DateTimeException(text);
   }
 
-  private static ZoneOffset offset(@Nullable String text) {
-    return text == null
-        ? ZoneOffset.UTC
-        : ZoneOffset.of(text.replaceFirst("^([-+])(\\d:)", "$10$2"));
-  }
-
   private static LocalTime clock(Matcher parts) {
     String digits = parts.group("clock").replace(":", "");
     digits = digits.length() % 2 == 1 ? "0" + digits : digits;
     int hour = parseInt(digits, 0, 2, 10);
     if (parts.group("half") != null && hour <= 12) {
-      hour = hour % 12 + (parts.group("half").equals("P") ? 12 : 0);
+      hour = hour % 12 + (parts.group("half").equalsIgnoreCase("P") ? 12 : 0);
     }
     int second = digits.length() == 6 ? parseInt(digits, 4, 6, 10) : 0;
     String fraction = parts.group("fraction");

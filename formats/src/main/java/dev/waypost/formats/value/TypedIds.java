@@ -2,6 +2,7 @@ package dev.waypost.formats.value;
 
 import java.text.Normalizer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /// Ids in files, which have passed through editors, spreadsheets and the clipboard. Two that look
 /// the same are one id.
@@ -18,5 +19,12 @@ public final class TypedIds {
   public static String usualSpelling(String id) {
     String visible = INVISIBLE.matcher(id).replaceAll("");
     return Normalizer.normalize(OTHER_SPACE.matcher(visible).replaceAll(" "), Normalizer.Form.NFC);
+  }
+
+  /// Returns `id` with all but plain ASCII as code points, so that its spelling shows.
+  public static String spelledOut(String id) {
+    return id.codePoints()
+        .mapToObj(c -> c <= '~' ? Character.toString(c) : "<U+%04X>".formatted(c))
+        .collect(Collectors.joining());
   }
 }

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Geometry;
@@ -37,16 +36,12 @@ final class CsvDrafts implements ZoneDraft.Source {
 
   private final CsvReader csv;
   private final FieldNames<ZoneField> names;
-  private final Consumer<String> warnings;
-  private boolean warnedOfComments;
   private List<String> header = List.of();
   private Map<ZoneField, Integer> columns = Map.of();
   private Map<PositionField, Integer> sides = Map.of();
   private final WKTReader wkt = new WKTReader(Geometries.FACTORY);
 
-  CsvDrafts(TextInput text, FieldNames<ZoneField> names, Consumer<String> warnings)
-      throws IOException {
-    this.warnings = warnings;
+  CsvDrafts(TextInput text, FieldNames<ZoneField> names) throws IOException {
     csv =
         new CsvReader(
             text,
@@ -116,16 +111,11 @@ final class CsvDrafts implements ZoneDraft.Source {
   }
 
   private boolean nextRow() throws IOException {
-    while (csv.next()) {
-      if (!csv.mayBeComment()) {
-        return true;
-      }
-      if (!warnedOfComments) {
-        warnedOfComments = true;
-        warnings.accept(CsvReader.commentWarning(csv.line()));
-      }
+    boolean found = csv.next();
+    if (found && csv.mayBeComment()) {
+      throw new FormatException(CsvReader.COMMENT_OR_ROW);
     }
-    return false;
+    return found;
   }
 
   private void readProperties(ZoneDraft draft) {

@@ -80,10 +80,19 @@ final class KmlDrafts implements ZoneDraft.Source {
   /// A layer that a link leads to is part of the map, whatever it repeats.
   private boolean isCopy(ZoneDraft draft) {
     String layer = text.layerPath(xml.documentsBefore());
-    if (layer == null
-        || !copies.repeats(xml.documentsBefore(), draft)
+    if (layer == null) {
+      return false;
+    }
+    KmzCopies.Likeness likeness = copies.compare(xml.documentsBefore(), draft);
+    if (likeness == KmzCopies.Likeness.NONE
         || links.contains(layer)
         || links.contains("./" + layer)) {
+      return false;
+    }
+    if (likeness == KmzCopies.Likeness.DOUBTFUL) {
+      draft.fault =
+          "an earlier file in this KMZ has a zone of this name here, in another shape: remove %s if it is a backup, or else rename the zone"
+              .formatted(FormatException.quote(layer));
       return false;
     }
     if (!layer.equals(lastCopy)) {

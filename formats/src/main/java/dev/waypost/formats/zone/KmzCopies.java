@@ -15,9 +15,17 @@ import org.locationtech.jts.index.strtree.ItemBoundable;
 import org.locationtech.jts.index.strtree.STRtree;
 
 /// Recognises the Placemarks of a backup in a KMZ archive: an earlier layer has one of the same id
-/// and name at the same place. Some programs make up new ids at each export, so it may also have
-/// another id, if its properties are the same and it lies on nearly the same ground.
+/// and name on nearly the same ground. Some programs make up new ids at each export, so it may also
+/// have another id, if its properties are the same.
 final class KmzCopies {
+  enum Likeness {
+    NONE,
+    COPY,
+    /// It meets an earlier one of its name and id, in another shape: either that zone as it once
+    /// was, or a neighbour.
+    DOUBTFUL
+  }
+
   /// The bounds of each Placemark of a name, in the first layer that has it.
   private record Places(int layer, STRtree bounds) {}
 
@@ -66,11 +74,11 @@ final class KmzCopies {
   private final Long2ObjectMap<Places> byProperties = new Long2ObjectOpenHashMap<>();
   private int compared;
 
-  /// Notes a Placemark, and tells whether it repeats one of an earlier layer. Layers come in order.
-  boolean repeats(int layer, ZoneDraft draft) {
+  /// Notes a Placemark, and compares it with those of earlier layers. Layers come in order.
+  Likeness compare(int layer, ZoneDraft draft) {
     Geometry geometry = draft.geometry;
     if (geometry == null || geometry.isEmpty()) {
-      return false;
+      return Likeness.NONE;
     }
     Envelope bounds = geometry.getEnvelopeInternal();
     String name =
@@ -91,9 +99,13 @@ final class KmzCopies {
             .putString(draft.properties.toString())
             .getAsLong();
     Ground ground = Ground.of(geometry);
-    boolean sameId = repeats(byId, key, layer, ground, _ -> true);
+    boolean sameId = repeats(byId, key, layer, ground, ground::isNearly);
     boolean sameGround = repeats(byProperties, propertiesKey, layer, ground, ground::isNearly);
-    return sameId || sameGround;
+    if (sameId || sameGround) {
+      return Likeness.COPY;
+    }
+    boolean meets = byId.get(key).layer != layer && repeats(byId, key, layer, ground, _ -> true);
+    return meets ? Likeness.DOUBTFUL : Likeness.NONE;
   }
 
   private boolean repeats(

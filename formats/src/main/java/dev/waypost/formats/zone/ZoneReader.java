@@ -71,7 +71,7 @@ public final class ZoneReader implements Closeable {
     } else if (first == TextInput.END || first == '\u001e' || Json.isAhead(text)) {
       source = new GeoJsonDrafts(text);
     } else {
-      source = new CsvDrafts(text, names, warnings);
+      source = new CsvDrafts(text, names);
     }
   }
 

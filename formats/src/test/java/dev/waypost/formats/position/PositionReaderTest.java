@@ -12,7 +12,6 @@ import dev.waypost.formats.Inputs;
 import dev.waypost.formats.value.Times;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.testing.KnownBug;
 import dev.waypost.testing.Seeds;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -342,18 +341,21 @@ class PositionReaderTest {
         .containsExactly("VAN 7");
   }
 
-  @Test
-  @KnownBug("k21-no-break-space-makes-two-devices")
-  void anIdWithANoBreakSpaceIsOneDeviceInAFileAndInAMessage() {
-    Position typed =
-        positions(
-                "device,seq,lat,lon\nno\u00a0break,1,52,21",
-                PositionOptions.DEFAULT.asFile((_, _) -> false))
-            .rows()
-            .getFirst();
-
-    assertThat(positions("{\"device\":\"no\u00a0break\",\"seq\":1,\"lat\":52,\"lon\":21}").rows())
-        .containsExactly(typed);
+  /// A spreadsheet has changed the space, or the tracker's id holds it.
+  @ParameterizedTest
+  @CsvSource({"false, no break, 1", "true, no\u00a0break, 0"})
+  void aNewIdIsRespelledWithAWarningUnlessIdsAreExact(boolean exact, String device, int warnings)
+      throws IOException {
+    byte[] csv = "device,seq,lat,lon\nno\u00a0break,1,52,21\nno\u00a0break,2,52,21".getBytes(UTF_8);
+    PositionOptions file = PositionOptions.DEFAULT.asFile((_, _) -> false).withExactIds(exact);
+    var out = new PositionWriter();
+    try (var reader = PositionReader.open(csv, file, _ -> {})) {
+      reader.fill(out, Integer.MAX_VALUE);
+      assertThat(reader.warnings())
+          .hasSize(warnings)
+          .allMatch(text -> text.contains("no<U+00A0>break") && text.contains("--exact-ids"));
+    }
+    assertThat(Inputs.decode(out)).extracting(Position::device).containsExactly(device, device);
   }
 
   @Test

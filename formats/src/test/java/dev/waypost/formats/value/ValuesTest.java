@@ -14,6 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ValuesTest {
   @ParameterizedTest
@@ -111,5 +112,33 @@ class ValuesTest {
       assertThat(Times.parseMillis(local.toString())).as("%s", local).isEqualTo(millis);
       assertThat(Times.format(millis)).isEqualTo(iso);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2026-05-04 06:17:43.000540658 +0000 UTC",
+        "2026-05-04 08:17:43 +0200 CEST m=+0.000012345",
+        "2026-05-04 12:02:43 +0545 +0545",
+        "2026-05-04T06:17:43+00:00Z",
+        "2026-05-04T06:17:43.0001234567891Z",
+        "Mon May 04 2026 08:17:43 GMT+0200 (Central European Summer Time)",
+        "Mon, 4 May 2026 06:17:43 +0000 (UTC)",
+        "Mon May  4 06:17:43 UTC 2026",
+        "Mon May  4 06:17:43 AM UTC 2026",
+        "Mon May 04 06:17:43 +0000 2026",
+        "Mon May 4 08:17:43 2026 +0200",
+        "2026-05-04 08:17:43 Europe/Warsaw",
+        "2026-05-04T08:17:43[Europe/Warsaw]"
+      })
+  void aTimeIsReadAsEachLanguagePrintsIt(String text) {
+    assertThat(Times.format(Times.parseMillis(text))).isEqualTo("2026-05-04T06:17:43Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"+0200 UTC", "+0200 +0300", "UTC CEST", "CST"})
+  void aZoneWithTwoMeaningsIsRefused(String zone) {
+    assertThatThrownBy(() -> Times.parseMillis("2026-05-04 06:17:43 " + zone))
+        .hasMessageMatching(".*(names two time zones|add its offset)");
   }
 }

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /// `/v1/keys`: making, listing and revoking an operator's keys, and replacing the admin key.
 public record KeysApi(Keys keys) {
-  record Wanted(@Nullable List<@Nullable Scope> scopes, @Nullable String label) {}
+  record Wanted(
+      @Nullable List<@Nullable Scope> scopes,
+      @Nullable String label,
+      @Nullable Boolean ignoreOperator) {}
 
   record Rotated(String key, @Nullable String unconfirmed) {}
 
@@ -31,6 +34,7 @@ public record KeysApi(Keys keys) {
       @Nullable String operator,
       Set<Scope> scopes,
       @Nullable String label,
+      @Nullable Boolean ignoreOperator,
       @Nullable String createdAt,
       @Nullable String key) {
     static Shown of(Keys.Stored stored, @Nullable String key) {
@@ -39,6 +43,7 @@ public record KeysApi(Keys keys) {
           stored.operator(),
           EnumSet.copyOf(stored.scopes()),
           stored.label(),
+          stored.ignoresOperator() ? true : null,
           Instant.ofEpochMilli(stored.createdMillis()).toString(),
           key);
     }
@@ -68,7 +73,9 @@ public record KeysApi(Keys keys) {
     if (!label.isEmpty()) {
       Ids.encode("label", label);
     }
-    Keys.Issued issued = keys.actingFor(call).issue(call.operator(), scopes, label);
+    Keys.Issued issued =
+        keys.actingFor(call)
+            .issue(call.operator(), scopes, label, Boolean.TRUE.equals(wanted.ignoreOperator()));
     call.header("Cache-Control", "no-store").json(201, Shown.of(issued.stored(), issued.key()));
   }
 
@@ -96,6 +103,13 @@ public record KeysApi(Keys keys) {
   private static void self(Call call) {
     Caller self = call.caller();
     call.json(
-        new Shown(self.keyId(), self.operator(), EnumSet.copyOf(self.scopes()), null, null, null));
+        new Shown(
+            self.keyId(),
+            self.operator(),
+            EnumSet.copyOf(self.scopes()),
+            null,
+            self.ignoresOperator() ? true : null,
+            null,
+            null));
   }
 }

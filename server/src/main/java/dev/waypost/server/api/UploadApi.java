@@ -71,7 +71,7 @@ public record UploadApi(
     if (body[0] == '{') {
       PositionReader.readMessage(
           body,
-          PositionOptions.actingFor(caller.operator()),
+          PositionOptions.actingFor(caller.operator(), caller.ignoresOperator()),
           rows,
           row -> {
             throw Problem.badRequest(row.cause());
@@ -125,7 +125,9 @@ public record UploadApi(
 
   private static Parsed parse(Call call, Spellings spellings) {
     PositionOptions options =
-        PositionOptions.actingFor(call.operatorOrAll()).asFile(spellings::isKnown);
+        PositionOptions.actingFor(call.operatorOrAll(), call.caller().ignoresOperator())
+            .asFile(spellings::isKnown)
+            .withExactIds(Params.flag(call, "exact_ids"));
     byte[] body = call.body();
     if (Arrays.mismatch(body, ZIP_MARK) == ZIP_MARK.length) {
       throw Problem.badRequest("this is a ZIP archive: unpack it, or save a spreadsheet as CSV");

@@ -1,5 +1,7 @@
 package dev.waypost.server.auth;
 
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.model.Ids;
 import dev.waypost.server.problem.Problem;
 import java.util.Objects;
@@ -9,8 +11,15 @@ import org.jspecify.annotations.Nullable;
 /// The holder of a valid key.
 ///
 /// @param operator the one operator it may act for; null for the admin key, which acts for any
-public record Caller(String keyId, @Nullable String operator, Set<Scope> scopes) {
+/// @param ignoresOperator whether an `operator` in its positions means something else, and is not
+///   read
+public record Caller(
+    String keyId, @Nullable String operator, Set<Scope> scopes, boolean ignoresOperator) {
   public static final Caller ADMIN = new Caller("admin", null, Set.of(Scope.values()));
+
+  public Caller(String keyId, @Nullable String operator, Set<Scope> scopes) {
+    this(keyId, operator, scopes, false);
+  }
 
   /// Throws a 403 unless the key has `scope`.
   public Caller require(Scope scope) {
@@ -38,5 +47,12 @@ public record Caller(String keyId, @Nullable String operator, Set<Scope> scopes)
       throw Problem.forbidden("this key belongs to operator '" + operator + "'");
     }
     return named;
+  }
+
+  /// Throws a 409 while some node may not know of [#ignoresOperator], and would drop the rows.
+  public static void requireIgnorable(ControlView view) {
+    if (Level.isBeforeV4(view)) {
+      throw new Problem(409, "ignore_operator needs every node to run release 0.4.0 or later");
+    }
   }
 }

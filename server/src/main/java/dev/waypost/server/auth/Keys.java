@@ -52,7 +52,8 @@ public final class Keys implements Authenticator {
       String label,
       long createdMillis,
       boolean revoked,
-      byte[] sha256) {}
+      byte[] sha256,
+      boolean ignoresOperator) {}
 
   /// A new key. This is the only time that its text is known.
   public record Issued(Stored stored, String key) {}
@@ -89,6 +90,14 @@ public final class Keys implements Authenticator {
 
   /// Blocks until the key is stored.
   public Issued issue(String operator, Set<Scope> scopes, String label) {
+    return issue(operator, scopes, label, false);
+  }
+
+  /// @param ignoresOperator as in [Caller]
+  public Issued issue(String operator, Set<Scope> scopes, String label, boolean ignoresOperator) {
+    if (ignoresOperator) {
+      Caller.requireIgnorable(control.view());
+    }
     String hex = HEX.formatHex(secret.derive("key " + seeds.get(), ID_BYTES + SECRET_BYTES));
     String id = hex.substring(0, 2 * ID_BYTES);
     String key = sealed(id) + hex.substring(id.length());
@@ -100,7 +109,8 @@ public final class Keys implements Authenticator {
             label,
             System.currentTimeMillis(),
             false,
-            sha256(key.getBytes(UTF_8)));
+            sha256(key.getBytes(UTF_8)),
+            ignoresOperator);
     CountedRows.add(control, "keys of " + operator, view -> addition(view, stored));
     return new Issued(control.view().get(TABLE, id).orElse(stored), key);
   }
@@ -151,7 +161,8 @@ public final class Keys implements Authenticator {
                       key.label(),
                       key.createdMillis(),
                       true,
-                      key.sha256()));
+                      key.sha256(),
+                      key.ignoresOperator()));
         });
   }
 
@@ -193,7 +204,7 @@ public final class Keys implements Authenticator {
     return stored != null
             && !stored.revoked()
             && MessageDigest.isEqual(sha256(bytes), stored.sha256())
-        ? new Caller(stored.id(), stored.operator(), stored.scopes())
+        ? new Caller(stored.id(), stored.operator(), stored.scopes(), stored.ignoresOperator())
         : null;
   }
 

@@ -45,8 +45,8 @@ public final class MessageReader {
     fill(out, Integer.MAX_VALUE);
   }
 
-  /// Adds rows until `out` holds at least `bytes`, and returns false once the message has ended. Each
-  /// row repeats its ids, so the rows can be a hundred times the message.
+  /// Adds rows until `out` holds at least `bytes`, and returns false once the message has ended.
+  /// Each row repeats its ids, so the rows can be a hundred times the message.
   public boolean fill(PositionWriter out, int bytes) {
     try {
       if (rows == null) {

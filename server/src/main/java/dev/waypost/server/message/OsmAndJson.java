@@ -1,8 +1,5 @@
 package dev.waypost.server.message;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.Arrays;
-import java.util.regex.Pattern;
 import static dev.waypost.formats.position.PositionField.ACCURACY_M;
 import static dev.waypost.formats.position.PositionField.DEVICE;
 import static dev.waypost.formats.position.PositionField.EPOCH;
@@ -12,6 +9,7 @@ import static dev.waypost.formats.position.PositionField.SEQ;
 import static dev.waypost.formats.position.PositionField.SPEED_MPS;
 import static dev.waypost.formats.position.PositionField.TIME;
 import static dev.waypost.formats.position.PositionField.VALID;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -24,10 +22,12 @@ import dev.waypost.server.http.Json;
 import dev.waypost.server.problem.Problem;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// The JSON form of the OsmAnd protocol. `location` is one fix, or an array of them from a client
@@ -51,7 +51,8 @@ public final class OsmAndJson implements Closeable {
   private static final byte[] LOCATION = "\"location\"".getBytes(US_ASCII);
 
   /// Beside one of these, a `location` only describes a row.
-  private static final Pattern OWN_ROWS = Pattern.compile("(?i)(gps_?)?lat(itude)?(_?deg(rees)?)?|y|positions?");
+  private static final Pattern OWN_ROWS =
+      Pattern.compile("(?i)(gps_?)?lat(itude)?(_?deg(rees)?)?|y|positions?");
 
   /// Parses a message from its start.
   public interface Message {

@@ -29,7 +29,7 @@ public final class MqttService {
       MqttRoom room,
       Parsers parsers,
       WayIn way,
-      MqttResumptions resumptions) {}
+      MqttClients clients) {}
 
   private final Parts parts;
 
@@ -49,7 +49,7 @@ public final class MqttService {
             new MqttRoom(budget),
             parsers,
             new WayIn("mqtt", malformed, registry),
-            new MqttResumptions(System::nanoTime));
+            new MqttClients());
   }
 
   /// Call on the socket's event loop.

@@ -34,6 +34,7 @@ import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,7 +44,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// One MQTT connection: signing in, and the packets that are not publications. The password is the
@@ -52,7 +52,10 @@ import org.jspecify.annotations.Nullable;
 final class MqttSession extends SimpleChannelInboundHandler<Object>
     implements MqttFramer.Gate, MqttPublications.Connection {
   private static final Duration CONNECT_WAIT = Duration.ofSeconds(10);
-  private static final Duration REFUSAL_WAIT = Duration.ofSeconds(1);
+
+  /// For a client that has none. Half as much again is the silence that every port allows.
+  private static final int USUAL_KEEP_ALIVE_SECONDS = 400;
+
   private static final short NO_SUBSCRIPTION_EXISTED = 0x11;
 
   /// What the framer may hold of a connection without being charged for it.
@@ -66,8 +69,8 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
   private boolean hungUp;
   private @Nullable MqttPublications publications;
 
-  /// Set from telling a client that its session is present, until it shows how it took that.
-  private MqttResumptions.@Nullable Client resuming;
+  /// Set from telling a client that its session is present, until its next packet.
+  private MqttClients.@Nullable Client resuming;
 
   MqttSession(MqttService.Parts parts, Channel channel) {
     this.parts = parts;
@@ -86,7 +89,7 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
       return !connecting;
     }
     if (run.publications() > 0) {
-      settleResumption(parts.resumptions()::accepted);
+      resuming = null;
     }
     return (channel.isWritable() || !channel.isActive())
         && ((run.publications() == 0 && run.bytes() <= FREE_BYTES) || publications.admits(run));
@@ -160,7 +163,6 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     connectTimer.cancel(false);
-    settleResumption(client -> parts.resumptions().refused(client, false));
     if (publications != null) {
       publications.onClosed();
     }
@@ -181,10 +183,10 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
     if (packet.decoderResult().isFailure()) {
       onUnreadable(packet.decoderResult().cause());
     } else if (publications != null) {
-      settleResumption(
-          isComplaint(packet)
-              ? client -> parts.resumptions().refused(client, callsItProtocolError(packet))
-              : parts.resumptions()::accepted);
+      if (resuming != null && callsItProtocolError(packet)) {
+        parts.clients().rejectedSession(resuming);
+      }
+      resuming = null;
       onSignedIn(packet, publications);
     } else if (!connecting && packet instanceof MqttConnectMessage connect) {
       onConnect(connect);
@@ -204,41 +206,58 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
     }
   }
 
-  /// A DISCONNECT with an error for its reason: those codes have their top bit set.
-  private static boolean isComplaint(MqttMessage packet) {
+  private static boolean callsItProtocolError(MqttMessage packet) {
     return packet.fixedHeader().messageType() == MqttMessageType.DISCONNECT
         && packet.variableHeader() instanceof MqttReasonCodeAndPropertiesVariableHeader header
-        && header.reasonCode() < 0;
+        && header.reasonCode() == MqttReasonCodes.Disconnect.PROTOCOL_ERROR.byteValue();
   }
 
-  private static boolean callsItProtocolError(MqttMessage complaint) {
-    return ((MqttReasonCodeAndPropertiesVariableHeader) complaint.variableHeader()).reasonCode()
-        == MqttReasonCodes.Disconnect.PROTOCOL_ERROR.byteValue();
-  }
-
-  private void settleResumption(Consumer<MqttResumptions.Client> outcome) {
-    if (resuming != null) {
-      outcome.accept(resuming);
-      resuming = null;
-    }
+  private static boolean isFive(MqttConnectMessage connect) {
+    return connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
   }
 
   /// MQTT 3.1 has no flag for it, and only MQTT 5 has a client refuse a session.
-  private boolean resumes(MqttConnectMessage connect, Caller caller) {
-    var client = new MqttResumptions.Client(caller.keyId(), connect.payload().clientIdentifier());
-    int version = connect.variableHeader().version();
+  private boolean resumes(MqttConnectMessage connect, MqttClients.Client client) {
     if (connect.variableHeader().isCleanSession() || client.id().isEmpty()) {
       return false;
     }
-    if (version != MqttVersion.MQTT_5.protocolLevel()) {
-      return version != MqttVersion.MQTT_3_1.protocolLevel();
+    if (!isFive(connect)) {
+      return connect.variableHeader().version() != MqttVersion.MQTT_3_1.protocolLevel();
     }
-    if (!parts.resumptions().isPresent(client)) {
-      return false;
+    resuming = parts.clients().isSessionPresent(client) ? client : null;
+    return resuming != null;
+  }
+
+  /// A client has one connection at a time (MQTT-3.1.4-2). What an earlier one has read whole is
+  /// still saved.
+  private void takeOver(MqttClients.Client client, boolean five) {
+    MqttMessage farewell =
+        MqttMessageBuilders.disconnect()
+            .reasonCode(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER.byteValue())
+            .build();
+    Runnable takenOver =
+        () ->
+            channel
+                .eventLoop()
+                .execute(
+                    () -> {
+                      write(five ? List.of(farewell) : List.of());
+                      var _ = channel.close();
+                    });
+    parts.clients().connect(client, takenOver);
+    var _ = channel.closeFuture().addListener(_ -> parts.clients().disconnect(client, takenOver));
+  }
+
+  /// A client's own keep-alive replaces the port's limit on silence. MQTT 5 can tell one that has
+  /// none what to use.
+  private void keepAlive(MqttConnectMessage connect, MqttProperties answer) {
+    int seconds = connect.variableHeader().keepAliveTimeSeconds();
+    if (seconds > 0) {
+      var _ = channel.pipeline().remove(IdleStateHandler.class);
+      channel.pipeline().addFirst(new KeepAlive(seconds));
+    } else {
+      answer.add(new IntegerProperty(MqttProperties.SERVER_KEEP_ALIVE, USUAL_KEEP_ALIVE_SECONDS));
     }
-    resuming = client;
-    var _ = after(REFUSAL_WAIT, () -> settleResumption(parts.resumptions()::accepted));
-    return true;
   }
 
   private void onSignedIn(MqttMessage packet, MqttPublications publications) {
@@ -288,6 +307,12 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
 
   private void onConnect(MqttConnectMessage connect) {
     connecting = true;
+    if (!isFive(connect)
+        && connect.payload().clientIdentifier().isEmpty()
+        && !connect.variableHeader().isCleanSession()) {
+      refuse(CONNECTION_REFUSED_IDENTIFIER_REJECTED); // MQTT-3.1.3-8
+      return;
+    }
     byte[] password = connect.payload().passwordInBytes();
     String key = password == null ? "" : new String(password, UTF_8);
     Caller known = parts.keys().recognise(key);
@@ -320,27 +345,27 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
         new IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MqttFramer.MAX_PACKET_BYTES));
     properties.add(
         new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, MqttPublications.MAX_WAITING));
-    if (connect.payload().clientIdentifier().isEmpty()) {
+    var client = new MqttClients.Client(caller.keyId(), connect.payload().clientIdentifier());
+    if (client.id().isEmpty()) {
       properties.add(
           new StringProperty(
               MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, UUID.randomUUID().toString()));
+    } else {
+      takeOver(client, isFive(connect));
     }
-    int keepAliveSeconds = connect.variableHeader().keepAliveTimeSeconds();
-    if (keepAliveSeconds > 0) {
-      channel.pipeline().addFirst(new KeepAlive(keepAliveSeconds));
-    }
+    keepAlive(connect, properties);
     publications = new MqttPublications(parts, channel, this, caller);
     reply(
         MqttMessageBuilders.connAck()
             .returnCode(CONNECTION_ACCEPTED)
-            .sessionPresent(resumes(connect, caller))
+            .sessionPresent(resumes(connect, client))
             .properties(properties)
             .build());
     readOn(); // A client may publish without waiting for our answer.
   }
 
   private void reject(MqttConnectMessage connect, Problem problem) {
-    boolean five = connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
+    boolean five = isFive(connect);
     var unavailable =
         five ? CONNECTION_REFUSED_SERVER_UNAVAILABLE_5 : CONNECTION_REFUSED_SERVER_UNAVAILABLE;
     var unauthorised =

@@ -41,12 +41,14 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
   /// @param placedAt by partition, where it began or last jumped to; no earlier record counts as
   ///   lost again
   /// @param records unsaved records that it has jumped over since the source was last saved
+  /// @param doubtful how many of those may have been saved after all
   /// @param last the latest jump, in words
   record Losses(
       String topic,
       String group,
       Map<Integer, Long> placedAt,
       long records,
+      long doubtful,
       @Nullable String last) {
     static final Table<Losses> TABLE = new Table<>("source-losses", Losses.class);
 
@@ -54,21 +56,37 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     static Losses of(KafkaSource source, Optional<Losses> row) {
       return row.filter(
               known -> known.topic.equals(source.topic()) && known.group.equals(source.group()))
-          .orElse(new Losses(source.topic(), source.group(), Map.of(), 0, null));
+          .orElse(new Losses(source.topic(), source.group(), Map.of(), 0, 0, null));
     }
 
     Losses acknowledged() {
-      return new Losses(topic, group, placedAt, 0, null);
+      return new Losses(topic, group, placedAt, 0, 0, null);
     }
 
     Losses ofOtherTopic(String cause) {
-      return new Losses(topic, group, Map.of(), records, cause);
+      return new Losses(topic, group, Map.of(), records, doubtful, cause);
     }
 
-    Losses with(int partition, long offset, long lost, @Nullable String cause) {
+    Losses with(int partition, long offset, Lost lost, @Nullable String cause) {
       Map<Integer, Long> places = new HashMap<>(placedAt);
       places.put(partition, offset);
-      return new Losses(topic, group, places, records + lost, cause != null ? cause : last);
+      return new Losses(
+          topic,
+          group,
+          places,
+          records + lost.most(),
+          doubtful + lost.doubtful(),
+          cause != null ? cause : last);
+    }
+  }
+
+  /// Records that were jumped over, of which the `doubtful` may have been saved.
+  record Lost(long most, long doubtful) {
+    static final Lost NONE = new Lost(0, 0);
+
+    String before(long oldest) {
+      String count = doubtful == 0 ? "" + most : "from %d to %d".formatted(most - doubtful, most);
+      return "%s records before offset %d were deleted unread".formatted(count, oldest);
     }
   }
 
@@ -148,24 +166,28 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
       if (placedAt == null) {
         int found = Origin.of(source, control.view()).map(Origin::partitions).orElse(0);
         if (partition.partition() < found) {
-          return record(partition, firstOffset(consumer, partition, oldest), 0, null);
+          return record(partition, firstOffset(consumer, partition, oldest), Lost.NONE, null);
         }
-        return record(partition, oldest, oldest, oldest == 0 ? null : deleted(oldest, oldest));
+        var lost = new Lost(oldest, 0);
+        return record(partition, oldest, lost, oldest == 0 ? null : lost.before(oldest));
       }
       return oldest <= placedAt
           ? oldest
           : record(
               partition,
               oldest,
-              0,
+              Lost.NONE,
               "Kafka has forgotten the group's offset, so records before offset %d may have been deleted unread"
                   .formatted(oldest));
     }
     long wanted = requireNonNull(range.offsetOutOfRangePartitions().get(partition));
     if (wanted < oldest) {
       long from = placedAt == null || placedAt > oldest ? 0 : placedAt;
-      long lost = place != null ? place.unsaved(from, oldest) : oldest - Math.max(wanted, from);
-      return lost == 0 ? oldest : record(partition, oldest, lost, deleted(lost, oldest));
+      Lost lost =
+          place != null
+              ? new Lost(place.unsaved(from, oldest), place.doubtful(from, oldest))
+              : new Lost(oldest - Math.max(wanted, from), 0);
+      return lost.most() == 0 ? oldest : record(partition, oldest, lost, lost.before(oldest));
     }
     OffsetAndMetadata fork =
         range instanceof LogTruncationException cut ? cut.divergentOffsets().get(partition) : null;
@@ -173,12 +195,8 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     return record(
         partition,
         offset,
-        0,
+        Lost.NONE,
         "the log was cut short or made anew, and is read again from offset " + offset);
-  }
-
-  private static String deleted(long lost, long oldest) {
-    return "%d records before offset %d were deleted unread".formatted(lost, oldest);
   }
 
   /// Where a new group starts, by the user's `auto.offset.reset`.
@@ -201,7 +219,7 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     return first == null ? end : first.offset();
   }
 
-  private long record(TopicPartition partition, long offset, long lost, @Nullable String cause) {
+  private long record(TopicPartition partition, long offset, Lost lost, @Nullable String cause) {
     String told = cause == null ? null : "partition " + partition.partition() + ": " + cause;
     control.update(
         Losses.TABLE,
@@ -210,7 +228,7 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
             Optional.of(Losses.of(source, known).with(partition.partition(), offset, lost, told)));
     if (told != null) {
       LOG.error("Kafka source {}, {}", source.name(), told);
-      way.lost(lost);
+      way.lost(lost.most());
     }
     return offset;
   }

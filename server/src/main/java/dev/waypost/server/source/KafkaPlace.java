@@ -167,7 +167,7 @@ final class KafkaPlace {
     // Someone who moves the offset, and keeps our note, wants all from there.
     if (all.stream().mapToLong(Owed::offset).min().orElse(-1) == committed.offset()) {
       place.readTo = note.readTo();
-      var every = new Span(committed.offset(), note.readTo(), Long.MAX_VALUE);
+      var every = new Span(committed.offset(), note.readTo(), Long.MAX_VALUE, 0);
       place.waiting = new KafkaWaiting(note.waiting() != null ? note.waiting() : List.of(every));
       for (Owed owed : all) {
         var sender = new Sender(owed.operator(), owed.device(), owed.slots());
@@ -328,6 +328,13 @@ final class KafkaPlace {
   long unsaved(long from, long to) {
     return waitingOrRefused().count(from, Math.min(to, readTo))
         + Math.max(0, to - Math.max(from, readTo));
+  }
+
+  /// How many of the [#unsaved] records may have been saved after all.
+  long doubtful(long from, long to) {
+    KafkaWaiting all = waitingOrRefused();
+    long end = Math.min(to, readTo);
+    return all.count(from, end) - all.leastCount(from, end);
   }
 
   private KafkaWaiting waitingOrRefused() {

@@ -34,7 +34,7 @@ final class KafkaRecords {
   KafkaRecords(KafkaSource source, WayIn way) {
     this.source = source;
     this.way = way;
-    options = PositionOptions.actingFor(source.operator());
+    options = PositionOptions.actingFor(source.operator(), source.ignoresOperator());
   }
 
   /// Gives the record's rows to `taker` for as long as it returns true. Never throws for what a
@@ -46,7 +46,8 @@ final class KafkaRecords {
       return; // A tombstone.
     }
     Consumer<String> refused = isNew ? causesOf(record) : _ -> {};
-    var reading = new MessageReader(record.value(), options.withDevice(device(record.key())), refused);
+    var reading =
+        new MessageReader(record.value(), options.withDevice(device(record.key())), refused);
     for (boolean more = true; more; ) {
       rows.clear();
       more = reading.fill(rows, PART_BYTES);

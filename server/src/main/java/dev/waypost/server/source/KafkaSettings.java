@@ -41,7 +41,9 @@ final class KafkaSettings {
     settings.put(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) BROKER_WAIT.toMillis());
     // New partitions lie unread this long.
     settings.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 2_000);
-    if (!source.properties().containsKey(ConsumerConfig.GROUP_PROTOCOL_CONFIG)) {
+    // Under the newer protocol the brokers set these, and the client refuses them.
+    String protocol = source.properties().getOrDefault(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "");
+    if (!protocol.strip().equalsIgnoreCase("consumer")) {
       // The least that a broker allows by default: a dead node's partitions stand still this long.
       settings.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 6_000);
       settings.put(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG, 1_000);

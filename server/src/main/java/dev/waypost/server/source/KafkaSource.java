@@ -1,7 +1,6 @@
 package dev.waypost.server.source;
 
 import dev.waypost.cluster.control.Table;
-import dev.waypost.server.message.MessageReader;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// @param group the consumer group, whose committed offsets are our only record of progress
 /// @param consumers how many nodes read it
 /// @param properties more settings for Kafka's consumer, such as those of SASL and TLS
+/// @param ignoresOperator whether an `operator` in its records means something else
 public record KafkaSource(
     String name,
     @Nullable String operator,
@@ -19,12 +19,14 @@ public record KafkaSource(
     MessageFormat format,
     String group,
     int consumers,
-    Map<String, String> properties) {
+    Map<String, String> properties,
+    boolean ignoresOperator) {
   static final Table<KafkaSource> TABLE = new Table<>("sources", KafkaSource.class);
 
   /// The settings that decide which rows a record gives, and whose they are.
   String reading() {
-    return operator == null ? format.name() : format.name() + " " + operator;
+    String how = ignoresOperator ? format.name() + "!" : format.name();
+    return operator == null ? how : how + " " + operator;
   }
 
   /// What last went wrong with a source, by the source's name.

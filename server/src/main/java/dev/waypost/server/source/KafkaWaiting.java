@@ -7,36 +7,44 @@ import java.util.List;
 import java.util.SortedSet;
 
 /// The records of a partition that have been read, and still have a row that waits. It is exact
-/// while they lie in few runs. Otherwise it may count too many in a span that is cut, and never too
-/// few.
+/// while they lie in few runs. Otherwise a span that is cut has a least and a greatest count.
 ///
 /// @param spans in order, and apart
 record KafkaWaiting(List<Span> spans) {
   static final KafkaWaiting NONE = new KafkaWaiting(List.of());
 
-  /// No more than `records` of the offsets from `from` to before `to`.
+  /// From `least` to `records` of the offsets from `from` to before `to`.
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  @JsonPropertyOrder({"from", "to", "records"})
-  record Span(long from, long to, long records) {
+  @JsonPropertyOrder({"from", "to", "records", "least"})
+  record Span(long from, long to, long records, long least) {
     Span {
       records = Math.clamp(to - from, 0, records);
+      least = Math.clamp(least, 0, records);
     }
 
     Span within(long first, long end) {
-      return new Span(Math.max(from, first), Math.min(to, end), records);
+      long start = Math.max(from, first);
+      long stop = Math.min(to, end);
+      long cut = to - from - Math.max(0, stop - start);
+      return new Span(start, stop, records, least - cut);
     }
 
     Span joined(Span later) {
-      return new Span(from, Math.max(to, later.to), records + later.records);
+      long both = later.from < to ? Math.max(least, later.least) : least + later.least;
+      return new Span(from, Math.max(to, later.to), records + later.records, both);
     }
 
     boolean isFull() {
-      return records == to - from;
+      return least == to - from;
     }
   }
 
   long count(long from, long to) {
     return spans.stream().mapToLong(span -> span.within(from, to).records()).sum();
+  }
+
+  long leastCount(long from, long to) {
+    return spans.stream().mapToLong(span -> span.within(from, to).least()).sum();
   }
 
   KafkaWaiting with(SortedSet<Long> offsets) {
@@ -49,7 +57,7 @@ record KafkaWaiting(List<Span> spans) {
       while (taken < spans.size() && spans.get(taken).from() <= offset) {
         append(all, spans.get(taken++));
       }
-      append(all, new Span(offset, offset + 1, 1));
+      append(all, new Span(offset, offset + 1, 1, 1));
     }
     spans.subList(taken, spans.size()).forEach(span -> append(all, span));
     return new KafkaWaiting(all);

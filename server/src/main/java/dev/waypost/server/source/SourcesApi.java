@@ -9,11 +9,11 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
+import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
-import dev.waypost.server.message.MessageReader;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.server.source.KafkaGaps.Losses;
 import dev.waypost.server.source.KafkaGaps.Origin;
@@ -42,7 +42,8 @@ public record SourcesApi(Control control, KafkaSources readers) {
       @Nullable MessageFormat format,
       @Nullable String group,
       @Nullable Integer consumers,
-      @Nullable Map<String, String> properties) {}
+      @Nullable Map<String, String> properties,
+      @Nullable Boolean ignoreOperator) {}
 
   /// @param properties only their names: the values may be passwords
   record Shown(
@@ -54,8 +55,10 @@ public record SourcesApi(Control control, KafkaSources readers) {
       String group,
       int consumers,
       Set<String> properties,
+      boolean ignoreOperator,
       @Nullable String failure,
       long lostRecords,
+      long lostRecordsAtLeast,
       @Nullable String lastMalformed) {
     static Shown of(KafkaSource source, ControlView view, Map<String, String> failures) {
       Trouble trouble = view.get(Trouble.TABLE, source.name()).orElse(Trouble.NONE);
@@ -70,8 +73,10 @@ public record SourcesApi(Control control, KafkaSources readers) {
           source.group(),
           source.consumers(),
           new TreeSet<>(source.properties().keySet()),
+          source.ignoresOperator(),
           failure != null ? failure : losses.last(),
           losses.records(),
+          losses.records() - losses.doubtful(),
           trouble.malformed());
     }
   }
@@ -107,6 +112,9 @@ public record SourcesApi(Control control, KafkaSources readers) {
   }
 
   private static Change saving(ControlView view, KafkaSource source) {
+    if (source.ignoresOperator()) {
+      Caller.requireIgnorable(view);
+    }
     var existing = view.list(KafkaSource.TABLE);
     if (existing.size() >= MAX_SOURCES && !existing.containsKey(source.name())) {
       throw new Problem(409, "a cluster may have " + MAX_SOURCES + " sources at most");
@@ -135,7 +143,11 @@ public record SourcesApi(Control control, KafkaSources readers) {
                 "\\S{1,249}",
                 "group must be the name of a consumer group"),
             requireNonNullElse(wanted.consumers(), DEFAULT_CONSUMERS),
-            Map.copyOf(properties));
+            Map.copyOf(properties),
+            Boolean.TRUE.equals(wanted.ignoreOperator()));
+    if (source.ignoresOperator() && operator == null) {
+      throw Problem.badRequest("ignore_operator needs an operator for the source");
+    }
     if (source.consumers() < 1) {
       throw Problem.badRequest("consumers must be 1 or more");
     }

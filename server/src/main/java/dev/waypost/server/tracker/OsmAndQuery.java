@@ -1,7 +1,5 @@
 package dev.waypost.server.tracker;
 
-import dev.waypost.formats.position.Hdop;
-import dev.waypost.formats.value.Numbers;
 import static dev.waypost.formats.position.PositionField.ACCURACY_M;
 import static dev.waypost.formats.position.PositionField.DEVICE;
 import static dev.waypost.formats.position.PositionField.EPOCH;
@@ -15,8 +13,10 @@ import static dev.waypost.formats.position.PositionField.SPEED_MPS;
 import static dev.waypost.formats.position.PositionField.TIME;
 import static dev.waypost.formats.position.PositionField.VALID;
 
+import dev.waypost.formats.position.Hdop;
 import dev.waypost.formats.position.PositionBuilder;
 import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.value.Numbers;
 import dev.waypost.formats.value.Times;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.QueryText;

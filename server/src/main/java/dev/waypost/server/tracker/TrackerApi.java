@@ -96,7 +96,9 @@ public final class TrackerApi {
       PositionWriter out,
       Consumer<String> refused) {
     try {
-      if (isJson(body) && body.length <= MessageReader.MAX_MESSAGE_BYTES && !OsmAndJson.fits(body)) {
+      if (isJson(body)
+          && body.length <= MessageReader.MAX_MESSAGE_BYTES
+          && !OsmAndJson.fits(body)) {
         new MessageReader(body, withDeviceInUrl(call, options), refused).readAll(out);
       } else if (isJson(body)) {
         readOsmAndJson(call, body, options, out, refused);
@@ -176,14 +178,14 @@ public final class TrackerApi {
   }
 
   private CompletableFuture<Answer> take(Call call, WayIn way, Decoder decoder) {
-    String operator = call.operator();
+    var options = PositionOptions.actingFor(call.operator(), call.caller().ignoresOperator());
     var rows = new PositionWriter(64);
     List<String> malformed = new ArrayList<>();
     return call.parse(
             () -> {
               byte[] body = call.body();
               Consumer<String> refused = explaining(call, way, messageOf(call, body), malformed);
-              decoder.read(call, body, PositionOptions.forOperator(operator), rows, refused);
+              decoder.read(call, body, options, rows, refused);
               return rows;
             })
         .thenCompose(_ -> ingest.submit(call, rows))

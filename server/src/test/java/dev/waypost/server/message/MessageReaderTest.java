@@ -43,6 +43,7 @@ class MessageReaderTest {
   }
 
   private void read(String message, PositionOptions options) {
-    new MessageReader(message.getBytes(UTF_8), options.withDevice("van"), causes::add).readAll(rows);
+    new MessageReader(message.getBytes(UTF_8), options.withDevice("van"), causes::add)
+        .readAll(rows);
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.server.ingest.Credit;
-import dev.waypost.server.message.MessageReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,15 @@ class KafkaDelayTest {
       String name, String value, long sessionMillis) {
     var source =
         new KafkaSource(
-            "s", "acme", "b:1", "positions", MessageFormat.OSMAND, "g", 3, Map.of(name, value));
+            "s",
+            "acme",
+            "b:1",
+            "positions",
+            MessageFormat.OSMAND,
+            "g",
+            3,
+            Map.of(name, value),
+            false);
     var outages = new KafkaOutages(() -> nowMillis == 5_000, _ -> credit.take(FLOW, 0));
     List<Holdup> reported = new ArrayList<>();
     for (; nowMillis < 100_000; nowMillis += 100) {

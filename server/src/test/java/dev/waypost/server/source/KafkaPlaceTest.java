@@ -304,16 +304,21 @@ class KafkaPlaceTest {
   }
 
   private static String reading(@Nullable String operator, MessageFormat format) {
-    return new KafkaSource("s", operator, "broker:1", "t", format, "g", 1, Map.of()).reading();
+    return new KafkaSource("s", operator, "broker:1", "t", format, "g", 1, Map.of(), false)
+        .reading();
   }
 
   private static PositionCursor row(int device) {
     var rows = new PositionWriter(64);
     new MessageReader(
-        "{\"device\":\"van-%d\",\"seq\":1,\"lat\":1,\"lon\":1}".formatted(device).getBytes(UTF_8),
-        PositionOptions.actingFor("fleet-" + device % 3), cause -> {
-          throw new AssertionError(cause);
-        }).readAll(rows);
+            "{\"device\":\"van-%d\",\"seq\":1,\"lat\":1,\"lon\":1}"
+                .formatted(device)
+                .getBytes(UTF_8),
+            PositionOptions.actingFor("fleet-" + device % 3),
+            cause -> {
+              throw new AssertionError(cause);
+            })
+        .readAll(rows);
     PositionCursor row = rows.cursor();
     assertThat(row.next()).isTrue();
     return row;

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.server.malformed.MalformedList;
-import dev.waypost.server.message.MessageReader;
 import dev.waypost.server.message.WayIn;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -17,7 +16,8 @@ class KafkaRecordsTest {
   private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
   private final KafkaRecords records =
       new KafkaRecords(
-          new KafkaSource("s", "acme", "b:1", "t", MessageFormat.POSITIONS, "g", 3, Map.of()),
+          new KafkaSource(
+              "s", "acme", "b:1", "t", MessageFormat.POSITIONS, "g", 3, Map.of(), false),
           new WayIn("kafka", new MalformedList(() -> 0), registry));
 
   @Test

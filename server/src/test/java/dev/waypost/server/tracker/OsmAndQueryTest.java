@@ -1,9 +1,9 @@
 package dev.waypost.server.tracker;
 
-import dev.waypost.model.Position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +79,8 @@ class OsmAndQueryTest {
     PositionCursor row = out.cursor();
     assertThat(row.next()).isTrue();
     assertThat(row.toPosition())
-        .extracting(Position::device, Position::timeMillis, Position::accuracyDm, Position::speedDmps)
+        .extracting(
+            Position::device, Position::timeMillis, Position::accuracyDm, Position::speedDmps)
         .containsExactly("van", 1_772_352_000_000L, accuracyDm, speedDmps);
   }
 }
