@@ -1,144 +1,182 @@
 package dev.waypost.cluster.delay;
 
-import dev.waypost.cluster.control.Control;
+import static dev.waypost.cluster.delay.Holdup.PROMPT;
+import static dev.waypost.engine.tick.Tick.EVERYONE;
+
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.peer.Body;
-import dev.waypost.cluster.peer.Lane;
+import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
-import dev.waypost.cluster.peer.Peers;
-import dev.waypost.model.ByteReader;
-import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Causes;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
-/// Brings each node's holdups to every shard.
+/// Brings each node's holdups to every shard, and makes a holdup of whatever it cannot vouch for.
 ///
 /// A sender's requests mix devices of all shards, so positions for a healthy shard can be stuck
-/// behind others. Word spreads between nodes that share a group, over the connections that they
-/// have anyway, so its cost does not grow with the cluster. A node whose calls do not get out gives
-/// its word in answer to a [#ping]. Thread-safe, and never blocks.
+/// behind others, at any node. News is told to the [Neighbourhood] at once. But to hear no news
+/// proves nothing, so each node also keeps asking its neighbours for all that they know. An answer
+/// that is overdue counts as an outage, and one that was slow as a delay. The same goes for this
+/// node's own look at its requests. Neighbours pass those doubts on like any other holdup.
+///
+/// Thread-safe, and never blocks.
 public final class Gossip {
-  private static final String METHOD = "shard.holdups.senders";
+  /// Longer than the waits for a small gap and for an edit. Longer waits can spare a second.
+  private static final Duration STIRRED = Duration.ofSeconds(12);
 
-  private static final Holdup.Kind[] KINDS = Holdup.Kind.values();
+  /// The way to other nodes. No method blocks.
+  public interface Calls {
+    /// Has that node [#hear] it, if all goes well.
+    void tell(NodeId node, Word word);
 
-  /// Word loses this much at each node, so that it ends.
-  private static final Duration HOP = Duration.ofMillis(30);
+    /// Gives that node's [#answer], or fails with a [PeerException].
+    CompletableFuture<Word> ask(NodeId node);
+  }
 
-  /// Word that was fetched lasts until the next ping.
-  private static final Duration UNTIL_ASKED_AGAIN = Reach.INTERVAL.plus(Holdups.NEWS);
+  private record Neighbours(long version, List<NodeId> nodes) {}
 
-  private final Peers peers;
-  private final Control control;
+  private final NodeId self;
+  private final Supplier<ControlView> views;
+  private final Calls calls;
+  private final LongSupplier clock;
   private final Holdups holdups = new Holdups();
-  private final Holdups own = new Holdups();
+  private final Reach reach;
+  private final AtomicLong tags;
+  private final AtomicLong stirredUntilNanos;
+  private volatile Neighbours neighbours = new Neighbours(-1, List.of());
+  private volatile OptionalLong requestsSeenNanos = OptionalLong.empty();
 
-  /// When word was sent that no answer of any neighbour has followed.
-  private final AtomicReference<@Nullable Long> unansweredSinceNanos = new AtomicReference<>();
-
-  public Gossip(Peers peers, Control control) {
-    this.peers = peers;
-    this.control = control;
-    peers.register(METHOD, this::answer);
+  /// `clock` gives nanoseconds, and `firstTag` is random.
+  public Gossip(
+      NodeId self, Supplier<ControlView> views, Calls calls, LongSupplier clock, long firstTag) {
+    this.self = self;
+    this.views = views;
+    this.calls = calls;
+    this.clock = clock;
+    tags = new AtomicLong(firstTag);
+    stirredUntilNanos = new AtomicLong(clock.getAsLong());
+    reach = new Reach(clock.getAsLong());
   }
 
-  /// The holdups of the whole cluster.
+  /// The holdups of the whole cluster. A delay of which word may be late is that much longer.
   public List<Holdup> at(long nowNanos) {
-    return holdups.at(nowNanos);
+    List<Holdup> all = doubts(nowNanos);
+    all.addAll(holdups.at(nowNanos));
+    long lateNanos =
+        all.stream().filter(h -> h.kind() == Kind.UNSURE).mapToLong(Holdup::delayNanos).max().orElse(0);
+    all.replaceAll(h -> h.kind() == Kind.LATE || h.kind() == Kind.BEHIND ? h.longerBy(lateNanos) : h);
+    return all;
   }
 
-  /// Tells of what this node sees. Other nodes learn of a renewal only now and then, so each is
-  /// made to last that much longer.
-  public void report(List<Holdup> seen, long nowNanos) {
-    long spareNanos = Holdups.NEWS.toNanos();
-    List<Holdup> lasting = seen.stream().map(holdup -> holdup.lasting(spareNanos)).toList();
-    var _ = own.at(nowNanos); // Forgets what has ended.
-    var _ = own.add(lasting);
-    spread(lasting, nowNanos);
+  /// Takes all that this node's requests are held up by, which may be nothing. Once called, it is
+  /// expected several times a second.
+  public void onRequestsSeen(List<Holdup> seen) {
+    report(seen);
+    requestsSeenNanos = OptionalLong.of(clock.getAsLong());
   }
 
-  /// Gives whether a node answers, if only to say that it is starting.
-  public CompletableFuture<Boolean> ping(NodeId node) {
-    return peers
-        .call(Lane.CONTROL, node, METHOD, Body.of(new byte[0]), Holdup.GRACE)
-        .handle(
-            (word, failure) -> {
-              if (failure != null) {
-                return Causes.unwrap(failure) instanceof PeerException refusal
-                    && refusal.reason() == PeerException.Reason.FAILED;
-              }
-              unansweredSinceNanos.set(null);
-              hear(word);
-              return true;
-            });
+  /// A shard here has been given rows, so its devices may begin to wait.
+  public void stir() {
+    stirUntil(clock.getAsLong() + STIRRED.toNanos());
   }
 
-  /// An empty word is a ping.
-  private CompletableFuture<byte[]> answer(byte[] word) {
-    hear(word);
-    long nowNanos = System.nanoTime();
-    Long sinceNanos = unansweredSinceNanos.get();
-    boolean mute = sinceNanos != null && nowNanos - sinceNanos > Holdup.PROMPT.toNanos();
-    List<Holdup> untold =
-        word.length == 0 && mute
-            ? own.at(nowNanos).stream()
-                .map(holdup -> holdup.lasting(UNTIL_ASKED_AGAIN.toNanos()))
-                .toList()
-            : List.of();
-    return CompletableFuture.completedFuture(word(untold, nowNanos));
+  /// Asks the questions that are due. For one thread, many times a second.
+  public void look() {
+    long nowNanos = clock.getAsLong();
+    report(doubts(nowNanos));
+    reach.look(neighbours(), stirredUntilNanos.get() - nowNanos > 0, nowNanos).forEach(this::ask);
   }
 
-  private void hear(byte[] word) {
-    long nowNanos = System.nanoTime();
-    List<Holdup> heard = new ArrayList<>();
-    for (ByteReader in = new ByteReader(word); in.hasMore(); ) {
-      heard.add(
-          new Holdup(KINDS[in.u8()], in.text(), in.i64(), in.varint(), nowNanos + in.varint()));
-    }
-    spread(heard, nowNanos);
+  /// Whether most voters of a shard have not answered for longer than a failover takes.
+  ///
+  /// Its waits stand for this node's silence only for [Holdup#LONGEST_ABSENCE]. So by then this node
+  /// must hold nothing for it, and turn senders away at once.
+  public boolean isCutOffFrom(Placement shard) {
+    return reach.isCutOffFrom(shard, self);
   }
 
-  private void spread(List<Holdup> seen, long nowNanos) {
-    byte[] word = word(holdups.add(seen), nowNanos);
-    if (word.length > 0) {
-      unansweredSinceNanos.compareAndSet(null, nowNanos);
-      for (NodeId neighbour : neighbours()) {
-        var _ =
-            peers
-                .call(neighbour, METHOD, word, Holdup.GRACE)
-                .thenRun(() -> unansweredSinceNanos.set(null));
-      }
+  /// All that this node knows and doubts.
+  public Word answer() {
+    long nowNanos = clock.getAsLong();
+    report(doubts(nowNanos));
+    return new Word(holdups.at(nowNanos), stirredUntilNanos.get());
+  }
+
+  public void hear(Word word) {
+    long nowNanos = clock.getAsLong();
+    List<Holdup> news = holdups.add(word.holdups());
+    if (!news.isEmpty()) {
+      neighbours().forEach(node -> calls.tell(node, new Word(news, nowNanos)));
     }
   }
 
-  private static byte[] word(List<Holdup> told, long nowNanos) {
-    ByteWriter word = new ByteWriter();
-    for (Holdup news : told) {
-      long leftNanos = news.untilNanos() - nowNanos - HOP.toNanos();
-      if (leftNanos > 0) {
-        word.u8(news.kind().ordinal()).text(news.operator()).i64(news.sender());
-        word.varint(news.delayNanos()).varint(leftNanos);
-      }
+  /// Other nodes learn of a renewal only now and then, so each is made to last that much longer.
+  void report(List<Holdup> seen) {
+    if (!seen.isEmpty()) {
+      long spareNanos = Holdups.NEWS.toNanos();
+      hear(new Word(seen.stream().map(h -> h.told(spareNanos, tags.incrementAndGet())).toList(), 0));
     }
-    return word.toByteArray();
   }
 
-  /// A node that holds no replica yet takes requests all the same.
-  public Collection<NodeId> neighbours() {
-    ControlView view = control.view();
-    Set<NodeId> neighbours = view.neighbours(peers.self().id());
-    return !neighbours.isEmpty() || view.shardMap().all().isEmpty()
-        ? neighbours
-        : view.shardMap().at(0).holders().stream()
-            .filter(n -> !n.equals(peers.self().id()))
-            .toList();
+  private void ask(NodeId node, Contact.Question question) {
+    var _ =
+        calls
+            .ask(node)
+            .whenComplete(
+                (word, failure) -> {
+                  long nowNanos = clock.getAsLong();
+                  if (failure == null) {
+                    hear(word);
+                    // Or word that goes back and forth would gain each round trip, and never end.
+                    stirUntil(word.stirredUntilNanos() - (nowNanos - question.askedNanos()));
+                    reach.onAnswer(node, question, nowNanos);
+                  } else if (Causes.unwrap(failure) instanceof PeerException refusal
+                      && refusal.reason() == PeerException.Reason.UNREACHABLE
+                      && reach.onUnreachable(node, question, nowNanos)) {
+                    report(List.of(Holdup.outage(Holdup.GRACE, nowNanos)));
+                  }
+                });
+  }
+
+  /// It works from the clock alone, so it is true even if every other thread is starved.
+  private List<Holdup> doubts(long nowNanos) {
+    Reach.Doubt doubt = reach.doubt(nowNanos);
+    long unseenNanos = nowNanos - requestsSeenNanos.orElse(nowNanos) - Outages.FROZEN.toNanos();
+    long overdueNanos =
+        Math.max(
+            doubt.overdueNanos(), unseenNanos < Holdup.LONGEST_ABSENCE.toNanos() ? unseenNanos : 0);
+    List<Holdup> doubts = new ArrayList<>();
+    if (overdueNanos > 0) {
+      doubts.add(Holdup.outage(Outages.recoveryAfter(overdueNanos), nowNanos));
+    }
+    if (doubt.latenessNanos() > PROMPT.toNanos()) {
+      long untilNanos = nowNanos + Holdup.BRIEF.toNanos();
+      doubts.add(new Holdup(Kind.UNSURE, EVERYONE, doubt.latenessNanos(), untilNanos));
+    }
+    return doubts;
+  }
+
+  private void stirUntil(long untilNanos) {
+    long knownNanos = stirredUntilNanos.get();
+    if (untilNanos - knownNanos > Reach.IDLE.toNanos()) {
+      stirredUntilNanos.compareAndSet(knownNanos, untilNanos);
+    }
+  }
+
+  private List<NodeId> neighbours() {
+    ControlView view = views.get();
+    Neighbours known = neighbours;
+    if (known.version() != view.version()) {
+      known = new Neighbours(view.version(), Neighbourhood.of(self, view));
+      neighbours = known;
+    }
+    return known.nodes();
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.delay;
 
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Origin;
 import java.time.Duration;
 
@@ -11,7 +12,10 @@ import java.time.Duration;
 ///   operators that it carries are held up too, and `EVERYONE` means only those
 /// @param delayNanos for [Kind#LATE], how long we have had the oldest unsaved row; for
 ///   [Kind#BEHIND], its age
-public record Holdup(Kind kind, String operator, long sender, long delayNanos, long untilNanos) {
+/// @param tag the same in all copies of one report, so that no node hears it twice
+public record Holdup(Kind kind, String operator, long sender, long delayNanos, long untilNanos, long tag) {
+  public static final long UNTAGGED = 0;
+
   /// A save that takes no longer has delayed nothing.
   public static final Duration PROMPT = Duration.ofMillis(500);
 
@@ -37,8 +41,21 @@ public record Holdup(Kind kind, String operator, long sender, long delayNanos, l
     this(kind, operator, Origin.ANONYMOUS, delayNanos, untilNanos);
   }
 
-  Holdup lasting(long moreNanos) {
-    return new Holdup(kind, operator, sender, delayNanos, untilNanos + moreNanos);
+  public Holdup(Kind kind, String operator, long sender, long delayNanos, long untilNanos) {
+    this(kind, operator, sender, delayNanos, untilNanos, UNTAGGED);
+  }
+
+  /// Something is out now, and senders will need `recovery` once that ends.
+  static Holdup outage(Duration recovery, long nowNanos) {
+    return new Holdup(Kind.OUTAGE, Tick.EVERYONE, 0, nowNanos + recovery.toNanos());
+  }
+
+  Holdup told(long spareNanos, long newTag) {
+    return new Holdup(kind, operator, sender, delayNanos, untilNanos + spareNanos, newTag);
+  }
+
+  Holdup longerBy(long nanos) {
+    return new Holdup(kind, operator, sender, delayNanos + nanos, untilNanos, tag);
   }
 
   /// What is held up. Nodes tell each other the ordinals.
@@ -53,6 +70,8 @@ public record Holdup(Kind kind, String operator, long sender, long delayNanos, l
     BACKLOG,
     /// Live positions came to us old, so their sender has a queue. That holds up a shard only as
     /// far as the shard has heard nothing newer of that sender.
-    BEHIND
+    BEHIND,
+    /// Word of some node is this late, so any sender that we do not hear from may be too.
+    UNSURE
   }
 }

@@ -1,16 +1,21 @@
 package dev.waypost.cluster.delay;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// The holdups that a node knows of, its own and other nodes'. Thread-safe. Times are by
 /// [System#nanoTime].
 public final class Holdups {
   /// A holdup is news if it adds this much to what was passed on before.
   static final Duration NEWS = Duration.ofMillis(200);
+
+  private static final Duration TAGS_KEPT = Duration.ofSeconds(20);
 
   private record Key(Holdup.Kind kind, String operator, long sender) {}
 
@@ -19,10 +24,20 @@ public final class Holdups {
 
   private final Map<Key, List<Holdup>> passedOn = new HashMap<>();
 
+  /// Word lasts from when it is heard, so an echo over a slow link would renew it again and again.
+  private LongSet tags = new LongOpenHashSet();
+
+  private LongSet earlierTags = new LongOpenHashSet();
+  private @Nullable Long tagsSinceNanos;
+
   /// Returns those that are news to the neighbours.
   public synchronized List<Holdup> add(List<Holdup> holdups) {
     List<Holdup> news = new ArrayList<>();
     for (Holdup holdup : holdups) {
+      long tag = holdup.tag();
+      if (tag != Holdup.UNTAGGED && (earlierTags.contains(tag) || !tags.add(tag))) {
+        continue;
+      }
       addTo(known, holdup, 0);
       if (addTo(passedOn, holdup, NEWS.toNanos())) {
         news.add(holdup);
@@ -33,6 +48,11 @@ public final class Holdups {
 
   /// Those that hold now.
   public synchronized List<Holdup> at(long nowNanos) {
+    if (tagsSinceNanos == null || nowNanos - tagsSinceNanos > TAGS_KEPT.toNanos()) {
+      tagsSinceNanos = nowNanos;
+      earlierTags = tags;
+      tags = new LongOpenHashSet();
+    }
     if (known.isEmpty()) {
       return List.of();
     }

@@ -14,8 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/// Reports the outages that this node sees: its own freezes, shards with no owner, and what its
-/// owners tell it of silent nodes. Thread-safe. Times are by [System#nanoTime].
+/// Reports the outages that this node sees: its own freezes, and shards with no owner.
+/// Thread-safe. Times are by [System#nanoTime].
 public final class Outages {
   /// A thread that should have run this long ago was frozen.
   static final Duration FROZEN = Duration.ofMillis(600);
@@ -35,15 +35,12 @@ public final class Outages {
   }
 
   /// How long senders need after a node has hung for this long.
-  public static Duration recoveryAfter(long hungNanos) {
+  static Duration recoveryAfter(long hungNanos) {
     return hungNanos > HICCUP.toNanos() ? Holdup.GRACE : Holdup.BRIEF;
   }
 
-  /// Something is out now, and senders will need `recovery` once that ends.
-  public void report(Duration recovery, long nowNanos) {
-    gossip.report(
-        List.of(new Holdup(Holdup.Kind.OUTAGE, Tick.EVERYONE, 0, nowNanos + recovery.toNanos())),
-        nowNanos);
+  private void report(Duration recovery, long nowNanos) {
+    gossip.report(List.of(Holdup.outage(recovery, nowNanos)));
   }
 
   /// These shards were on disk when this node started, so they may have been down for long.

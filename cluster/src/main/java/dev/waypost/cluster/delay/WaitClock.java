@@ -71,19 +71,25 @@ public final class WaitClock {
     lookedNanos = nowNanos;
     Set<String> stopped = new HashSet<>();
     Map<String, Long> delays = new HashMap<>();
+    long unsureNanos = 0;
     boolean frozen = stepNanos > Outages.FROZEN.toNanos();
     List<Holdup> reports = holdupsAt.apply(nowNanos);
     outage |= reports.stream().anyMatch(report -> report.kind() == Holdup.Kind.OUTAGE);
     for (Holdup holdup : senders.holdups(reports, outage || frozen, nowNanos)) {
       switch (holdup.kind()) {
         case OUTAGE -> {}
+        case UNSURE -> unsureNanos = Math.max(unsureNanos, holdup.delayNanos());
         case REFUSED -> stopped.add(holdup.operator());
         case LATE, BEHIND -> delays.merge(holdup.operator(), holdup.delayNanos(), Math::max);
         case BACKLOG -> backlogPaused.add(holdup.operator());
       }
     }
+    Set<String> unheard = outage || unsureNanos > 0 ? senders.unheard(nowNanos) : Set.of();
     if (outage) {
-      stopped.addAll(senders.unheard(nowNanos));
+      stopped.addAll(unheard);
+    }
+    for (String operator : unheard) {
+      delays.merge(operator, unsureNanos, Math::max);
     }
     if (frozen) {
       onOutage(Outages.recoveryAfter(stepNanos), nowNanos);

@@ -137,6 +137,7 @@ public final class Owner implements Ownership {
       requireWanted(range, rows);
       FlowKey key = FlowKey.of(rows, origin);
       Batch queued = queue.offer(range, stream, batch, origin, key, rows, System.nanoTime());
+      owners.gossip().stir();
       if (scheduler.isWorthWaking()) {
         wake();
       }
@@ -196,7 +197,7 @@ public final class Owner implements Ownership {
       Voter voter = node.raft().storedVoter(group.name());
       Followers led = new Followers(machine, shard, node, voter, System.nanoTime());
       followers = led;
-      Watch watch = new Watch(group, voter, node, owners.outages());
+      Watch watch = new Watch(group, voter, node);
       while (!stopped) {
         LockSupport.parkNanos(turn(group, watch, led, System.nanoTime()));
       }
@@ -219,9 +220,6 @@ public final class Owner implements Ownership {
   private long turn(RaftGroup group, Watch watch, Followers led, long now) {
     Crew crew = Crew.of(group);
     land(now);
-    if (watch.someoneIsSilent(crew, now)) {
-      scheduler.onOutage(Duration.ZERO, now);
-    }
     watch.look(crew, now);
     led.look(crew, now);
     queue.close(watch.fullDisk(crew));

@@ -5,6 +5,7 @@ import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.delay.Gossip;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Outages;
+import dev.waypost.cluster.delay.WordCalls;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.Peers;
@@ -39,7 +40,7 @@ public final class Owners implements Ownership.Factory {
 
   public Owners(Peers peers, Control control, Verdicts verdicts, MeterRegistry registry) {
     this.control = control;
-    gossip = new Gossip(peers, control);
+    gossip = WordCalls.connect(peers, control);
     outages = new Outages(peers.self().id(), gossip);
     this.verdicts = verdicts;
     for (Reason reason : Reason.values()) {

@@ -26,50 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class Watch {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-  /// A new voter, or the follower of a new owner, is silent for a moment too. Other shards hear
-  /// only of a longer silence.
-  private static final Duration FIRST_ANSWER = Duration.ofMillis(300);
-
   private final RaftGroup group;
   private final Voter self;
   private final Surroundings node;
-  private final Outages outages;
-  private final Map<Voter, Long> silentSinceNanos = new HashMap<>();
-  private final Set<Voter> failed = new HashSet<>();
   private long judgedNanos = System.nanoTime();
   private long catalogOfMajority;
 
-  Watch(RaftGroup group, Voter self, Surroundings node, Outages outages) {
+  Watch(RaftGroup group, Voter self, Surroundings node) {
     this.group = group;
     this.self = self;
     this.node = node;
-    this.outages = outages;
-  }
-
-  /// Whether another replica has only just fallen silent. If that lasts, positions may be stuck on
-  /// their way through its node, and every shard is told. A node that has died sends its clients
-  /// elsewhere at once, but one that is frozen or cut off keeps them waiting.
-  boolean someoneIsSilent(Crew crew, long nowNanos) {
-    Set<Voter> answering = crew.answeringVoters();
-    List<Voter> silent =
-        crew.voters().stream().filter(v -> !v.equals(self) && !answering.contains(v)).toList();
-    silentSinceNanos.keySet().retainAll(silent);
-    failed.retainAll(silent);
-    boolean lately = false;
-    for (Voter voter : silent) {
-      long silentNanos = nowNanos - silentSinceNanos.computeIfAbsent(voter, _ -> nowNanos);
-      if (silentNanos <= FIRST_ANSWER.toNanos()) {
-        lately = true;
-      } else if (group.isStopped(voter)) {
-        // A replica that is yet to open, as just after a split, holds nobody up.
-        if (group.isUnreachable(voter) && failed.add(voter)) {
-          outages.report(Holdup.GRACE, nowNanos);
-        }
-      } else if (silentNanos < Holdup.LONGEST_ABSENCE.toNanos()) {
-        outages.report(Outages.recoveryAfter(silentNanos), nowNanos);
-      }
-    }
-    return lately;
   }
 
   /// A follower with a full disk counts like a dead one.

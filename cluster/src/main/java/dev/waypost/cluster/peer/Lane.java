@@ -10,5 +10,7 @@ public enum Lane {
   /// Relayed batches, queries and all else.
   ORDINARY,
   /// Checkpoints, segments and other long transfers.
-  BULK
+  BULK,
+  /// Word of delays, which must not queue behind what it tells of. Only from version 4 on.
+  WORD
 }

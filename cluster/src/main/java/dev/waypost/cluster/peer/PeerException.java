@@ -17,7 +17,7 @@ public final class PeerException extends RuntimeException {
 
   private final Reason reason;
 
-  PeerException(Reason reason, String message) {
+  public PeerException(Reason reason, String message) {
     super(message, null, false, false);
     this.reason = reason;
   }

@@ -168,7 +168,7 @@ public final class Peers implements AutoCloseable {
     return switch (lane) {
       case CONTROL -> controlLoop.next();
       case LOG -> logLoops.next();
-      case ORDINARY, BULK -> loops.next();
+      case ORDINARY, BULK, WORD -> loops.next();
     };
   }
 
@@ -339,7 +339,7 @@ public final class Peers implements AutoCloseable {
   private Link newLink(Route route) {
     Runnable onSilence =
         () -> {
-          for (Lane other : List.of(Lane.LOG, Lane.ORDINARY)) {
+          for (Lane other : List.of(Lane.LOG, Lane.ORDINARY, Lane.WORD)) {
             Link link = links.get(new Route(route.address(), other));
             if (route.lane() == Lane.CONTROL && link != null) {
               link.hangUp();

@@ -60,7 +60,6 @@ final class PeerAppender extends LogAppenderBase {
   private volatile boolean heartbeatWanted;
   private volatile long heardNanos = System.nanoTime();
   private volatile int quickFailures;
-  private volatile boolean unreachable;
   private volatile boolean hasRoom = true;
   private boolean answering;
   private long sentNanos;
@@ -128,13 +127,8 @@ final class PeerAppender extends LogAppenderBase {
   }
 
   /// Whether calls to the follower fail at once, rather than go unanswered.
-  boolean isRefused() {
+  private boolean isRefused() {
     return quickFailures >= REFUSALS;
-  }
-
-  /// Whether the last call that failed did not even reach the follower's node.
-  boolean wasUnreachable() {
-    return unreachable;
   }
 
   boolean needsHeartbeatAfter(Duration silence) {
@@ -357,9 +351,6 @@ final class PeerAppender extends LogAppenderBase {
       LOG.info("{} of {} does not answer: {}", voter, replica.name(), e.getMessage());
     }
     answering = false;
-    unreachable =
-        e.getCause() instanceof PeerException cause
-            && cause.reason() == PeerException.Reason.UNREACHABLE;
     quickFailures =
         System.nanoTime() - sentNanos < HEARTBEAT.toNanos()
             ? Math.min(quickFailures, REFUSALS) + 1

@@ -129,19 +129,6 @@ public final class RaftGroup {
     return read(Replica::followers, List.of());
   }
 
-  /// On the leader: whether that replica is plainly not running, as opposed to frozen or cut off.
-  public boolean isStopped(Voter voter) {
-    return read(
-        r -> r.appenders().stream().anyMatch(a -> a.voter().equals(voter) && a.isRefused()), false);
-  }
-
-  /// On the leader: whether a replica that [#isStopped] is so because its whole node is.
-  public boolean isUnreachable(Voter voter) {
-    return read(
-        r -> r.appenders().stream().anyMatch(a -> a.voter().equals(voter) && a.wasUnreachable()),
-        false);
-  }
-
   /// How often this replica has been set aside since the process started.
   public int rebuilds() {
     return rebuilds.get();

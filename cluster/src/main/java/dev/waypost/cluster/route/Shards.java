@@ -7,10 +7,8 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
-import dev.waypost.cluster.delay.Bystanders;
 import dev.waypost.cluster.delay.Gossip;
 import dev.waypost.cluster.delay.Holdup;
-import dev.waypost.cluster.delay.Reach;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.owner.Owner;
@@ -94,8 +92,6 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   private final MissedSplits missedSplits;
   private final Owners owners;
   private final Control control;
-  private final Reach reach;
-  private final Bystanders bystanders;
   private final Directory directory;
   private final Relay relay;
   private final Questions questions;
@@ -121,11 +117,6 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     this.raft = raft;
     self = peers.self().id();
     owners = new Owners(peers, control, verdicts, registry);
-    Gossip gossip = owners.gossip();
-    reach = new Reach(gossip::neighbours, gossip::ping, System.nanoTime());
-    bystanders =
-        new Bystanders(
-            self, gossip::ping, recovery -> owners.outages().report(recovery, System.nanoTime()));
     this.control = control;
     DiskSpace disk = new DiskSpace(dataFolder);
     node =
@@ -160,10 +151,9 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             HOUSEKEEPING,
             () -> {
               owners.outages().lookForOwners(raft.groups(), this::owns, System.nanoTime());
-              bystanders.look(control.view(), System.nanoTime());
-              reach.look(System.nanoTime());
               node.disk().measure();
             }));
+    housekeeping.add(new Chore("ask after delays", HOUSEKEEPING, owners.gossip()::look));
     housekeeping.add(new Chore("free spilled files", Duration.ofMinutes(1), node.disk()::reclaim));
     missedSplits.deleteUnfinished();
     List<String> stored = raft.stored().stream().filter(Placement::isShard).toList();
@@ -196,7 +186,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   /// Whether most voters of these slots have not answered this node for longer than a failover.
   public boolean isCutOffFrom(SlotRange slots) {
     return !ranges().isEmpty()
-        && reach.isCutOffFrom(directory.map().at(slots.from()), self, System.nanoTime());
+        && owners.gossip().isCutOffFrom(directory.map().at(slots.from()));
   }
 
   /// Whether some node or shard is out, for more than a hiccup.
@@ -209,9 +199,10 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
                     && holdup.untilNanos() - nowNanos > Holdup.GRACE.toNanos() / 2);
   }
 
-  /// Tells every shard what this node is holding up.
+  /// Tells every shard what this node is holding up, if anything. Once called, it is expected
+  /// several times a second.
   public void report(List<Holdup> holdups) {
-    owners.gossip().report(holdups, System.nanoTime());
+    owners.gossip().onRequestsSeen(holdups);
   }
 
   /// Every shard's slots, in order. It gives the same list until they change.

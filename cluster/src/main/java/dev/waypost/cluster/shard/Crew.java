@@ -32,10 +32,6 @@ public record Crew(List<Voter> voters, List<Follower> answering) {
             .toList());
   }
 
-  public Set<Voter> answeringVoters() {
-    return answering.stream().map(Follower::voter).collect(toSet());
-  }
-
   /// The newest catalog version that a majority holds, counting an owner that holds `own`.
   public long catalogVersionOfMajority(long own) {
     List<Long> held = new ArrayList<>(List.of(own));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.delay.Holdup.Kind;
@@ -14,7 +16,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Node `a` holds up a gateway's rows, and node `b` is to learn of it.
 class GossipTest {
@@ -25,25 +28,37 @@ class GossipTest {
 
   @AutoClose private final TestPeers network = new TestPeers();
   private final MemoryControl control = new MemoryControl();
-  private final Gossip a = new Gossip(network.start(A), control);
-  private final Gossip b = new Gossip(network.start(B), control);
+  private final Gossip a = WordCalls.connect(network.start(A), control);
+  private final Gossip b = WordCalls.connect(network.start(B), control);
 
   GossipTest() throws IOException {
     Placement shard = Placement.ofShard(SlotRange.ALL, List.of(A, B));
     control.put(Placement.TABLE, shard.group(), shard);
   }
 
-  @Test
-  void wordNamesTheGateway() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wordNamesTheGateway(boolean upgraded) {
+    raiseLevelIf(upgraded);
     assertThat(heard(() -> {}))
         .extracting(Holdup::kind, Holdup::sender)
         .containsOnly(tuple(Kind.LATE, GATEWAY), tuple(Kind.BEHIND, GATEWAY));
   }
 
-  @Test
-  void aNodeWhoseCallsDoNotGetOutTellsThoseWhoAsk() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeWhoseCallsDoNotGetOutTellsThoseWhoAsk(boolean upgraded) {
+    raiseLevelIf(upgraded);
     network.cut(A, B);
-    assertThat(heard(() -> b.ping(A).join())).extracting(Holdup::sender).containsOnly(GATEWAY);
+    assertThat(heard(b::look)).extracting(Holdup::sender).containsOnly(GATEWAY);
+  }
+
+  private void raiseLevelIf(boolean upgraded) {
+    if (upgraded) {
+      Change change = new Change();
+      Level.found(change);
+      control.commit(change);
+    }
   }
 
   private List<Holdup> heard(Runnable asking) {
@@ -52,13 +67,12 @@ class GossipTest {
         .until(
             () -> {
               long untilNanos = System.nanoTime() + PATIENCE.toNanos();
-              a.report(
+              a.onRequestsSeen(
                   List.of(
                       new Holdup(Kind.LATE, "acme", GATEWAY, 1, untilNanos),
-                      new Holdup(Kind.BEHIND, "acme", GATEWAY, 2, untilNanos)),
-                  System.nanoTime());
+                      new Holdup(Kind.BEHIND, "acme", GATEWAY, 2, untilNanos)));
               asking.run();
-              return b.at(System.nanoTime());
+              return b.at(System.nanoTime()).stream().filter(h -> h.operator().equals("acme")).toList();
             },
             known -> !known.isEmpty());
   }

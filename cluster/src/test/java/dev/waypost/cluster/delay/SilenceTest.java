@@ -1,6 +1,7 @@
 package dev.waypost.cluster.delay;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.Change;
@@ -9,6 +10,7 @@ import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.model.SlotRange;
 import java.util.HashSet;
 import java.util.List;
@@ -28,12 +30,10 @@ class SilenceTest {
   private final Set<NodeId> dead = new HashSet<>();
   private final Set<NodeId> frozen = new HashSet<>();
   private final ControlView view = view();
-  private final Bystanders bystanders =
-      new Bystanders(
-          A, this::ping, recovery -> this.standUntilMillis = this.nowMillis + recovery.toMillis());
-  private final Reach reach = new Reach(() -> List.of(B, C), this::ping, 0);
   private long nowMillis;
-  private long standUntilMillis;
+  private int questions;
+  private final Gossip gossip = new Gossip(A, () -> view, new Others(), () -> nowMillis * MILLI, 1);
+  private boolean busy = true;
 
   @Test
   void waitsStandWhileANodeWithNoReplicaIsFrozenButNotForEver() {
@@ -48,7 +48,7 @@ class SilenceTest {
   void andBrieflyWhenItDies() {
     assertThat(stood(5_000)).isZero();
     dead.add(DRAINED);
-    assertThat(stood(60_000)).isBetween(2_900L, 3_100L);
+    assertThat(stood(60_000)).isBetween(3_000L, 3_200L);
   }
 
   @Test
@@ -79,25 +79,52 @@ class SilenceTest {
     assertThat(isCutOff()).isFalse();
   }
 
+  @Test
+  void anIdleNodeAsksEachNeighbourOnceASecond() {
+    busy = false;
+    assertThat(stood(60_000)).isZero();
+    assertThat(questions).isEqualTo(3 * 60);
+  }
+
+  @Test
+  void waitsStandWhileANodeFailsToLookAtItsOwnRequests() {
+    gossip.onRequestsSeen(List.of());
+    assertThat(stood(500)).isZero();
+    assertThat(stood(5_000)).isGreaterThan(4_800);
+    assertThat(gossip.answer().holdups()).isNotEmpty();
+  }
+
   private boolean isCutOff() {
-    return reach.isCutOffFrom(SHARD, A, nowMillis * MILLI);
+    return gossip.isCutOffFrom(SHARD);
   }
 
   /// Lets time pass, and returns how much of it was an outage.
   private long stood(long millis) {
     long stoodMillis = 0;
     for (long end = nowMillis + millis; nowMillis < end; nowMillis += 50) {
-      bystanders.look(view, nowMillis * MILLI);
-      reach.look(nowMillis * MILLI);
-      stoodMillis += nowMillis < standUntilMillis ? 50 : 0;
+      if (busy) {
+        gossip.stir();
+      }
+      gossip.look();
+      stoodMillis += gossip.at(nowMillis * MILLI).isEmpty() ? 0 : 50;
     }
     return stoodMillis;
   }
 
-  private CompletableFuture<Boolean> ping(NodeId node) {
-    return frozen.contains(node)
-        ? new CompletableFuture<>()
-        : completedFuture(!dead.contains(node));
+  private final class Others implements Gossip.Calls {
+    @Override
+    public void tell(NodeId node, Word word) {}
+
+    @Override
+    public CompletableFuture<Word> ask(NodeId node) {
+      questions++;
+      if (dead.contains(node)) {
+        return failedFuture(new PeerException(PeerException.Reason.UNREACHABLE, "refused"));
+      }
+      return frozen.contains(node)
+          ? new CompletableFuture<>()
+          : completedFuture(new Word(List.of(), 0));
+    }
   }
 
   private static ControlView view() {
