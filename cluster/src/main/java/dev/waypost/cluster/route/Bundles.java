@@ -28,16 +28,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/// Sends parcels to other nodes in rounds, one call to each node in a round, in the order given.
+/// Sends parcels to other nodes in rounds, as each node's [Pipe] lets them.
 ///
 /// A message costs as much as judging dozens of positions, so the more nodes a round goes to, the
 /// longer the next one gathers. An idle node sends at once. Thread-safe, and never blocks.
 final class Bundles implements AutoCloseable {
   private static final Duration GATHER_PER_NODE = Duration.ofMillis(8);
   private static final Duration LONGEST_GATHER = Duration.ofMillis(100);
-  private static final int BUNDLE_BYTES = 1 << 20;
-  private static final int PARCEL_HEADER_BYTES = 64;
-  private static final int HEAVY_PARCEL_BYTES = 8 << 10;
 
   /// A node that works has replied by now.
   private static final Duration SUSPICIOUS = Deliveries.REPLY_WITHIN.plusMillis(150);
@@ -58,30 +55,38 @@ final class Bundles implements AutoCloseable {
     }
   }
 
+  /// One call. `bytes` is what its parcels weigh, or 0 if it only asks after them.
   private static final class Bundle {
     final NodeId to;
+    final Pipe<Sent> pipe;
     final List<Sent> parcels;
-    volatile long askedNanos;
+    final int bytes;
 
-    Bundle(NodeId to, List<Sent> parcels) {
+    Bundle(NodeId to, Pipe<Sent> pipe, List<Sent> parcels, int bytes) {
       this.to = to;
+      this.pipe = pipe;
       this.parcels = parcels;
+      this.bytes = bytes;
     }
   }
+
+  /// A parcel that is overdue, and how long its node has answered nothing at all.
+  private record Overdue(Sent sent, NodeId to, long silentNanos) {}
 
   private final Peers peers;
   private final Directory directory;
   private final Consumer<NodeId> onCarrierFailure;
-  private final Set<Bundle> unanswered = ConcurrentHashMap.newKeySet();
+  private final Set<Bundle> unanswered = new HashSet<>();
 
-  /// When each shard last said that a parcel was waiting its turn.
+  /// When a parcel for each shard was last seen waiting its turn, there or on the way.
   private final Map<String, Long> waitingNanos = new ConcurrentHashMap<>();
 
   private final ScheduledExecutorService rounds =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("relay").factory());
 
-  private Map<NodeId, List<Sent>> gathered = new HashMap<>();
+  private final Map<NodeId, Pipe<Sent>> pipes = new HashMap<>();
+  private boolean roundPlanned;
   private long nextRoundNanos = System.nanoTime();
 
   Bundles(Peers peers, Directory directory, Consumer<NodeId> onCarrierFailure) {
@@ -92,35 +97,24 @@ final class Bundles implements AutoCloseable {
 
   /// Fails with [RefusedException].
   synchronized CompletableFuture<Shards.Saved> send(NodeId to, Placement shard, Parcel parcel) {
-    if (gathered.isEmpty()) {
-      try {
-        var _ = rounds.schedule(this::round, nextRoundNanos - System.nanoTime(), NANOSECONDS);
-      } catch (RejectedExecutionException _) {
-        return CompletableFuture.failedFuture(RefusedException.notOwner(shard.slots()));
-      }
+    if (!planRound()) {
+      return CompletableFuture.failedFuture(RefusedException.notOwner(shard.slots()));
     }
     Sent sent = new Sent(shard, parcel);
-    gathered.computeIfAbsent(to, _ -> new ArrayList<>()).add(sent);
+    pipes.computeIfAbsent(to, _ -> new Pipe<>(each -> each.parcel, sent.atNanos)).add(sent);
     return sent;
   }
 
-  /// Whether a shard has just said that parcels from here are waiting their turn.
+  /// Whether parcels for a shard are only waiting their turn, at its owner or on a link that moves.
   boolean areQueuedAt(String group, long nowNanos) {
     Long saidNanos = waitingNanos.get(group);
     return saidNanos != null && nowNanos - saidNanos < CARRIER_SILENCE.toNanos();
   }
 
   /// Gives up on parcels sent to an owner that has been replaced, as a frozen one never answers,
-  /// and on those that a silent carrier has.
+  /// and on those for a silent node. Those that lie behind others which are getting through stay.
   void abandonOverdue(long nowNanos) {
-    for (Bundle bundle : unanswered) {
-      long silentNanos = nowNanos - bundle.askedNanos;
-      if (silentNanos > SUSPICIOUS.toNanos()) {
-        bundle.parcels.stream()
-            .filter(sent -> !sent.isDone())
-            .forEach(sent -> reconsider(sent, bundle.to, silentNanos));
-      }
-    }
+    overdue(nowNanos).forEach(each -> reconsider(each.sent, each.to, each.silentNanos, nowNanos));
   }
 
   @Override
@@ -128,49 +122,73 @@ final class Bundles implements AutoCloseable {
     rounds.shutdown();
   }
 
-  private void reconsider(Sent sent, NodeId to, long silentNanos) {
-    if (sent.parcel.onward()
-        ? silentNanos > CARRIER_SILENCE.toNanos()
-        : !directory.owner(sent.shard).equals(to)) {
+  private synchronized List<Overdue> overdue(long nowNanos) {
+    List<Overdue> open = new ArrayList<>();
+    for (Bundle bundle : unanswered) {
+      long silentNanos = bundle.pipe.silentNanos(nowNanos);
+      addOverdue(bundle.parcels, bundle.to, silentNanos, open, nowNanos);
+    }
+    pipes.values().removeIf(pipe -> pipe.isSpent(nowNanos));
+    pipes.forEach(
+        (to, pipe) -> {
+          pipe.waiting().removeIf(Sent::isDone);
+          addOverdue(pipe.waiting(), to, pipe.silentNanos(nowNanos), open, nowNanos);
+        });
+    return open;
+  }
+
+  private static void addOverdue(
+      List<Sent> parcels, NodeId to, long silentNanos, List<Overdue> overdue, long nowNanos) {
+    for (Sent sent : parcels) {
+      if (!sent.isDone() && nowNanos - sent.atNanos > SUSPICIOUS.toNanos()) {
+        overdue.add(new Overdue(sent, to, silentNanos));
+      }
+    }
+  }
+
+  private void reconsider(Sent sent, NodeId to, long silentNanos, long nowNanos) {
+    boolean onward = sent.parcel.onward();
+    if (silentNanos > (onward ? CARRIER_SILENCE : Deliveries.SILENCE).toNanos()
+        || (!onward && !directory.owner(sent.shard).equals(to))) {
       fail(sent, to, RefusedException.notOwner(sent.shard.slots()));
-    } else if (!sent.parcel.onward()) {
+    } else if (silentNanos <= SUSPICIOUS.toNanos() && sent.parcel.rows().length > 0) {
+      waitingNanos.put(sent.shard.group(), nowNanos);
+    } else if (!onward) {
       directory.doubtOwner(sent.shard);
     }
   }
 
+  /// Returns false if this node is stopping.
+  private boolean planRound() {
+    try {
+      if (!roundPlanned) {
+        var _ = rounds.schedule(this::round, nextRoundNanos - System.nanoTime(), NANOSECONDS);
+        roundPlanned = true;
+      }
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
+    }
+  }
+
   private void round() {
-    Map<NodeId, List<Sent>> due;
+    List<Bundle> due = new ArrayList<>();
+    long nowNanos;
     synchronized (this) {
-      due = gathered;
-      gathered = new HashMap<>();
+      nowNanos = System.nanoTime();
+      roundPlanned = false;
+      int nodes = 0;
+      for (var each : pipes.entrySet()) {
+        Pipe<Sent> pipe = each.getValue();
+        List<List<Sent>> taken = pipe.waiting().isEmpty() ? List.of() : pipe.take(nowNanos);
+        taken.forEach(parcels -> due.add(new Bundle(each.getKey(), pipe, parcels, pipe.bytesOf(parcels))));
+        nodes += taken.isEmpty() ? 0 : 1;
+      }
       nextRoundNanos =
-          System.nanoTime()
-              + Math.min(LONGEST_GATHER.toNanos(), GATHER_PER_NODE.toNanos() * (due.size() - 1));
+          nowNanos + Math.min(LONGEST_GATHER.toNanos(), GATHER_PER_NODE.toNanos() * (nodes - 1));
     }
-    due.forEach(this::dispatchLightFirst);
-  }
-
-  /// A reply waits a while for its slowest parcel, so a quiet stream does not travel with a flood.
-  private void dispatchLightFirst(NodeId to, List<Sent> parcels) {
-    Set<Long> heavy = new HashSet<>();
-    for (Sent sent : parcels) {
-      if (sent.parcel.rows().length > HEAVY_PARCEL_BYTES) {
-        heavy.add(sent.parcel.stream());
-      }
-    }
-    dispatch(to, parcels.stream().filter(sent -> !heavy.contains(sent.parcel.stream())).toList());
-    dispatch(to, parcels.stream().filter(sent -> heavy.contains(sent.parcel.stream())).toList());
-  }
-
-  private void dispatch(NodeId to, List<Sent> parcels) {
-    long nowNanos = System.nanoTime();
-    for (int from = 0, end = 0; from < parcels.size(); from = end) {
-      int bytes = 0;
-      while (end < parcels.size() && bytes < BUNDLE_BYTES) {
-        bytes += PARCEL_HEADER_BYTES + parcels.get(end++).parcel.rows().length;
-      }
-      Bundle bundle = new Bundle(to, parcels.subList(from, end));
-      ByteWriter request = new ByteWriter(bytes);
+    for (Bundle bundle : due) {
+      ByteWriter request = new ByteWriter(bundle.bytes);
       for (Sent sent : bundle.parcels) {
         sent.parcel.writeTo(request, NANOSECONDS.toMillis(nowNanos - sent.atNanos));
       }
@@ -179,20 +197,39 @@ final class Bundles implements AutoCloseable {
   }
 
   private void ask(Bundle bundle, String method, byte[] request) {
-    bundle.askedNanos = System.nanoTime();
-    unanswered.add(bundle);
+    Duration timeout = begin(bundle) ? Deliveries.TIMEOUT : Deliveries.SILENCE;
     var _ =
         peers
-            .call(bundle.to, method, request, Deliveries.TIMEOUT)
+            .call(bundle.to, method, request, timeout)
             .whenComplete(
                 (reply, failure) -> {
-                  unanswered.remove(bundle);
+                  List<Sent> behind = end(bundle, reply != null);
                   if (reply != null) {
                     onReply(bundle, new ByteReader(reply));
                   } else {
-                    onFailure(bundle, failure);
+                    onFailure(bundle.to, bundle.parcels, failure);
                   }
+                  onFailure(bundle.to, behind, failure);
                 });
+  }
+
+  /// Returns whether another call is ahead of it.
+  private synchronized boolean begin(Bundle bundle) {
+    unanswered.add(bundle);
+    return bundle.pipe.onCall(System.nanoTime());
+  }
+
+  /// Returns the parcels that have yet to leave, if they never will: a failure breaks their streams.
+  private synchronized List<Sent> end(Bundle bundle, boolean answered) {
+    unanswered.remove(bundle);
+    bundle.pipe.onCallEnded(bundle.bytes, answered, System.nanoTime());
+    List<Sent> waiting = bundle.pipe.waiting();
+    if (waiting.isEmpty() || (answered && planRound())) {
+      return List.of();
+    }
+    List<Sent> behind = List.copyOf(waiting);
+    waiting.clear();
+    return behind;
   }
 
   private void onReply(Bundle bundle, ByteReader reply) {
@@ -221,20 +258,20 @@ final class Bundles implements AutoCloseable {
             sent.completeExceptionally(
                 reply.hasMore() ? refusal.concerning(BitSet.valueOf(reply.blob())) : refusal));
     if (waiting) {
-      ask(bundle, Deliveries.OUTCOMES, new ByteWriter(Long.BYTES).i64(ticket).toByteArray());
+      ask(new Bundle(bundle.to, bundle.pipe, bundle.parcels, 0), Deliveries.OUTCOMES, new ByteWriter(Long.BYTES).i64(ticket).toByteArray());
     }
   }
 
-  private void onFailure(Bundle bundle, @Nullable Throwable failure) {
+  private void onFailure(NodeId to, List<Sent> parcels, @Nullable Throwable failure) {
     boolean busy = failure instanceof PeerException e && e.reason() == PeerException.Reason.BUSY;
-    for (Sent sent : bundle.parcels) {
+    for (Sent sent : parcels) {
       if (!sent.isDone()) {
         fail(
             sent,
-            bundle.to,
+            to,
             busy
                 ? new RefusedException(
-                    Reason.OVERLOADED, "too much is waiting for node " + bundle.to)
+                    Reason.OVERLOADED, "too much is waiting for node " + to)
                 : RefusedException.notOwner(sent.shard.slots()));
       }
     }

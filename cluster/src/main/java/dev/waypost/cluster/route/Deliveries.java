@@ -38,8 +38,11 @@ final class Deliveries {
   /// A node that works replies within this.
   static final Duration REPLY_WITHIN = Duration.ofMillis(300);
 
-  /// A sender gives a parcel up after this long with no reply, and a receiver with no question.
-  static final Duration TIMEOUT = Duration.ofSeconds(10);
+  /// A sender gives its parcels up once a node has answered nothing for this long.
+  static final Duration SILENCE = Duration.ofSeconds(10);
+
+  /// A call may lie this long behind others that are answered, so a receiver awaits a question too.
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private record Delivery(
       long ticket,

@@ -11,6 +11,8 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
@@ -19,6 +21,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -88,7 +93,7 @@ class BundlesTest {
     carrier.register(Deliveries.DELIVER, _ -> new CompletableFuture<>());
     var sent = send(0);
     await()
-        .atMost(Deliveries.TIMEOUT.dividedBy(2))
+        .atMost(Deliveries.SILENCE.dividedBy(2))
         .until(
             () -> {
               bundles.abandonOverdue(System.nanoTime() + Duration.ofSeconds(2).toNanos());
@@ -98,10 +103,40 @@ class BundlesTest {
     assertThat(shunned).containsExactly(CARRIER);
   }
 
+  /// The link carries one call at a time, in 100 ms.
+  @Test
+  void onASlowLinkAFloodCountsAsQueuedAndAQuietStreamPassesIt() {
+    Executor link = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+    var last = new AtomicReference<>(CompletableFuture.completedFuture(new byte[0]));
+    carrier.register(
+        Deliveries.DELIVER,
+        request -> last.updateAndGet(ahead -> ahead.thenApplyAsync(_ -> allSaved(request), link)));
+    var flood = IntStream.range(0, 200).mapToObj(batch -> send(1, batch, 128 << 10)).toList();
+    await().until(() -> flood.get(15).isDone());
+    bundles.abandonOverdue(System.nanoTime());
+    assertThat(bundles.areQueuedAt(SHARD.group(), System.nanoTime())).isTrue();
+
+    send(2, 0, 100).join();
+    assertThat(flood).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(flood.subList(100, 200)).noneMatch(CompletableFuture::isDone);
+  }
+
+  private static byte[] allSaved(byte[] request) {
+    ByteWriter reply = new ByteWriter().i64(0);
+    for (var in = new ByteReader(request); in.hasMore(); reply.u8(Deliveries.SAVED)) {
+      var _ = Parcel.readFrom(in);
+    }
+    return reply.toByteArray();
+  }
+
   private CompletableFuture<Shards.Saved> send(int batch) {
+    return send(1, batch, 8_000);
+  }
+
+  private CompletableFuture<Shards.Saved> send(long stream, int batch, int bytes) {
     var parcel =
         new Parcel(
-            SHARD.group(), true, SlotRange.ALL, 1, batch, Origin.anonymous(0), new byte[8_000]);
+            SHARD.group(), true, SlotRange.ALL, stream, batch, Origin.anonymous(0), new byte[bytes]);
     return bundles.send(CARRIER, SHARD, parcel);
   }
 }
