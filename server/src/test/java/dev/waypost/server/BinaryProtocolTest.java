@@ -110,12 +110,31 @@ class BinaryProtocolTest {
       Position aged = Position.of("acme", "truck", 1, System.currentTimeMillis() - 60_000, 52, 21);
 
       late.send(new PositionWriter().add(aged), Duration.ofMinutes(1)).join();
-      storm.send(aged).join();
+      var stored = new PositionWriter();
+      IntStream.range(0, 20_000).forEach(_ -> stored.add(aged));
+      storm.send(stored).join();
       nodes.stop(0);
       nodes.start(0);
       storm.send(new PositionWriter().add(aged), Duration.ofMinutes(1)).join();
 
-      assertThat(backlog).containsExactly(false, true, true);
+      assertThat(backlog.getFirst()).isFalse();
+      assertThat(backlog.subList(1, backlog.size())).containsOnly(true);
+    }
+  }
+
+  @Test
+  void aLittleBacklogDoesNotExplainWhyALiveSenderIsLate() {
+    try (var nodes = new TestNodes(1, seed);
+        var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
+        var sender = client.newSender()) {
+      List<Boolean> backlog = new CopyOnWriteArrayList<>();
+      nodes.shards.down = batch -> !backlog.add(batch.origin().backlog());
+      for (long ageMillis : List.of(10_000L, 600_000L, 10_000L)) {
+        long timeMillis = System.currentTimeMillis() - ageMillis;
+        var row = new PositionWriter().add(Position.of("acme", "truck", 1, timeMillis, 52, 21));
+        sender.send(row, Duration.ofSeconds(10)).join();
+      }
+      assertThat(backlog).containsExactly(false, false, false);
     }
   }
 

@@ -28,6 +28,9 @@ final class Lane {
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /// A batch is dated by its newest rows, so a stalled lane does not gather for longer in one.
+  private static final long SPAN_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /// What is saved ahead of a batch that has waited less is ordinary traffic, and no queue.
   private static final long QUEUED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -76,7 +79,8 @@ final class Lane {
   }
 
   void add(byte[] rows, int offset, int length, Receipt receipt) {
-    if (openRows.size() >= BATCH_BYTES) {
+    if (openRows.size() >= BATCH_BYTES
+        || (!openParts.isEmpty() && !isNear(openParts.getFirst(), receipt))) {
       seal();
     }
     if (openParts.isEmpty() || openParts.getLast().receipt() != receipt) {
@@ -134,15 +138,21 @@ final class Lane {
   private Batch takeQueued() {
     List<Batch> taken = new ArrayList<>(List.of(queued.remove()));
     for (int bytes = taken.getFirst().rows().length;
-        fitsNext(bytes);
+        fitsNext(taken.getFirst(), bytes);
         bytes += taken.getLast().rows().length) {
       taken.add(queued.remove());
     }
     return Batch.join(taken);
   }
 
-  private boolean fitsNext(int bytes) {
-    return !queued.isEmpty() && bytes + queued.element().rows().length <= BATCH_BYTES;
+  private boolean fitsNext(Batch first, int bytes) {
+    return !queued.isEmpty()
+        && bytes + queued.element().rows().length <= BATCH_BYTES
+        && isNear(first.parts().getFirst(), queued.element().parts().getLast().receipt());
+  }
+
+  private static boolean isNear(Batch.Part first, Receipt later) {
+    return later.sinceNanos - first.receipt().sinceNanos <= SPAN_NANOS;
   }
 
   /// Removes and returns every unacknowledged batch, oldest first.

@@ -50,6 +50,20 @@ class LaneTest implements Transport, Lane.Owner {
   }
 
   @Test
+  void butNoBatchSpansMoreThanAFewSecondsOfAStall() {
+    var policy = new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {});
+    var lane = new Lane(SlotRange.ALL, this, policy, this);
+    long nowNanos = System.nanoTime();
+    for (byte age : new byte[] {90, 88, 60, 30, 29}) {
+      lane.add(new byte[] {age}, 0, 1, new Receipt(nowNanos - Duration.ofSeconds(age).toNanos()));
+    }
+    lane.advance(nowNanos, true);
+    assertThat(sent)
+        .extracting(Sent::rows)
+        .containsExactly(new byte[] {90, 88}, new byte[] {60}, new byte[] {30, 29});
+  }
+
+  @Test
   void patienceDoesNotRunOutWhileTheQueueAheadMoves() {
     long nowNanos = System.nanoTime();
     Lane lane = laneWithOneBatchSent();

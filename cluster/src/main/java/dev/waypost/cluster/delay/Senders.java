@@ -321,7 +321,7 @@ public final class Senders {
                 && !mayBeStuck(sender, oldestNanos, nowNanos));
     for (Sender sender : behind ? known.values() : List.<Sender>of()) {
       // What it has for this shard may be in its own queue, behind what it has for a slower one.
-      if (sender.isNamed() && !busy.contains(sender)) {
+      if (sender.isNamed() && !isSeenLive(sender)) {
         long ageNanos = oldestNanos.getOrDefault(key(sender.id, EVERYONE), 0L);
         if (!sender.isGateway()) {
           ageNanos =
@@ -338,7 +338,7 @@ public final class Senders {
     }
     for (Sender sender : busy) {
       long delayNanos = nowNanos - sender.loggedUpToNanos;
-      if (!sender.lastWasBacklog || sender.queuedLive > 0) {
+      if (isSeenLive(sender)) {
         holdUp(sender, Kind.LATE, delayNanos, found, nowNanos);
       } else if (delayNanos > Holdup.BACKLOG_PROMPT.toNanos()) {
         holdUp(sender, Kind.BACKLOG, 0, found, nowNanos);
@@ -362,12 +362,17 @@ public final class Senders {
     }
     List<Holdup> found = new ArrayList<>();
     for (Sender sender : known.values()) {
-      if (!busy.contains(sender)
+      if (!isSeenLive(sender)
           && (!sender.isNamed() || nowNanos - sender.heardNanos > PROMPT.toNanos())) {
         holdUp(sender, Kind.OUTAGE, 0, found, nowNanos);
       }
     }
     return found.stream().map(Holdup::operator).collect(Collectors.toSet());
+  }
+
+  /// Whether its own batches show how late its live positions are. Those of backlog do not.
+  private boolean isSeenLive(Sender sender) {
+    return busy.contains(sender) && (!sender.lastWasBacklog || sender.queuedLive > 0);
   }
 
   private BitSet crowdAt(long nowNanos) {

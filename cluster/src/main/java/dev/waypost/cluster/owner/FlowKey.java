@@ -1,11 +1,11 @@
 package dev.waypost.cluster.owner;
 
-import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /// Whose rows a batch holds, and whether they are live or backlog. It decides who waits, and what
@@ -13,20 +13,31 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param operator [Tick#EVERYONE] if the batch mixes operators
 public record FlowKey(String operator, boolean backlog) {
+  /// No stall that waits stand for is longer.
+  private static final Duration LONGEST_GATHERING = Duration.ofMinutes(15);
+
   /// For valid rows that have just reached us.
   public static FlowKey of(byte[] rows, int offset, int length, long nowMillis) {
     return new FlowKey(operatorOf(rows, offset, length), wereOld(rows, offset, length, nowMillis));
   }
 
-  /// For a sender's next batch. Positions that have aged only because we kept them waiting are
-  /// still live, unless they waited behind that sender's own backlog.
+  /// For a sender's batch that was closed at `closedMillis`. Positions that have aged only because we
+  /// kept them waiting are still live.
   ///
-  /// @param wasBacklog whether the sender's last batch was
-  public static FlowKey after(boolean wasBacklog, byte[] rows, long ageMillis, long nowMillis) {
-    return new FlowKey(
-        operatorOf(rows, 0, rows.length),
-        (wasBacklog && ageMillis > Holdup.PROMPT.toMillis())
-            || wereOld(rows, 0, rows.length, nowMillis - ageMillis));
+  /// A batch may have gathered for minutes while we stalled. So its rows count as backlog only if
+  /// none was live at its closing, or most came after a row that is much newer.
+  public static FlowKey ofBatch(byte[] rows, long closedMillis) {
+    long newestMillis = closedMillis - LONGEST_GATHERING.toMillis();
+    boolean anyLive = false;
+    int oldLessLive = 0;
+    for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
+      anyLive |= !isOld(row, closedMillis);
+      oldLessLive += isOld(row, newestMillis) ? 1 : -1;
+      if (row.timeMillis() != Position.ABSENT) {
+        newestMillis = Math.max(newestMillis, Math.min(row.timeMillis(), closedMillis));
+      }
+    }
+    return new FlowKey(operatorOf(rows, 0, rows.length), !anyLive || oldLessLive > 0);
   }
 
   /// For a batch that the node which read it has looked at.

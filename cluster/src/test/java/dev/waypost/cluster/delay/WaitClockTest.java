@@ -110,6 +110,14 @@ class WaitClockTest {
   }
 
   @Test
+  void butAnOutageStopsThemThoughTheSendersLastBatchWasBacklog() {
+    run(1_000, () -> send(GATEWAY, "a", 0));
+    var _ = senders.onQueued(GATEWAY, "a", true, nowMillis * MILLI, nowMillis * MILLI);
+    report(Kind.OUTAGE, EVERYONE, 0, 15_001);
+    assertThat(counted("a", run(15_000, () -> {}))).isLessThanOrEqualTo(500);
+  }
+
+  @Test
   void waitsFollowSendersThatAreSteadilyBehind() {
     Runnable late = () -> send(GATEWAY, EVERYONE, 5_000);
     run(6_000, late);

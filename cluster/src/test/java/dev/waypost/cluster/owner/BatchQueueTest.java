@@ -123,18 +123,6 @@ class BatchQueueTest {
     assertThat(queue.take(1 << 20, 0, 0).batches()).containsExactly(slowed);
   }
 
-  @Test
-  void positionsThatAgedOnlyWhileWeKeptThemWaitingAreNoBacklogUnlessTheyWaitedBehindOne() {
-    byte[] rows = rows("a", System.currentTimeMillis() - 40_000);
-    FlowKey live = new FlowKey("a", false);
-    FlowKey backlog = new FlowKey("a", true);
-    assertThat(FlowKey.after(false, rows, 0, System.currentTimeMillis())).isEqualTo(backlog);
-    assertThat(FlowKey.after(false, rows, 40_000, System.currentTimeMillis())).isEqualTo(live);
-    assertThat(FlowKey.after(true, live("a"), 5_000, System.currentTimeMillis()))
-        .isEqualTo(backlog);
-    assertThat(FlowKey.after(true, live("a"), 0, System.currentTimeMillis())).isEqualTo(live);
-  }
-
   private Batch offer(SlotRange slots, long stream, long number, byte[] rows, long nowNanos) {
     Origin origin = Origin.anonymous(0);
     return queue.offer(

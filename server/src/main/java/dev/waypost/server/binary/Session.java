@@ -52,6 +52,7 @@ final class Session {
   private final FrameSplitter splitter = new FrameSplitter(this::admit, this::receive);
   private final Queue<ByteBuf> unread = new ArrayDeque<>(1);
   private final Transit transit = new Transit();
+  private final SenderKind kind = new SenderKind();
   private final PositionCursor row = new PositionCursor();
   private @Nullable Caller caller;
   private byte @Nullable [] operator;
@@ -66,7 +67,7 @@ final class Session {
   /// Its credit, unless it is too small to matter and no batch has come before it.
   private Credit.@Nullable Grant grant;
 
-  /// That of the last batch, which the next is taken to share.
+  /// That which the next batch is taken to have, once there has been one.
   private @Nullable FlowKey flow;
 
   /// How old the last batch was.
@@ -282,27 +283,31 @@ final class Session {
       return CompletableFuture.completedFuture(new Message.Saved(false, 0));
     }
     // A client that does not say when it sent a batch means something else by that flag.
-    boolean wasBacklog =
-        flow != null ? flow.backlog() : batch.sentMillis() != 0 && origin.backlog();
+    if (flow == null && batch.sentMillis() != 0 && origin.backlog()) {
+      kind.wasBehindItsBacklog();
+    }
     FlowKey before = flow;
-    flow = FlowKey.after(wasBacklog, rows, ageMillis, service.shards().nowMillis());
+    FlowKey own = FlowKey.ofBatch(rows, service.shards().nowMillis() - ageMillis);
+    boolean backlog = kind.isBacklog(own.backlog(), rows.length, ageMillis);
+    flow = new FlowKey(own.operator(), kind.expectsBacklog());
     if (gateway != Origin.ANONYMOUS || flow.mixes(before)) {
       origin = origin.ofGateway();
       gateway = origin.sender();
     }
-    boolean backlog = flow.backlog();
+    FlowKey counted = new FlowKey(own.operator(), backlog);
+    boolean behind = kind.isBehindItsBacklog();
     origin = origin.asBacklog(backlog);
     long waitedMillis = granted == null ? 0 : granted.waitedMillis();
     Credit.Grant held =
         granted != null
-            ? granted.arrived(flow)
-            : service.credit().take(flow, rows.length + OVERHEAD_BYTES);
+            ? granted.arrived(counted)
+            : service.credit().take(counted, rows.length + OVERHEAD_BYTES);
     held.from(gateway, Math.max(0, ageMillis - waitedMillis));
     return service
         .shards()
         .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows))
         .whenComplete((_, failure) -> held.answered(failure))
-        .thenApply(saved -> new Message.Saved(saved.relayed(), saved.loadPercent(), backlog));
+        .thenApply(saved -> new Message.Saved(saved.relayed(), saved.loadPercent(), behind));
   }
 
   private CompletableFuture<Message.Alerts> readAlerts(Caller reader, Message.ReadAlerts read) {

@@ -238,7 +238,7 @@ public final class Ingest implements AutoCloseable {
             throw Problem.unavailable("this node cannot reach a majority of shard " + slots)
                 .concerning(all);
           }
-          boolean old = FlowKey.wereOld(rows, 0, rows.length, shards.nowMillis() - ageMillis);
+          boolean old = FlowKey.ofBatch(rows, shards.nowMillis() - ageMillis).backlog();
           var origin = new Origin(sender, ageMillis, old);
           return shards.append(new Message.Append(slots, stream, batch, origin, rows));
         }
