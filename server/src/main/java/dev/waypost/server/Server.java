@@ -31,6 +31,7 @@ import dev.waypost.server.ingest.ClusterShards;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.ingest.LoopWatch;
+import dev.waypost.server.ingest.SignInWatch;
 import dev.waypost.server.ingest.Turns;
 import dev.waypost.server.malformed.MalformedApi;
 import dev.waypost.server.malformed.MalformedCopies;
@@ -84,6 +85,7 @@ public final class Server implements AutoCloseable {
     var budget = new Budget(node.shares().memory());
     pauses = new PauseWatch(node.control(), System::nanoTime);
     var keys = new Keys(node.control(), pauses, node.config().secret());
+    var signIns = new SignInWatch(keys, System::nanoTime);
     var shards =
         new ClusterShards(
             node.shards(),
@@ -99,16 +101,16 @@ public final class Server implements AutoCloseable {
             Credit.TICK,
             () ->
                 node.shards()
-                    .report(Stream.concat(credit.tick().stream(), loops.tick().stream()).toList()));
+                    .report(Stream.of(credit.tick(), loops.tick(), signIns.tick()).flatMap(List::stream).toList()));
     var malformed = new MalformedList(node.catalog()::likelyMillis);
     malformedCopies =
         new MalformedCopies(malformed, node.control(), node.peers(), node.stateFolder());
-    var mqtt = new MqttService(keys, ingest, credit, budget, parsers, malformed, registry);
+    var mqtt = new MqttService(signIns, ingest, credit, budget, parsers, malformed, registry);
     ports =
         List.of(
             new Listeners.Port(
                 listen.binaryPort(),
-                new BinaryService(keys, shards, alerts, budget, credit)::serve),
+                new BinaryService(signIns, shards, alerts, budget, credit)::serve),
             new Listeners.Port(listen.mqttPort(), (socket, _) -> mqtt.serve(socket)));
     sources =
         new KafkaSources(
@@ -122,7 +124,7 @@ public final class Server implements AutoCloseable {
     upkeep =
         new Upkeep(
             node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
-    routes = new Routes(vertx, keys, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
+    routes = new Routes(vertx, signIns, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
 
     new UploadApi(
             ingest, malformed, (operator, id) -> node.queries().device(operator, id).isPresent())

@@ -3,6 +3,7 @@ package dev.waypost.cluster.delay;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Origin;
 import java.time.Duration;
+import java.util.List;
 
 /// Word that we are keeping positions from their shards. It holds until `untilNanos`, by
 /// [System#nanoTime], unless its source renews it.
@@ -43,6 +44,14 @@ public record Holdup(Kind kind, String operator, long sender, long delayNanos, l
 
   public Holdup(Kind kind, String operator, long sender, long delayNanos, long untilNanos) {
     this(kind, operator, sender, delayNanos, untilNanos, UNTAGGED);
+  }
+
+  /// What a delay comes to if there is no telling whose positions it holds up, which may be nothing.
+  public static List<Holdup> ofAnyone(long delayNanos, long nowNanos) {
+    long countedNanos = Math.min(delayNanos, LONGEST_ABSENCE.toNanos());
+    return delayNanos <= PROMPT.toNanos()
+        ? List.of()
+        : List.of(new Holdup(Kind.LATE, Tick.EVERYONE, countedNanos, nowNanos + BRIEF.toNanos()));
   }
 
   /// Something is out now, and senders will need `recovery` once that ends.

@@ -33,7 +33,7 @@ public record FlowKey(String operator, boolean backlog) {
     for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
       anyLive |= !isOld(row, closedMillis);
       oldLessLive += isOld(row, newestMillis) ? 1 : -1;
-      if (row.timeMillis() != Position.ABSENT) {
+      if (row.timeMillis() != Position.ABSENT && row.timeMillis() < closedMillis + Tick.BACKLOG_AGE_MILLIS) {
         newestMillis = Math.max(newestMillis, Math.min(row.timeMillis(), closedMillis));
       }
     }

@@ -1,5 +1,6 @@
 package dev.waypost.server.auth;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Tells who holds a key. Just after the node was paused, every method waits for what it missed.
@@ -11,6 +12,11 @@ public interface Authenticator {
   /// Returns the key's holder or throws a 401. Blocks to ask the cluster about a key that this node
   /// does not know.
   Caller authenticate(String key);
+
+  /// The same on a thread of its own.
+  default CompletableFuture<Caller> signIn(String key) {
+    return CompletableFuture.supplyAsync(() -> authenticate(key), Thread::startVirtualThread);
+  }
 
   /// Throws a 401 if the caller's key has been revoked since. Cheap, for long connections.
   void checkLive(Caller caller);

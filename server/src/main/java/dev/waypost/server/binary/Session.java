@@ -211,7 +211,7 @@ final class Session {
     greeted = true;
     outbox.expect();
     var _ =
-        blocking(() -> service.keys().authenticate(key))
+        service.keys().signIn(key)
             .whenComplete(
                 (holder, failure) ->
                     eventLoop.runOnContext(_ -> welcome(frame.request(), holder, failure)));

@@ -241,7 +241,7 @@ public final class Routes {
     }
     context.request().pause();
     return Future.fromCompletionStage(
-        CompletableFuture.supplyAsync(() -> keys.authenticate(key), BLOCKING),
+        keys.signIn(key),
         context.vertx().getOrCreateContext());
   }
 

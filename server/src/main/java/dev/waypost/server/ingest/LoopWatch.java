@@ -1,7 +1,6 @@
 package dev.waypost.server.ingest;
 
 import dev.waypost.cluster.delay.Holdup;
-import dev.waypost.engine.tick.Tick;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -44,15 +43,7 @@ public final class LoopWatch {
     for (Loop loop : loops) {
       delayNanos = Math.max(delayNanos, loop.look(nowNanos));
     }
-    if (delayNanos <= Holdup.PROMPT.toNanos()) {
-      return List.of();
-    }
-    return List.of(
-        new Holdup(
-            Holdup.Kind.LATE,
-            Tick.EVERYONE,
-            Math.min(delayNanos, Holdup.LONGEST_ABSENCE.toNanos()),
-            nowNanos + Holdup.BRIEF.toNanos()));
+    return Holdup.ofAnyone(delayNanos, nowNanos);
   }
 
   private final class Loop {

@@ -319,8 +319,7 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
     CompletableFuture<Caller> signIn =
         known != null
             ? CompletableFuture.completedFuture(known)
-            : CompletableFuture.supplyAsync(
-                () -> parts.keys().authenticate(key), Thread.ofVirtual()::start);
+            : parts.keys().signIn(key);
     var _ =
         signIn
             .thenApply(caller -> caller.require(Scope.SEND))
