@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /// @param operator [Tick#EVERYONE] if the batch mixes operators
 public record FlowKey(String operator, boolean backlog) {
   /// No stall that waits stand for is longer.
-  private static final Duration LONGEST_GATHERING = Duration.ofMinutes(15);
+  public static final Duration LONGEST_GATHERING = Duration.ofMinutes(15);
 
   /// For valid rows that have just reached us.
   public static FlowKey of(byte[] rows, int offset, int length, long nowMillis) {

@@ -1,5 +1,6 @@
 package dev.waypost.server.source;
 
+import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
@@ -23,6 +24,7 @@ final class KafkaBatch {
   private final List<Part> parts = new ArrayList<>();
   private long begunNanos;
   private boolean begun;
+  private long writtenMillis = Long.MAX_VALUE;
 
   /// Some records have been looked at, which need not give any row.
   void begin() {
@@ -32,6 +34,18 @@ final class KafkaBatch {
 
   boolean isBegun() {
     return begun;
+  }
+
+  /// The rows that follow have lain in the topic since then.
+  void onRecord(long timestampMillis) {
+    writtenMillis = timestampMillis < 0 ? writtenMillis : Math.min(writtenMillis, timestampMillis);
+  }
+
+  /// Rows that aged in the topic while we stalled are still live.
+  boolean isBacklog(long nowMillis) {
+    long sinceMillis =
+        Math.clamp(writtenMillis, nowMillis - FlowKey.LONGEST_GATHERING.toMillis(), nowMillis);
+    return FlowKey.wereOld(rows.array(), 0, rows.size(), sinceMillis);
   }
 
   void add(PositionCursor row, KafkaPlace place, long offset) {
@@ -73,5 +87,6 @@ final class KafkaBatch {
     rows.clear();
     parts.clear();
     begun = false;
+    writtenMillis = Long.MAX_VALUE;
   }
 }

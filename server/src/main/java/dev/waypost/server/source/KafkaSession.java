@@ -239,6 +239,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       for (ConsumerRecord<byte[], byte[]> record : polled.records(end.getKey())) {
         long offset = record.offset();
         place.lookedUpTo(offset);
+        batch.onRecord(record.timestamp());
         records.read(record, place.isNew(offset), row -> take(row, place, offset));
         if (moved) {
           return;
@@ -265,7 +266,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     requireSameTopic(KafkaTopic.describe(admin, source.topic(), topic.id()));
     PositionWriter rows = batch.rows();
     if (rows.rows() > 0) {
-      lastWasBacklog = FlowKey.wereOld(rows.array(), 0, rows.size(), intake.ingest().nowMillis());
+      lastWasBacklog = batch.isBacklog(intake.ingest().nowMillis());
     }
     boolean inDebt = places.values().stream().anyMatch(KafkaPlace::hasDebts);
     batch.owe(save(rows, inDebt), saver.strandings()::at, MAX_DEBTS / Math.max(1, places.size()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.owner.FlowKey;
+import dev.waypost.model.Position;
 import dev.waypost.server.ingest.Credit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,16 @@ class KafkaDelayTest {
             return credit.take(FLOW, 0);
           },
           () -> nowMillis * MILLI);
+
+  @ParameterizedTest
+  @CsvSource({"0,0,false", "120,120,false", "120,0,true", "7200,7200,true"})
+  void rowsThatAgedInTheTopicWhileWeStalledAreLive(int takenAgo, int writtenAgo, boolean backlog) {
+    long now = 1_800_000_000_000L;
+    var batch = new KafkaBatch();
+    batch.onRecord(now - writtenAgo * 1000L);
+    batch.rows().add(Position.of("acme", "van", 1, now - takenAgo * 1000L, 52, 21));
+    assertThat(batch.isBacklog(now)).isEqualTo(backlog);
+  }
 
   @ParameterizedTest
   @CsvSource({
