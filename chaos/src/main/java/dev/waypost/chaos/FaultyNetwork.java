@@ -1,22 +1,27 @@
 package dev.waypost.chaos;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
-/// Relays TCP between numbered nodes, so that any direction between any two can be cut and their
-/// connections dropped. A cut holds bytes back as TCP would, and delivers them late when it heals.
+/// Relays TCP between numbered nodes, so that any direction between any two can be cut or slowed, and
+/// their connections dropped. A cut holds bytes back as TCP would, and delivers them late when it heals.
 public final class FaultyNetwork implements Closeable {
   private record Direction(int from, int to) {
     Direction reversed() {
@@ -24,6 +29,29 @@ public final class FaultyNetwork implements Closeable {
     }
   }
 
+  /// All connections in one direction share it.
+  private static final class Bottleneck {
+    private final long bytesPerSecond;
+    private final Duration delay;
+    private long freeNanos = System.nanoTime();
+
+    Bottleneck(long bytesPerSecond, Duration delay) {
+      this.bytesPerSecond = bytesPerSecond;
+      this.delay = delay;
+    }
+
+    /// Returns when these bytes will have passed it.
+    synchronized long reserve(int bytes) {
+      long nowNanos = System.nanoTime();
+      freeNanos = nowNanos + Math.max(0, freeNanos - nowNanos) + bytes * 1_000_000_000L / bytesPerSecond;
+      return freeNanos;
+    }
+  }
+
+  /// Connections take turns at a bottleneck by this much.
+  private static final int SLOW_CHUNK_BYTES = 4 << 10;
+
+  private final Map<Direction, Bottleneck> slow = new ConcurrentHashMap<>();
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final Map<Socket, Direction> sockets = new ConcurrentHashMap<>();
   private final Set<Direction> cut = new HashSet<>();
@@ -44,12 +72,19 @@ public final class FaultyNetwork implements Closeable {
     cut.add(new Direction(from, to));
   }
 
+  /// Until it heals, that direction carries no more than this, and all of it `delay` later.
+  public void slow(int from, int to, long bytesPerSecond, Duration delay) {
+    slow.put(new Direction(from, to), new Bottleneck(bytesPerSecond, delay));
+  }
+
   public synchronized void heal(int from, int to) {
+    slow.remove(new Direction(from, to));
     cut.remove(new Direction(from, to));
     notifyAll();
   }
 
   public synchronized void heal() {
+    slow.clear();
     cut.clear();
     notifyAll();
   }
@@ -108,14 +143,41 @@ public final class FaultyNetwork implements Closeable {
     try (to) {
       to.setTcpNoDelay(true);
       InputStream in = from.getInputStream();
+      CompletableFuture<Void> delayed = CompletableFuture.completedFuture(null);
       for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
         awaitOpen(direction);
-        to.getOutputStream().write(buffer, 0, length);
+        int passed = 0;
+        for (Bottleneck neck = slow.get(direction); neck != null && passed < length; neck = slow.get(direction)) {
+          byte[] chunk = Arrays.copyOfRange(buffer, passed, Math.min(length, passed + SLOW_CHUNK_BYTES));
+          passed += chunk.length;
+          long leftNanos = neck.reserve(chunk.length);
+          NANOSECONDS.sleep(leftNanos - System.nanoTime());
+          delayed = writeAt(leftNanos + neck.delay.toNanos(), chunk, to, delayed);
+        }
+        if (passed < length) {
+          delayed.join();
+          to.getOutputStream().write(buffer, passed, length - passed);
+        }
       }
+      delayed.join();
       awaitOpen(direction);
     } catch (IOException | InterruptedException _) {
       // One end has gone, and closing tells the other.
     }
+  }
+
+  private static CompletableFuture<Void> writeAt(
+      long dueNanos, byte[] chunk, Socket to, CompletableFuture<Void> earlier) {
+    return earlier.thenRunAsync(
+        () -> {
+          try {
+            NANOSECONDS.sleep(dueNanos - System.nanoTime());
+            to.getOutputStream().write(chunk);
+          } catch (IOException | InterruptedException _) {
+            closeQuietly(to);
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   private synchronized void awaitOpen(Direction direction) throws InterruptedException {

@@ -53,6 +53,13 @@ final class FaultsCommand implements Callable<Integer> {
   List<Fault> only = new ArrayList<>();
 
   @Option(
+      names = "--also",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Adds kinds that are left out unless named: slow-links, starve, rollout.")
+  List<Fault> also = new ArrayList<>();
+
+  @Option(
       names = "--scale",
       paramLabel = "X",
       description = "Of the workload all (default: 0.0005, which is 2,000 devices).")
@@ -222,11 +229,11 @@ final class FaultsCommand implements Callable<Integer> {
                     (kind != Fault.CLOCK || faketime != null)
                         && (kind != Fault.RESIZE || mostNodes > local.nodes))
             .toList();
-    if (!possible.containsAll(only)) {
+    if (!possible.containsAll(only) || !possible.containsAll(also)) {
       throw new IllegalArgumentException("clock needs --faketime, and resize needs --grow-to");
     }
     return possible.stream()
-        .filter(kind -> only.isEmpty() || only.contains(kind) || kind == Fault.RESIZE)
+        .filter(kind -> (only.isEmpty() && !kind.isOnRequest()) || only.contains(kind) || also.contains(kind) || kind == Fault.RESIZE)
         .toList();
   }
 

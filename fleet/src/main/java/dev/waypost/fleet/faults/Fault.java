@@ -38,14 +38,26 @@ public enum Fault {
   /// A node's wall clock jumps by up to an hour either way, and back.
   CLOCK,
   /// Nodes join or leave, which moves and splits shards while the next faults strike.
-  RESIZE;
+  RESIZE,
+  /// A node's links carry little and take long, in one direction or both.
+  SLOW_LINKS,
+  /// A node gets the processor only for a moment now and then.
+  STARVE,
+  /// Each node in turn is restarted as Kubernetes does it, gated only on `/readyz`.
+  ROLLOUT;
+
+  /// Whether a run has it only if asked to, so that a seed keeps its schedule.
+  public boolean isOnRequest() {
+    return this == SLOW_LINKS || this == STARVE || this == ROLLOUT;
+  }
 
   public boolean cutsLinks() {
     return this == CUT
         || this == CUT_ONE_WAY
         || this == CUT_LINK
         || this == DROP
-        || this == RELAPSE;
+        || this == RELAPSE
+        || this == SLOW_LINKS;
   }
 
   /// Whether it needs [TestBed#useFaultyDisks].

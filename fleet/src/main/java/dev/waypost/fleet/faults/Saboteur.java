@@ -22,6 +22,9 @@ public final class Saboteur {
   /// How long after the last node is healthy the shards may take to hear of the new level.
   private static final int LEVEL_RISES_MILLIS = 3_000;
 
+  /// They take this many times as long as the others, since queues need time to build up.
+  private static final int SLOW_FAULTS_LAST = 3;
+
   private final TestBed bed;
   private final LocalCluster cluster;
   private final Roster roster;
@@ -147,6 +150,9 @@ public final class Saboteur {
       }
       case CLOCK -> jumpClock(victim, length);
       case RESIZE -> roster.resize();
+      case SLOW_LINKS -> slowLinks(victim, others, length.multipliedBy(SLOW_FAULTS_LAST));
+      case STARVE -> starve(victim, length.multipliedBy(SLOW_FAULTS_LAST));
+      case ROLLOUT -> new Rollout(cluster, this::tell).restart(roster.nodes());
     }
   }
 
@@ -288,6 +294,43 @@ public final class Saboteur {
     Thread.sleep(length);
     bed.network().heal();
     tell("healed the network");
+  }
+
+  private void slowLinks(LocalNode victim, List<LocalNode> others, Duration length)
+      throws InterruptedException {
+    long bytesPerSecond = Math.round(dice.logBetween(10_000, 1_000_000));
+    Duration delay = Duration.ofMillis(Math.round(dice.logBetween(20, 800)));
+    String way = List.of("to", "from", "to and from").get(dice.nextInt(3));
+    tell(
+        "slowing the links %s %s to %d bytes a second, %d ms late"
+            .formatted(way, victim, bytesPerSecond, delay.toMillis()));
+    for (LocalNode other : others) {
+      if (way.startsWith("to")) {
+        bed.network().slow(other.index(), victim.index(), bytesPerSecond, delay);
+      }
+      if (way.endsWith("from")) {
+        bed.network().slow(victim.index(), other.index(), bytesPerSecond, delay);
+      }
+    }
+    Thread.sleep(length);
+    bed.network().heal();
+    tell("healed the network");
+  }
+
+  /// As a container's limit on CPU does, which stops all its threads for the rest of a period.
+  private void starve(LocalNode victim, Duration length) throws IOException, InterruptedException {
+    long mostRestMillis = Math.round(dice.logBetween(300, 5_000));
+    tell("starving " + victim + " for up to " + mostRestMillis + " ms at a time");
+    for (long left = length.toMillis(); left > 0; ) {
+      long rest = dice.nextLong(mostRestMillis / 4, mostRestMillis);
+      long run = dice.nextLong(5, 100);
+      victim.pause();
+      Thread.sleep(rest);
+      victim.resume();
+      Thread.sleep(run);
+      left -= rest + run;
+    }
+    tell("left " + victim + " alone");
   }
 
   /// Copies the folder, lets the node acknowledge more, then puts the copy in its place.
