@@ -20,8 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
-/// Relays TCP between numbered nodes, so that any direction between any two can be cut or slowed, and
-/// their connections dropped. A cut holds bytes back as TCP would, and delivers them late when it heals.
+/// Relays TCP between numbered nodes, so that any direction between any two can be cut or slowed,
+/// and their connections dropped. A cut holds bytes back as TCP would, and delivers them late when
+/// it heals.
 public final class FaultyNetwork implements Closeable {
   private record Direction(int from, int to) {
     Direction reversed() {
@@ -43,7 +44,8 @@ public final class FaultyNetwork implements Closeable {
     /// Returns when these bytes will have passed it.
     synchronized long reserve(int bytes) {
       long nowNanos = System.nanoTime();
-      freeNanos = nowNanos + Math.max(0, freeNanos - nowNanos) + bytes * 1_000_000_000L / bytesPerSecond;
+      freeNanos =
+          nowNanos + Math.max(0, freeNanos - nowNanos) + bytes * 1_000_000_000L / bytesPerSecond;
       return freeNanos;
     }
   }
@@ -147,8 +149,11 @@ public final class FaultyNetwork implements Closeable {
       for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
         awaitOpen(direction);
         int passed = 0;
-        for (Bottleneck neck = slow.get(direction); neck != null && passed < length; neck = slow.get(direction)) {
-          byte[] chunk = Arrays.copyOfRange(buffer, passed, Math.min(length, passed + SLOW_CHUNK_BYTES));
+        for (Bottleneck neck = slow.get(direction);
+            neck != null && passed < length;
+            neck = slow.get(direction)) {
+          byte[] chunk =
+              Arrays.copyOfRange(buffer, passed, Math.min(length, passed + SLOW_CHUNK_BYTES));
           passed += chunk.length;
           long leftNanos = neck.reserve(chunk.length);
           NANOSECONDS.sleep(leftNanos - System.nanoTime());

@@ -233,7 +233,12 @@ final class FaultsCommand implements Callable<Integer> {
       throw new IllegalArgumentException("clock needs --faketime, and resize needs --grow-to");
     }
     return possible.stream()
-        .filter(kind -> (only.isEmpty() && !kind.isOnRequest()) || only.contains(kind) || also.contains(kind) || kind == Fault.RESIZE)
+        .filter(
+            kind ->
+                (only.isEmpty() && !kind.isOnRequest())
+                    || only.contains(kind)
+                    || also.contains(kind)
+                    || kind == Fault.RESIZE)
         .toList();
   }
 

@@ -101,7 +101,10 @@ public final class Server implements AutoCloseable {
             Credit.TICK,
             () ->
                 node.shards()
-                    .report(Stream.of(credit.tick(), loops.tick(), signIns.tick()).flatMap(List::stream).toList()));
+                    .report(
+                        Stream.of(credit.tick(), loops.tick(), signIns.tick())
+                            .flatMap(List::stream)
+                            .toList()));
     var malformed = new MalformedList(node.catalog()::likelyMillis);
     malformedCopies =
         new MalformedCopies(malformed, node.control(), node.peers(), node.stateFolder());
@@ -124,7 +127,8 @@ public final class Server implements AutoCloseable {
     upkeep =
         new Upkeep(
             node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
-    routes = new Routes(vertx, signIns, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
+    routes =
+        new Routes(vertx, signIns, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
 
     new UploadApi(
             ingest, malformed, (operator, id) -> node.queries().device(operator, id).isPresent())

@@ -70,8 +70,13 @@ public final class Gossip {
     List<Holdup> all = doubts(nowNanos);
     all.addAll(holdups.at(nowNanos));
     long lateNanos =
-        all.stream().filter(h -> h.kind() == Kind.UNSURE).mapToLong(Holdup::delayNanos).max().orElse(0);
-    all.replaceAll(h -> h.kind() == Kind.LATE || h.kind() == Kind.BEHIND ? h.longerBy(lateNanos) : h);
+        all.stream()
+            .filter(h -> h.kind() == Kind.UNSURE)
+            .mapToLong(Holdup::delayNanos)
+            .max()
+            .orElse(0);
+    all.replaceAll(
+        h -> h.kind() == Kind.LATE || h.kind() == Kind.BEHIND ? h.longerBy(lateNanos) : h);
     return all;
   }
 
@@ -96,8 +101,8 @@ public final class Gossip {
 
   /// Whether most voters of a shard have not answered for longer than a failover takes.
   ///
-  /// Its waits stand for this node's silence only for [Holdup#LONGEST_ABSENCE]. So by then this node
-  /// must hold nothing for it, and turn senders away at once.
+  /// Its waits stand for this node's silence only for [Holdup#LONGEST_ABSENCE]. So by then this
+  /// node must hold nothing for it, and turn senders away at once.
   public boolean isCutOffFrom(Placement shard) {
     return reach.isCutOffFrom(shard, self);
   }
@@ -121,7 +126,8 @@ public final class Gossip {
   void report(List<Holdup> seen) {
     if (!seen.isEmpty()) {
       long spareNanos = Holdups.NEWS.toNanos();
-      hear(new Word(seen.stream().map(h -> h.told(spareNanos, tags.incrementAndGet())).toList(), 0));
+      hear(
+          new Word(seen.stream().map(h -> h.told(spareNanos, tags.incrementAndGet())).toList(), 0));
     }
   }
 

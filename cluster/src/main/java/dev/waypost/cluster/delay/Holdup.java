@@ -14,7 +14,8 @@ import java.util.List;
 /// @param delayNanos for [Kind#LATE], how long we have had the oldest unsaved row; for
 ///   [Kind#BEHIND], its age
 /// @param tag the same in all copies of one report, so that no node hears it twice
-public record Holdup(Kind kind, String operator, long sender, long delayNanos, long untilNanos, long tag) {
+public record Holdup(
+    Kind kind, String operator, long sender, long delayNanos, long untilNanos, long tag) {
   public static final long UNTAGGED = 0;
 
   /// A save that takes no longer has delayed nothing.
@@ -46,7 +47,8 @@ public record Holdup(Kind kind, String operator, long sender, long delayNanos, l
     this(kind, operator, sender, delayNanos, untilNanos, UNTAGGED);
   }
 
-  /// What a delay comes to if there is no telling whose positions it holds up, which may be nothing.
+  /// What a delay comes to if there is no telling whose positions it holds up, which may be
+  /// nothing.
   public static List<Holdup> ofAnyone(long delayNanos, long nowNanos) {
     long countedNanos = Math.min(delayNanos, LONGEST_ABSENCE.toNanos());
     return delayNanos <= PROMPT.toNanos()

@@ -3,7 +3,6 @@ package dev.waypost.cluster.delay;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
-import dev.waypost.engine.tick.Tick;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,8 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/// Reports the outages that this node sees: its own freezes, and shards with no owner.
-/// Thread-safe. Times are by [System#nanoTime].
+/// Reports the outages that this node sees: its own freezes, and shards with no owner. Thread-safe.
+/// Times are by [System#nanoTime].
 public final class Outages {
   /// A thread that should have run this long ago was frozen.
   static final Duration FROZEN = Duration.ofMillis(600);

@@ -21,8 +21,8 @@ public record FlowKey(String operator, boolean backlog) {
     return new FlowKey(operatorOf(rows, offset, length), wereOld(rows, offset, length, nowMillis));
   }
 
-  /// For a sender's batch that was closed at `closedMillis`. Positions that have aged only because we
-  /// kept them waiting are still live.
+  /// For a sender's batch that was closed at `closedMillis`. Positions that have aged only because
+  /// we kept them waiting are still live.
   ///
   /// A batch may have gathered for minutes while we stalled. So its rows count as backlog only if
   /// none was live at its closing, or most came after a row that is much newer.
@@ -33,7 +33,8 @@ public record FlowKey(String operator, boolean backlog) {
     for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
       anyLive |= !isOld(row, closedMillis);
       oldLessLive += isOld(row, newestMillis) ? 1 : -1;
-      if (row.timeMillis() != Position.ABSENT && row.timeMillis() < closedMillis + Tick.BACKLOG_AGE_MILLIS) {
+      if (row.timeMillis() != Position.ABSENT
+          && row.timeMillis() < closedMillis + Tick.BACKLOG_AGE_MILLIS) {
         newestMillis = Math.max(newestMillis, Math.min(row.timeMillis(), closedMillis));
       }
     }

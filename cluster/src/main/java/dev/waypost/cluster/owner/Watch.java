@@ -1,7 +1,5 @@
 package dev.waypost.cluster.owner;
 
-import dev.waypost.cluster.delay.Holdup;
-import dev.waypost.cluster.delay.Outages;
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Follower;
@@ -13,12 +11,8 @@ import dev.waypost.cluster.shard.Surroundings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// An owner's watch over the replicas, its own included: their disks and catalogs. For the owner's

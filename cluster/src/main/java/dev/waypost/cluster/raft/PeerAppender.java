@@ -5,7 +5,6 @@ import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
 import static dev.waypost.cluster.raft.RatisSettings.HEARTBEAT;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.io.IOException;

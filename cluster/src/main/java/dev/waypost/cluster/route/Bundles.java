@@ -181,7 +181,8 @@ final class Bundles implements AutoCloseable {
       for (var each : pipes.entrySet()) {
         Pipe<Sent> pipe = each.getValue();
         List<List<Sent>> taken = pipe.waiting().isEmpty() ? List.of() : pipe.take(nowNanos);
-        taken.forEach(parcels -> due.add(new Bundle(each.getKey(), pipe, parcels, pipe.bytesOf(parcels))));
+        taken.forEach(
+            parcels -> due.add(new Bundle(each.getKey(), pipe, parcels, pipe.bytesOf(parcels))));
         nodes += taken.isEmpty() ? 0 : 1;
       }
       nextRoundNanos =
@@ -219,7 +220,8 @@ final class Bundles implements AutoCloseable {
     return bundle.pipe.onCall(System.nanoTime());
   }
 
-  /// Returns the parcels that have yet to leave, if they never will: a failure breaks their streams.
+  /// Returns the parcels that have yet to leave, if they never will: a failure breaks their
+  /// streams.
   private synchronized List<Sent> end(Bundle bundle, boolean answered) {
     unanswered.remove(bundle);
     bundle.pipe.onCallEnded(bundle.bytes, answered, System.nanoTime());
@@ -258,7 +260,10 @@ final class Bundles implements AutoCloseable {
             sent.completeExceptionally(
                 reply.hasMore() ? refusal.concerning(BitSet.valueOf(reply.blob())) : refusal));
     if (waiting) {
-      ask(new Bundle(bundle.to, bundle.pipe, bundle.parcels, 0), Deliveries.OUTCOMES, new ByteWriter(Long.BYTES).i64(ticket).toByteArray());
+      ask(
+          new Bundle(bundle.to, bundle.pipe, bundle.parcels, 0),
+          Deliveries.OUTCOMES,
+          new ByteWriter(Long.BYTES).i64(ticket).toByteArray());
     }
   }
 
@@ -270,8 +275,7 @@ final class Bundles implements AutoCloseable {
             sent,
             to,
             busy
-                ? new RefusedException(
-                    Reason.OVERLOADED, "too much is waiting for node " + to)
+                ? new RefusedException(Reason.OVERLOADED, "too much is waiting for node " + to)
                 : RefusedException.notOwner(sent.shard.slots()));
       }
     }

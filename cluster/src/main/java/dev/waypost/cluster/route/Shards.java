@@ -7,7 +7,6 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
-import dev.waypost.cluster.delay.Gossip;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.membership.report.Splitter;
@@ -185,8 +184,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
 
   /// Whether most voters of these slots have not answered this node for longer than a failover.
   public boolean isCutOffFrom(SlotRange slots) {
-    return !ranges().isEmpty()
-        && owners.gossip().isCutOffFrom(directory.map().at(slots.from()));
+    return !ranges().isEmpty() && owners.gossip().isCutOffFrom(directory.map().at(slots.from()));
   }
 
   /// Whether some node or shard is out, for more than a hiccup.

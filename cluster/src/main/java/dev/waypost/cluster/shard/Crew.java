@@ -1,7 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Follower;
@@ -12,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /// The other voters of a shard, as its owner sees them at one moment.
 ///

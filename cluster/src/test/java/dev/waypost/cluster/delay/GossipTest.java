@@ -72,7 +72,9 @@ class GossipTest {
                       new Holdup(Kind.LATE, "acme", GATEWAY, 1, untilNanos),
                       new Holdup(Kind.BEHIND, "acme", GATEWAY, 2, untilNanos)));
               asking.run();
-              return b.at(System.nanoTime()).stream().filter(h -> h.operator().equals("acme")).toList();
+              return b.at(System.nanoTime()).stream()
+                  .filter(h -> h.operator().equals("acme"))
+                  .toList();
             },
             known -> !known.isEmpty());
   }

@@ -136,7 +136,13 @@ class BundlesTest {
   private CompletableFuture<Shards.Saved> send(long stream, int batch, int bytes) {
     var parcel =
         new Parcel(
-            SHARD.group(), true, SlotRange.ALL, stream, batch, Origin.anonymous(0), new byte[bytes]);
+            SHARD.group(),
+            true,
+            SlotRange.ALL,
+            stream,
+            batch,
+            Origin.anonymous(0),
+            new byte[bytes]);
     return bundles.send(CARRIER, SHARD, parcel);
   }
 }

@@ -29,7 +29,9 @@ record Rollout(LocalCluster cluster, Consumer<String> log) {
       log.accept("rolling " + node);
       node.stop();
       Process chmod =
-          new ProcessBuilder("chmod", "-R", "g+rwX", node.dataFolder().toString()).inheritIO().start();
+          new ProcessBuilder("chmod", "-R", "g+rwX", node.dataFolder().toString())
+              .inheritIO()
+              .start();
       if (chmod.waitFor() != 0) {
         throw new IOException("could not change the mode of " + node.dataFolder());
       }
@@ -53,7 +55,8 @@ record Rollout(LocalCluster cluster, Consumer<String> log) {
       for (LocalNode node : nodes) {
         while (!isReady(node, http)) {
           if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
-            throw new IOException(node + " did not get ready. The end of its log:\n" + node.logTail());
+            throw new IOException(
+                node + " did not get ready. The end of its log:\n" + node.logTail());
           }
           Thread.sleep(PROBE_INTERVAL);
         }

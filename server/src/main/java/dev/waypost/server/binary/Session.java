@@ -211,7 +211,9 @@ final class Session {
     greeted = true;
     outbox.expect();
     var _ =
-        service.keys().signIn(key)
+        service
+            .keys()
+            .signIn(key)
             .whenComplete(
                 (holder, failure) ->
                     eventLoop.runOnContext(_ -> welcome(frame.request(), holder, failure)));

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -240,9 +239,7 @@ public final class Routes {
       return Future.succeededFuture(known);
     }
     context.request().pause();
-    return Future.fromCompletionStage(
-        keys.signIn(key),
-        context.vertx().getOrCreateContext());
+    return Future.fromCompletionStage(keys.signIn(key), context.vertx().getOrCreateContext());
   }
 
   private Future<Call> receive(

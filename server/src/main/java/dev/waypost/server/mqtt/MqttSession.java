@@ -317,9 +317,7 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
     String key = password == null ? "" : new String(password, UTF_8);
     Caller known = parts.keys().recognise(key);
     CompletableFuture<Caller> signIn =
-        known != null
-            ? CompletableFuture.completedFuture(known)
-            : parts.keys().signIn(key);
+        known != null ? CompletableFuture.completedFuture(known) : parts.keys().signIn(key);
     var _ =
         signIn
             .thenApply(caller -> caller.require(Scope.SEND))

@@ -2,7 +2,6 @@ package dev.waypost.server.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.source.KafkaPlace.Ledger;

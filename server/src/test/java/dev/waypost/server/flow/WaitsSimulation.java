@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
 /// One operator posts to random nodes, ten times a second, for a shard that node 0 owns. Each saved
 /// request begins a wait of 3 s, for a position that was sent up to a second after it.
 ///
-/// Every node's [Credit] and [Gossip], and the owner's [Senders] and [WaitClock], are the real ones,
-/// on one simulated clock. Shards form a ring, so in a large cluster word takes several hops.
+/// Every node's [Credit] and [Gossip], and the owner's [Senders] and [WaitClock], are the real
+/// ones, on one simulated clock. Shards form a ring, so in a large cluster word takes several hops.
 final class WaitsSimulation {
   static final long MILLI = 1_000_000;
 
@@ -141,7 +141,9 @@ final class WaitsSimulation {
       nowMillis += STEP_MILLIS;
       if (posting && nowMillis % 100 == 0) {
         int chosen = random.nextInt(nodes.size());
-        Node door = nodes.get(network.dead[chosen] || chosen == spared ? (chosen + 1) % nodes.size() : chosen);
+        Node door =
+            nodes.get(
+                network.dead[chosen] || chosen == spared ? (chosen + 1) % nodes.size() : chosen);
         door.unread.add(nowMillis);
         door.unanswered.add(nowMillis);
         unsaved.add(nowMillis);

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/// Seeded faults of one node in 3 to 12. `-Dwaypost.long` tries 300 of each, and `-Dwaypost.designs`
-/// prints the figures of every design.
+/// Seeded faults of one node in 3 to 12. `-Dwaypost.long` tries 300 of each, and
+/// `-Dwaypost.designs` prints the figures of every design.
 class WaitsSimulationTest {
   private static final int SEEDS = System.getProperty("waypost.long") == null ? 12 : 300;
   private static final long CALM_MILLIS = 5_000;
@@ -24,8 +24,8 @@ class WaitsSimulationTest {
     QUEUE,
     /// The same, on a link that is slow for everything.
     SLOW_LINK,
-    /// The same, once the link has grown slow too gradually for any answer to be overdue, and
-    /// with no request there to show it.
+    /// The same, once the link has grown slow too gradually for any answer to be overdue, and with
+    /// no request there to show it.
     CREEPING,
     /// The process runs for a moment every few seconds.
     STARVED,
@@ -158,7 +158,8 @@ class WaitsSimulationTest {
       }
       case QUEUE, SLOW_LINK, LATE_REPORT, MUTE -> {
         network.queueMillis[victim] = random.nextLong(1_000, 6_000);
-        network.latencyMillis[victim] = trouble == Trouble.SLOW_LINK ? random.nextLong(100, 2_000) : 0;
+        network.latencyMillis[victim] =
+            trouble == Trouble.SLOW_LINK ? random.nextLong(100, 2_000) : 0;
         network.mute[victim] = trouble == Trouble.MUTE;
         node.reportsFromMillis = trouble == Trouble.LATE_REPORT ? cluster.nowMillis + millis : 0;
       }

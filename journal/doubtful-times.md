@@ -1,0 +1,48 @@
+# A time that is in doubt dates nothing and erases nothing
+
+## Problem
+
+Three earlier fixes made a majority of clocks decide the time. Two faults were left.
+
+A reading was a point: what the answer said, at the moment when it was read. A node that was starved for 7 s read two answers late,
+found itself outvoted, and dated fixes up to 7 s in the past. Owners did the same with their followers' reports. We had even seen that, and had
+written a special case for it ("votes that come late seem to set the time back for a moment") instead of asking why they could.
+
+And where a vote cannot be right, as with one slow clock beside a dead node, retention believed the stamp and erased new rows.
+
+## Readings
+
+| Option | Verdict |
+|---|---|
+| Take the middle of the round trip, as NTP does | Still 3.5 s wrong after a stall of 7 s |
+| Drop a reading whose round trip is long | Over a link that is always slow a new owner never hears a majority, and logs nothing |
+| Each clock votes for the time nearest our own clock, of those that it may show | A node whose own clock is an hour slow is then 7 s wrong after such a stall |
+| **The same, nearest to the time last agreed** | Chosen. A wide reading changes nothing, but still overrules what its width cannot explain |
+
+Only the last was built; the figures follow from the definitions. A node's own clock is read the same way, between two readings of the monotonic
+clock, since a thread can be starved there too. An entry is dated after its batches have been taken, and not at the start of the owner's turn.
+
+The catalog's clock is set back only if most clocks have borne out the time within the last 2 s. A stall of over 60 s could have triggered that before.
+
+A machine that was suspended wakes with a wall clock that has leapt and a monotonic clock that has not, so its last agreed time is the wrong one.
+From inside, that looks just like a wall clock gone wrong. A node that sees its clock leap now votes again before it dates a fix or an edit.
+
+## Doubts
+
+The true time need not be decided. The shard goes on by the earlier clock, and logs a note: rows from this stamp on may have come up to so much later.
+The first entry that most clocks bear out closes it, and bounds the error by its own stamp. Retention counts age from the latest time that is possible.
+
+| Option | Verdict |
+|---|---|
+| A flag in each entry | A new format, and segments would have to keep it |
+| A span that is only open or closed, with no size | One clock 3 s out beside a dead node would stop retention altogether, `--max-size` too |
+| Count no leap forward as age, for any row | Sound if the clocks were slow, but a cluster that was suspended would keep everything too long |
+| **A span with its greatest error, in a note** | Chosen. Notes already reach successors, both halves of a split and backups, and 0.3.0 carries them unread |
+
+When an owner comes to believe a leap forward, it notes the 3 s before as in doubt, which covers rows that came before its followers had told it.
+
+## What is left
+
+- Rows that came in the 150 ms before a leap of most clocks get no note if their owner is replaced within the 1.5 s in which the leap settles.
+- A node that has just started, and hears only one other clock that is far from its own, dates fixes that have neither time nor `seq` by its own.
+- If most clocks are wrong together, nothing shows it.
