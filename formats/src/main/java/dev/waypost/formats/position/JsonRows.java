@@ -13,7 +13,6 @@ import dev.waypost.formats.value.Slice;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 /// where such lines lie in a wrapper. In the others it ends the reading, since nothing says where
 /// the next row starts.
 final class JsonRows implements PositionRows {
-  private static final Pattern DOCUMENT_START =
-      Pattern.compile("\\[|\\{$|\\{\\s*\"" + Wrapper.MEMBER + "\"");
-
   private final TextInput text;
   private final PositionOptions options;
   private final FieldNames<PositionField> names;
@@ -84,11 +80,11 @@ final class JsonRows implements PositionRows {
     flat = new FlatObjects(names);
     brokenHead = new BrokenHead(names);
     firstLine = text.line();
-    Layout layout = layout();
-    byLine = layout == Layout.LINES;
-    if (layout == Layout.WRAPPED_LINES) {
+    JsonLayout layout = JsonLayout.of(text);
+    byLine = layout == JsonLayout.LINES;
+    if (layout == JsonLayout.WRAPPED_LINES) {
       beginLines("");
-    } else if (layout == Layout.DOCUMENT) {
+    } else if (layout == JsonLayout.DOCUMENT) {
       parser = Json.FACTORY.createParser(text);
     }
   }
@@ -101,73 +97,6 @@ final class JsonRows implements PositionRows {
     notesLate = true;
     late = members;
     return this;
-  }
-
-  private enum Layout {
-    DOCUMENT,
-    LINES,
-    WRAPPED_LINES
-  }
-
-  /// It is one of lines if one of the first is a whole object.
-  private Layout layout() throws IOException {
-    int at = 0;
-    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
-      int end = text.lineEnd(at, Json.SNIFFED_CHARS);
-      Slice content = text.view(view, at, end).trim();
-      if (DOCUMENT_START.matcher(content).lookingAt()) {
-        return Layout.DOCUMENT;
-      }
-      int length = content.length();
-      int last = length > 1 && content.charAt(length - 1) == ',' ? length - 2 : length - 1;
-      if (length > 0 && content.charAt(0) == '{' && content.charAt(last) == '}') {
-        boolean wrapped = (i > 0 || nestsAnObject(content)) && beginsWrapperOfManyLines();
-        return wrapped ? Layout.WRAPPED_LINES : Layout.LINES;
-      }
-      at = text.afterLineEnd(end);
-    }
-    return Layout.DOCUMENT;
-  }
-
-  private static boolean nestsAnObject(Slice object) {
-    for (int i = 1; i < object.length(); i++) {
-      if (object.charAt(i) == '{') {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /// Its lines may look like whole objects. No line is awaited once the first object has ended.
-  private boolean beginsWrapperOfManyLines() throws IOException {
-    int at = 0;
-    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
-      int end = text.lineEnd(at, Json.SNIFFED_CHARS);
-      Slice head = text.view(view, 0, end);
-      try (JsonParser json = Json.FACTORY.createParser(head.array(), head.start(), end)) {
-        return wrapsBeyondItsLine(json);
-      } catch (JsonProcessingException cutOrBroken) {
-        at = text.afterLineEnd(end);
-      }
-    }
-    return false;
-  }
-
-  private static boolean wrapsBeyondItsLine(JsonParser json) throws IOException {
-    boolean wraps = false;
-    if (json.nextToken() == JsonToken.START_OBJECT) {
-      int firstLine = json.currentTokenLocation().getLineNr();
-      while (!json.getParsingContext().inRoot()) {
-        wraps |=
-            json.nextToken() == JsonToken.START_ARRAY
-                && Wrapper.MEMBER.equals(json.currentName())
-                && json.getParsingContext().getParent().getParent().inRoot();
-        if (wraps && json.currentTokenLocation().getLineNr() > firstLine) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   @Override
@@ -214,7 +143,7 @@ final class JsonRows implements PositionRows {
     boolean leftOpen = JsonLines.openBrackets(content) > 0;
     int end = lineEnd;
     lineEnd = -1;
-    if (!lineGaveRow && JsonLines.namesWrapper(text) && beginsWrapperOfManyLines()) {
+    if (!lineGaveRow && JsonLines.namesWrapper(text) && JsonLayout.beginsWrapperOfManyLines(text)) {
       json.close();
       wrapper = null;
       firstItem = null;

@@ -29,6 +29,9 @@ public final class OwnTracks implements Dialect {
 
   /// `USER/DEVICE` for the apps' usual topic, `owntracks/USER/DEVICE`, and else null.
   public static @Nullable String deviceOf(String topic) {
+    if (!topic.contains("owntracks/")) {
+      return null;
+    }
     Matcher usual = TOPIC.matcher(topic);
     return usual.find() ? usual.group(1) : null;
   }
