@@ -1,5 +1,6 @@
 package dev.waypost.cluster.peer;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.peer.PeerException.Reason;
@@ -90,8 +91,10 @@ public final class Peers implements AutoCloseable {
   private final EventLoopGroup loops = loops("peers", 4);
   private final EventLoopGroup logLoops = loops("peers-log", 2);
   private final EventLoopGroup controlLoop = loops("peers-control", 1);
+  private final EventLoopGroup electionLoop = loops("peers-election", 1);
   private final ChannelGroup incoming = new DefaultChannelGroup(loops.next());
   private final MeterRegistry meters;
+  private volatile BooleanSupplier electionLaneIsKnown = () -> true;
 
   private Peers(
       Peer self, PeerTls tls, Function<NodeId, Optional<Address>> directory, MeterRegistry meters)
@@ -167,6 +170,7 @@ public final class Peers implements AutoCloseable {
   private EventLoop loopFor(Lane lane) {
     return switch (lane) {
       case CONTROL -> controlLoop.next();
+      case ELECTION -> electionLoop.next();
       case LOG -> logLoops.next();
       case ORDINARY, BULK, WORD -> loops.next();
     };
@@ -185,6 +189,11 @@ public final class Peers implements AutoCloseable {
 
   public Peer self() {
     return self;
+  }
+
+  /// Release 0.3.0 hangs up on [Lane#ELECTION], so its calls otherwise go in [Lane#CONTROL].
+  public void useElectionLaneWhile(BooleanSupplier allKnowIt) {
+    electionLaneIsKnown = allKnowIt;
   }
 
   public void register(String method, Handler handler) {
@@ -274,7 +283,7 @@ public final class Peers implements AutoCloseable {
 
   @Override
   public void close() {
-    Stream.of(controlLoop, logLoops, loops)
+    Stream.of(controlLoop, electionLoop, logLoops, loops)
         .map(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
         .forEach(Future::awaitUninterruptibly);
@@ -325,9 +334,10 @@ public final class Peers implements AutoCloseable {
     if (request.size() > MAX_BODY_BYTES) {
       throw new IllegalArgumentException(request.size() + " bytes is too long for " + method);
     }
+    Lane known = lane == Lane.ELECTION && !electionLaneIsKnown.getAsBoolean() ? Lane.CONTROL : lane;
     try {
       return links
-          .computeIfAbsent(new Route(address, lane), this::newLink)
+          .computeIfAbsent(new Route(address, known), this::newLink)
           .call(node, method, request, timeout);
     } catch (RejectedExecutionException e) {
       return failedFuture(new PeerException(Reason.UNREACHABLE, "this node is stopping"));

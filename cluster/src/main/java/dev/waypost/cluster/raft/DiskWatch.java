@@ -48,18 +48,23 @@ final class DiskWatch {
       progress = progressNow;
       movedNanos = now;
       silent = false;
-    } else if (now - movedNanos > HAND_OVER_AFTER.toNanos() && areMajority(followers)) {
-      silent = now - movedNanos > FALL_SILENT_AFTER.toNanos();
+    } else if (isStillFor(HAND_OVER_AFTER, now) && areMajority(followers)) {
+      silent = isStillFor(FALL_SILENT_AFTER, now);
       if (handOver.isDone()) {
         handOver = replica.membership().handOver(ahead.voter());
       }
     }
   }
 
+  /// On a starved node the writer's thread is late too.
+  private boolean isStillFor(Duration usual, long now) {
+    return now - movedNanos > replica.timeouts().stretch(usual).toNanos();
+  }
+
   private boolean areMajority(List<Follower> followers) {
     List<Voter> voters = Voter.allOf(replica.division().getRaftConf().getCurrentPeers());
     return followers.stream()
-            .filter(each -> voters.contains(each.voter()) && each.heardWithin(ELECTION_MAX))
+            .filter(each -> voters.contains(each.voter()) && each.heardWithin(replica.timeouts().most()))
             .count()
         > voters.size() / 2;
   }

@@ -19,16 +19,19 @@ import java.util.stream.Stream;
 /// or because they are slow. The heartbeats of all groups go to a node in one call, so an idle
 /// node's cost does not grow with its shards.
 final class Heartbeats {
-  private static final String METHOD = "raft.heartbeats";
+  /// Takes any requests of [Wire] that are answered at once.
+  static final String METHOD = "raft.heartbeats";
   private static final Duration DUE =
       RatisSettings.HEARTBEAT.minus(RatisSettings.PULSE.dividedBy(2));
 
   private final Peers peers;
+  private final Strain strain;
   private final Set<NodeId> awaited = ConcurrentHashMap.newKeySet();
 
-  /// @param answer gives the reply to one [Wire.Kind#HEARTBEAT], at once
-  Heartbeats(Peers peers, UnaryOperator<byte[]> answer) {
+  /// @param answer gives the reply to one of those
+  Heartbeats(Peers peers, Strain strain, UnaryOperator<byte[]> answer) {
     this.peers = peers;
+    this.strain = strain;
     peers.register(
         METHOD,
         request -> {
@@ -66,7 +69,7 @@ final class Heartbeats {
                 node,
                 METHOD,
                 Body.of(request.toByteArray()),
-                RatisSettings.ELECTION_MAX)
+                strain.patience())
             .whenComplete(
                 (replies, failure) -> {
                   awaited.remove(node);

@@ -274,7 +274,7 @@ final class Inbox implements AutoCloseable {
     return info.isCandidate()
         && replica.self().toString().compareTo(rival.toString()) < 0
         && TermIndex.valueOf(request.getCandidateLastEntry()).equals(replica.lastEntry())
-        && info.getRoleInfoProto().getRoleElapsedTimeMs() < RatisSettings.ELECTION_MIN.toMillis();
+        && info.getRoleInfoProto().getRoleElapsedTimeMs() < replica.timeouts().least().toMillis();
   }
 
   private static CompletableFuture<byte[]> startElection(Replica replica, ByteReader in)

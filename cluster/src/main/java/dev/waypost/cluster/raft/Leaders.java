@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class Leaders {
   private static final Duration RETRY = Duration.ofMillis(40);
   private static final Duration RECHECK = Duration.ofMillis(250);
+
+  /// Longer than a failover. After that, a search slows down in step with its age.
+  private static final Duration EAGER_FOR = Duration.ofMillis(1_500);
+
+  private static final Duration SLOWEST_RETRY = Duration.ofMillis(500);
+
   private static final int ANSWERED = 0;
   private static final int NOT_LEADER = 1;
 
@@ -35,13 +42,18 @@ public final class Leaders {
     CompletableFuture<byte[]> handle(RaftGroup group, byte[] request);
   }
 
+  /// The questions about one group that have followed one another with no news.
+  private record Search(@Nullable Hint doubted, long beganNanos, long askedNanos) {}
+
   private final Peers peers;
+  private final Inquiries inquiries;
   private final Function<String, @Nullable RaftGroup> local;
   private final Map<String, Hint> hints = new ConcurrentHashMap<>();
-  private final Map<String, Long> askedNanos = new ConcurrentHashMap<>();
+  private final Map<String, Search> searches = new ConcurrentHashMap<>();
 
-  Leaders(Peers peers, Function<String, @Nullable RaftGroup> local) {
+  Leaders(Peers peers, Inquiries inquiries, Function<String, @Nullable RaftGroup> local) {
     this.peers = peers;
+    this.inquiries = inquiries;
     this.local = local;
   }
 
@@ -60,42 +72,53 @@ public final class Leaders {
     return hints.get(group);
   }
 
-  /// Asks the replicas who leads, at most once in a short while. [#hint] shows what they answer.
+  /// Asks the replicas who leads, less and less often while that brings no news. [#hint] shows what they answer.
   public void refresh(String group, List<NodeId> replicas) {
     long now = System.nanoTime();
-    Long asked = askedNanos.get(group);
-    if (asked != null && now - asked < RETRY.toNanos()) {
+    Hint known = hints.get(group);
+    Search last = searches.get(group);
+    boolean goesOn =
+        last != null
+            && Objects.equals(last.doubted(), known)
+            && now - last.askedNanos() < EAGER_FOR.toNanos();
+    long beganNanos = last != null && goesOn ? last.beganNanos() : now;
+    if (last != null && now - last.askedNanos() < retryAfter(now - beganNanos).toNanos()) {
       return;
     }
-    askedNanos.put(group, now);
-    Hint known = hints.get(group);
+    searches.put(group, new Search(known, beganNanos, now));
     if (known != null && !replicas.contains(known.node())) {
       // After an override, the terms of nodes that were given up mean nothing.
       hints.remove(group, known);
     }
-    Wire wire = new Wire(peers, group, Shunned.NOBODY);
+    Wire wire = new Wire(peers, inquiries, group, Shunned.NOBODY);
     for (NodeId node : replicas) {
       var _ =
-          Standing.ask(wire, Wire.anyOn(node), RatisSettings.ELECTION_MAX)
+          wire.standingOf(Wire.anyOn(node))
               .thenAccept(standing -> learn(group, standing));
     }
   }
 
+  private static Duration retryAfter(long searchedNanos) {
+    return Duration.ofNanos(
+        Math.clamp(
+            (searchedNanos - EAGER_FOR.toNanos()) / 8, RETRY.toNanos(), SLOWEST_RETRY.toNanos()));
+  }
+
   /// Whether one of these replicas says within half a second that it leads.
   public CompletableFuture<Boolean> isLed(String group, List<NodeId> replicas) {
-    Wire wire = new Wire(peers, group, Shunned.NOBODY);
+    Wire wire = new Wire(peers, inquiries, group, Shunned.NOBODY);
     CompletableFuture<Boolean> led = new CompletableFuture<>();
     var _ =
         CompletableFuture.allOf(
                 replicas.stream()
                     .map(
                         node ->
-                            Standing.ask(wire, Wire.anyOn(node), RECHECK.multipliedBy(2))
+                            wire.standingOf(Wire.anyOn(node))
                                 .thenApply(
                                     said -> node.equals(said.leader()) && led.complete(true)))
                     .toArray(CompletableFuture[]::new))
             .whenComplete((_, _) -> led.complete(false));
-    return led;
+    return led.completeOnTimeout(false, 2 * RECHECK.toNanos(), NANOSECONDS);
   }
 
   /// Within a term the latest word counts, since a replica can name the wrong node for a moment:
@@ -139,7 +162,8 @@ public final class Leaders {
   CompletableFuture<byte[]> call(
       String group, List<NodeId> replicas, String method, byte[] request, Duration timeout) {
     byte[] bytes = new ByteWriter(request.length + 32).text(group).raw(request).toByteArray();
-    long deadline = System.nanoTime() + timeout.toNanos();
+    long beganNanos = System.nanoTime();
+    long deadline = beganNanos + timeout.toNanos();
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -151,7 +175,8 @@ public final class Leaders {
                 return answer;
               }
               refresh(group, replicas);
-              Thread.sleep(leader == null ? RETRY.dividedBy(8) : RETRY);
+              Duration retry = retryAfter(System.nanoTime() - beganNanos);
+              Thread.sleep(leader == null ? retry.dividedBy(8) : retry);
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -208,7 +208,7 @@ final class PeerAppender extends LogAppenderBase {
     long others =
         replica.appenders().stream()
             .filter(other -> other.hasRoom && voters.contains(other.voter))
-            .filter(other -> System.nanoTime() - other.heardNanos < ELECTION_MAX.toNanos())
+            .filter(other -> System.nanoTime() - other.heardNanos < replica.timeouts().most().toNanos())
             .count();
     return replica.machine().hasRoom()
         && known.getPreviousPeers().isEmpty()

@@ -1,5 +1,9 @@
 package dev.waypost.cluster.raft;
 
+import org.apache.ratis.server.impl.ElectionTimer;
+import java.io.InterruptedIOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
 import dev.waypost.model.ByteReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,7 +38,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 /// Carries Ratis's messages over the node's peer connections. Ratis loads it by name.
 public final class PeerTransport implements RpcType {
   static final String REPLICA_KEY = "replica";
-  private static final Duration POLL = Duration.ofMillis(5);
+  private static final Duration FIRST_LOOK = Duration.ofMillis(10);
+  private static final Duration LONGEST_LOOK = Duration.ofMillis(80);
 
   @Override
   public String name() {
@@ -94,15 +99,16 @@ public final class PeerTransport implements RpcType {
           && !replica.ballot().cast(request.getCandidateTerm(), replica.self())) {
         throw new IOException("this replica has voted for another in that term");
       }
-      var call = send(Wire.Kind.VOTE, request.getServerRequest(), request);
-      // A candidate that votes for another answers only once its own calls have ended, and one to a
-      // frozen node would last until the other's election had timed out.
-      while (!call.isDone()) {
-        if (!replica.division().getInfo().isCandidate() || Thread.currentThread().isInterrupted()) {
-          throw new IOException("this round of the election is over");
-        }
-        LockSupport.parkNanos(POLL.toNanos());
+      ElectionTimer.endHaste(replica.division());
+      if (!request.getPreVote()) {
+        replica.timeouts().onCandidacy(request.getCandidateTerm());
       }
+      long askedNanos = System.nanoTime();
+      var call = send(Wire.Kind.VOTE, request.getServerRequest(), request);
+      var _ =
+          call.thenRun(
+              () -> replica.timeouts().onVoteAfter(Duration.ofNanos(System.nanoTime() - askedNanos)));
+      awaitWhileCandidate(call);
       RequestVoteReplyProto reply = Wire.parse(RequestVoteReplyProto.parser(), Wire.await(call));
       if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
         replica.ballot().onGranted(request.getCandidateTerm(), elector);
@@ -110,6 +116,25 @@ public final class PeerTransport implements RpcType {
       // Ratis ignores the vote of an empty log, lest it was wiped. A wiped replica is another Voter
       // here, so this is a founder that has had no entry yet, and its vote may be the deciding one.
       return reply.toBuilder().clearLastEntry().build();
+    }
+
+    /// A candidate that votes for another answers only once its own calls have ended, and one to a
+    /// frozen node would last until the other's election had timed out.
+    private void awaitWhileCandidate(CompletableFuture<?> call) throws IOException {
+      CountDownLatch ended = new CountDownLatch(1);
+      var _ = call.whenComplete((_, _) -> ended.countDown());
+      try {
+        for (long nanos = FIRST_LOOK.toNanos();
+            !ended.await(nanos, TimeUnit.NANOSECONDS);
+            nanos = Math.min(2 * nanos, replica.timeouts().stretch(LONGEST_LOOK).toNanos())) {
+          if (!replica.division().getInfo().isCandidate()) {
+            throw new IOException("this round of the election is over");
+          }
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("this round of the election is over");
+      }
     }
 
     @Override
@@ -123,7 +148,7 @@ public final class PeerTransport implements RpcType {
         Wire.Kind kind, RaftRpcRequestProto route, MessageLite request) {
       Wire wire = replica.wire();
       Voter to = Voter.of(route.getReplyId());
-      return wire.call(to, wire.request(kind, to), request, RatisSettings.CALL_TIMEOUT);
+      return wire.call(to, wire.request(kind, to), request, replica.timeouts().stretch(RatisSettings.CALL_TIMEOUT));
     }
 
     @Override

@@ -36,6 +36,7 @@ public final class RaftGroup {
   private final ReplicaFolder folder;
   private final Machine machine;
   private final Wire wire;
+  private final Strain strain;
   private final Inbox inbox;
   private final CacheSweep cache;
   private volatile @Nullable Chore supervisor;
@@ -47,12 +48,13 @@ public final class RaftGroup {
   private volatile boolean closed;
   private final AtomicInteger rebuilds = new AtomicInteger();
 
-  RaftGroup(String name, ReplicaFolder folder, Machine machine, Peers peers, Shunned shunned) {
+  RaftGroup(String name, ReplicaFolder folder, Machine machine, Wire wire, Strain strain) {
     this.name = name;
     this.folder = folder;
     this.machine = machine;
-    node = peers.self().id();
-    wire = new Wire(peers, name, shunned);
+    this.wire = wire;
+    this.strain = strain;
+    node = wire.self();
     inbox = new Inbox(this);
     cache = new CacheSweep(folder);
   }
@@ -360,7 +362,7 @@ public final class RaftGroup {
     folder.setAsideIfSuspect();
     Replica replica = null;
     try {
-      replica = new Replica(name, node, folder, machine, wire, this::wakeSupervisor);
+      replica = new Replica(name, node, folder, machine, wire, new Timeouts(strain), this::wakeSupervisor);
       replica.start();
       running = replica;
     } catch (IOException | RuntimeException e) {

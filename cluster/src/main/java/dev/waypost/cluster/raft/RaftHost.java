@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import java.util.stream.Stream;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -47,10 +48,15 @@ public final class RaftHost implements AutoCloseable {
   private final Path directory;
   private final Peers peers;
   private final Shunned shunned;
+  private final Strain strain = new Strain(RatisSettings.PULSE, System.nanoTime());
+  private final Inquiries inquiries;
   private final Leaders leaders;
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
   private final Heartbeats heartbeats;
   private final Chore pulse;
+
+  /// Apart from the pulse, since it starts the threads of elections.
+  private final Chore watch;
 
   public RaftHost(Path directory, Peers peers) throws IOException {
     this(directory, peers, Shunned.NOBODY);
@@ -62,11 +68,13 @@ public final class RaftHost implements AutoCloseable {
     this.peers = peers;
     DurableFiles.createDirectories(this.directory.resolve("groups"));
     DurableFiles.deleteTree(this.directory.resolve("passing"));
-    leaders = new Leaders(peers, groups::get);
+    inquiries = new Inquiries(peers, strain);
+    leaders = new Leaders(peers, inquiries, groups::get);
     peers.register(Wire.METHOD, this::receive);
     leaders.serve(SUBMIT, RaftGroup::submit);
-    heartbeats = new Heartbeats(peers, request -> receive(request).resultNow());
+    heartbeats = new Heartbeats(peers, strain, request -> receive(request).resultNow());
     pulse = new Chore("send heartbeats", RatisSettings.PULSE, this::pulse);
+    watch = new Chore("watch the replicas", RatisSettings.PULSE, () -> running().forEach(Replica::pulse));
   }
 
   /// The names of the replicas on disk, open or not.
@@ -95,7 +103,7 @@ public final class RaftHost implements AutoCloseable {
               : Identity.blank());
       DurableFiles.move(draft.root(), folder.root());
     }
-    RaftGroup group = new RaftGroup(name, folder, machine, peers, shunned);
+    RaftGroup group = new RaftGroup(name, folder, machine, new Wire(peers, inquiries, name, shunned), strain);
     group.open();
     groups.put(name, group);
     return group;
@@ -165,6 +173,11 @@ public final class RaftHost implements AutoCloseable {
     replicaFolder(directory, name).bringBack();
   }
 
+  /// The silence that this node bears of another: a second, or more while it is starved of CPU.
+  public Duration patience() {
+    return strain.patience();
+  }
+
   public Leaders leaders() {
     return leaders;
   }
@@ -196,6 +209,7 @@ public final class RaftHost implements AutoCloseable {
             .toList();
     closing.forEach(CompletableFuture::join);
     groups.clear();
+    watch.close();
     pulse.close();
   }
 
@@ -215,10 +229,12 @@ public final class RaftHost implements AutoCloseable {
   }
 
   private void pulse() {
-    List<Replica> running =
-        groups.values().stream().map(RaftGroup::running).filter(Objects::nonNull).toList();
-    running.forEach(Replica::pulse);
-    heartbeats.sendDue(running.stream().flatMap(replica -> replica.appenders().stream()));
+    strain.observe(System.nanoTime());
+    heartbeats.sendDue(running().flatMap(replica -> replica.appenders().stream()));
+  }
+
+  private Stream<Replica> running() {
+    return groups.values().stream().map(RaftGroup::running).filter(Objects::nonNull);
   }
 
   private CompletableFuture<byte[]> receive(byte[] request) {

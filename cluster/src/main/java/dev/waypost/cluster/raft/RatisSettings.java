@@ -24,6 +24,9 @@ final class RatisSettings {
   static final Duration ELECTION_MIN = Duration.ofMillis(750);
 
   static final Duration ELECTION_MAX = Duration.ofSeconds(1);
+  /// How far [Timeouts] may stretch that.
+  static final Duration LONGEST_ELECTION = Duration.ofSeconds(8);
+
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   /// The most that one message to a follower carries: the largest entry and Ratis's framing.
@@ -67,7 +70,7 @@ final class RatisSettings {
     return p;
   }
 
-  private static TimeDuration time(Duration duration) {
+  static TimeDuration time(Duration duration) {
     return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

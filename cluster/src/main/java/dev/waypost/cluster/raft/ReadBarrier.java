@@ -31,11 +31,11 @@ final class ReadBarrier {
             ? confirmedIndex(replica)
             : replica
                 .wire()
-                .call(Wire.Kind.READ_INDEX, Wire.anyOn(leader), ELECTION_MAX)
+                .call(Wire.Kind.READ_INDEX, Wire.anyOn(leader), replica.timeouts().most())
                 .thenApply(ByteReader::signed);
     return index
         .thenCompose(replica::awaitApplied)
-        .orTimeout(RatisSettings.CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(replica.timeouts().stretch(RatisSettings.CALL_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS)
         .handleAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -65,7 +65,7 @@ final class ReadBarrier {
             .distinct()
             .map(
                 voter ->
-                    Standing.ask(replica.wire(), voter, ELECTION_MAX)
+                    replica.wire().standingOf(voter)
                         .thenAccept(
                             standing -> {
                               if (standing.term() <= term

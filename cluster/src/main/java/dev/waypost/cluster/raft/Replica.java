@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import org.apache.ratis.server.impl.ElectionTimer;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.peer.NodeId;
@@ -46,6 +47,7 @@ final class Replica {
   private final ReplicaFolder folder;
   private final Machine machine;
   private final Wire wire;
+  private final Timeouts timeouts;
   private final Runnable onFailure;
   private final Voter self;
   private final RaftGroupId groupId;
@@ -67,7 +69,7 @@ final class Replica {
   private volatile boolean leading;
   private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
-  private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.CALL_TIMEOUT.toNanos();
+  private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.LONGEST_ELECTION.toNanos();
   private volatile Owed owed = new Owed(-1, System.nanoTime());
 
   /// An entry that the leader had committed at that time.
@@ -83,12 +85,14 @@ final class Replica {
       ReplicaFolder folder,
       Machine machine,
       Wire wire,
+      Timeouts timeouts,
       Runnable onFailure)
       throws IOException {
     this.name = name;
     this.folder = folder;
     this.machine = machine;
     this.wire = wire;
+    this.timeouts = timeouts;
     this.onFailure = onFailure;
     ReplicaFolder.Identity identity = folder.identity();
     self = new Voter(node, identity.incarnation());
@@ -121,6 +125,7 @@ final class Replica {
             .setParameters(parameters)
             .build();
     division = server.getDivision(groupId);
+    ElectionTimer.goBy(division, timeouts);
   }
 
   /// Returns the last index on disk.
@@ -253,7 +258,7 @@ final class Replica {
     RaftPeerId leader = division.getInfo().getLeaderId();
     boolean led =
         division.getInfo().isLeader()
-            || heardLeaderSince(System.nanoTime() - RatisSettings.ELECTION_MAX.toNanos());
+            || heardLeaderSince(System.nanoTime() - timeouts.most().toNanos());
     return new Standing(
         self.incarnation(), term, leader == null ? null : Voter.of(leader).node(), led);
   }
@@ -263,7 +268,7 @@ final class Replica {
       return false;
     }
     return isLeader()
-        || (System.nanoTime() - leaderHeardNanos < RatisSettings.ELECTION_MAX.toNanos()
+        || (System.nanoTime() - leaderHeardNanos < timeouts.most().toNanos()
             && appliedIndex() >= leaderCommit - RatisSettings.CAUGHT_UP_ENTRIES
             && !isStuck());
   }
@@ -272,7 +277,7 @@ final class Replica {
   private boolean isStuck() {
     Owed oldest = owed;
     return synced.index() < oldest.index()
-        && System.nanoTime() - oldest.sinceNanos() > RatisSettings.CAUGHT_UP_WITHIN.toNanos();
+        && System.nanoTime() - oldest.sinceNanos() > timeouts.stretch(RatisSettings.CAUGHT_UP_WITHIN).toNanos();
   }
 
   @Nullable TermIndex lastEntry() {
@@ -358,6 +363,7 @@ final class Replica {
     leaderCommit = committed;
     acknowledgedTerm = term;
     leaderHeardNanos = System.nanoTime();
+    timeouts.onLed();
     if (synced.index() >= owed.index()) {
       owed = new Owed(committed, leaderHeardNanos);
     }
@@ -365,6 +371,10 @@ final class Replica {
 
   boolean heardLeaderSince(long nanos) {
     return leaderHeardNanos - nanos > 0;
+  }
+
+  Timeouts timeouts() {
+    return timeouts;
   }
 
   Ballot ballot() {
@@ -377,6 +387,9 @@ final class Replica {
 
   /// Called often, by one thread for all groups. Never blocks.
   void pulse() {
+    if (leading) {
+      timeouts.onLed();
+    }
     leaderWatch.check();
     stallWatch.check();
     diskWatch.check();

@@ -11,15 +11,12 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param led it leads, or has just heard from its leader
 record Standing(long incarnation, long term, @Nullable NodeId leader, boolean led) {
-  static CompletableFuture<Standing> ask(Wire wire, Voter replica, Duration timeout) {
-    return wire.call(Wire.Kind.STANDING, replica, timeout).thenApply(Standing::readFrom);
-  }
 
   ByteWriter writeTo(ByteWriter out) {
     return out.i64(incarnation).varint(term).text(leader == null ? "" : leader.text()).bool(led);
   }
 
-  private static Standing readFrom(ByteReader in) {
+  static Standing readFrom(ByteReader in) {
     long incarnation = in.i64();
     long term = in.varint();
     String leader = in.text();

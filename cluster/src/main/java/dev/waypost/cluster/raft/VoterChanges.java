@@ -126,7 +126,7 @@ final class VoterChanges {
                     replica.groupId(),
                     0,
                     voter.peerId(),
-                    ELECTION_MAX.toMillis()));
+                    replica.timeouts().most().toMillis()));
       } finally {
         HandOverEnd.now(replica.division());
       }
@@ -290,7 +290,7 @@ final class VoterChanges {
   /// The replica that the node runs now or, if it does not say, the voter it has been.
   private Voter resolve(NodeId node, List<RaftPeer> current) throws IOException {
     try {
-      Standing standing = Wire.await(Standing.ask(replica.wire(), Wire.anyOn(node), ELECTION_MAX));
+      Standing standing = Wire.await(replica.wire().standingOf(Wire.anyOn(node)));
       return new Voter(node, standing.incarnation());
     } catch (IOException e) {
       return voterOn(node, current).orElseThrow(() -> e);

@@ -33,11 +33,11 @@ final class Wire {
     APPEND(Lane.LOG),
     /// Travels in a bundle: see [Heartbeats].
     HEARTBEAT(Lane.CONTROL),
-    VOTE(Lane.CONTROL),
-    START_ELECTION(Lane.CONTROL),
+    VOTE(Lane.ELECTION),
+    START_ELECTION(Lane.ELECTION),
     CHECKPOINT(Lane.BULK),
-    /// Asks for the incarnation, term and leader.
-    STANDING(Lane.CONTROL),
+    /// Asks for the incarnation, term and leader. Travels in a bundle: see [Inquiries].
+    STANDING(Lane.ELECTION),
     READ_INDEX(Lane.ORDINARY),
     SET_ASIDE(Lane.CONTROL),
     /// Asks whether a checkpoint would spare the follower entries that it has deferred, or give it
@@ -67,13 +67,19 @@ final class Wire {
   }
 
   private final Peers peers;
+  private final Inquiries inquiries;
   private final String group;
   private final Shunned shunned;
 
-  Wire(Peers peers, String group, Shunned shunned) {
+  Wire(Peers peers, Inquiries inquiries, String group, Shunned shunned) {
     this.peers = peers;
+    this.inquiries = inquiries;
     this.group = group;
     this.shunned = shunned;
+  }
+
+  NodeId self() {
+    return peers.self().id();
   }
 
   /// Throws unless votes may pass between this replica and that one.
@@ -129,6 +135,12 @@ final class Wire {
 
   CompletableFuture<ByteReader> call(Kind kind, Voter to, Duration timeout) {
     return call(to, request(kind, to).toByteArray(), timeout);
+  }
+
+  CompletableFuture<Standing> standingOf(Voter replica) {
+    return inquiries
+        .ask(replica.node(), request(Kind.STANDING, replica).toByteArray())
+        .thenApply(reply -> Standing.readFrom(bodyOf(reply, replica)));
   }
 
   private CompletableFuture<ByteReader> call(Voter to, int kind, Body request, Duration timeout) {

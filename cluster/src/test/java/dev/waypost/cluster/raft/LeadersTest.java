@@ -1,5 +1,8 @@
 package dev.waypost.cluster.raft;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static dev.waypost.cluster.raft.TestGroup.A;
 import static dev.waypost.cluster.raft.TestGroup.B;
 import static dev.waypost.cluster.raft.TestGroup.C;
@@ -22,6 +25,8 @@ class LeadersTest {
   private static final byte[] ANSWER_OF_SEVEN = {0, 7};
 
   private final TestPeers network = new TestPeers();
+  private final Set<String> threads = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger questions = new AtomicInteger();
   private Peers replica;
   private Leaders leaders;
   private volatile Standing standing;
@@ -29,10 +34,18 @@ class LeadersTest {
   @BeforeEach
   void start() throws IOException {
     replica = network.start(B);
-    replica.register(
-        Wire.METHOD,
-        _ -> completedFuture(standing.writeTo(Wire.reply(Wire.Status.OK)).toByteArray()));
-    leaders = new Leaders(network.start(C), _ -> null);
+    Strain strain = new Strain(RatisSettings.PULSE, 0);
+    var _ =
+        new Heartbeats(
+            replica,
+            strain,
+            _ -> {
+              threads.add(Thread.currentThread().getName());
+              questions.incrementAndGet();
+              return standing.writeTo(Wire.reply(Wire.Status.OK)).toByteArray();
+            });
+    Peers seeker = network.start(C);
+    leaders = new Leaders(seeker, new Inquiries(seeker, strain), _ -> null);
   }
 
   @AfterEach
@@ -63,6 +76,17 @@ class LeadersTest {
           return lost ? new CompletableFuture<>() : completedFuture(ANSWER_OF_SEVEN);
         });
     assertThat(ask().join()).containsExactly(7);
+  }
+
+  @Test
+  void aSearchThatFindsNobodySlowsDownAndKeepsOffTheThreadOfHeartbeats() {
+    standing = new Standing(0, 2, null, false);
+
+    var call = leaders.call("list", List.of(B), "ask", new byte[0], Duration.ofSeconds(6));
+
+    assertThat(call).failsWithin(Duration.ofSeconds(30));
+    assertThat(questions.get()).as("of 150 at a steady pace").isBetween(1, 75);
+    assertThat(threads).allMatch(name -> name.startsWith("peers-election"));
   }
 
   private CompletableFuture<byte[]> ask() {

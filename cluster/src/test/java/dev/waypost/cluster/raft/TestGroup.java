@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import dev.waypost.model.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
@@ -151,14 +152,14 @@ final class TestGroup implements AutoCloseable {
     byte[] standing =
         new Standing(7, 0, null, false).writeTo(Wire.reply(Wire.Status.OK)).toByteArray();
     AtomicBoolean asked = new AtomicBoolean();
-    network
-        .start(id)
-        .register(
-            Wire.METHOD,
-            _ ->
-                asked.getAndSet(true)
-                    ? new CompletableFuture<>()
-                    : CompletableFuture.completedFuture(standing));
+    Peers peers = network.start(id);
+    peers.register(Wire.METHOD, _ -> new CompletableFuture<>());
+    peers.register(
+        Heartbeats.METHOD,
+        _ ->
+            asked.getAndSet(true)
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(new ByteWriter().blob(standing).toByteArray()));
   }
 
   void cut(NodeId from, NodeId to) {

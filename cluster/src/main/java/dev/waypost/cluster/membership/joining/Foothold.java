@@ -1,5 +1,6 @@
 package dev.waypost.cluster.membership.joining;
 
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.ControlGroup;
 import dev.waypost.cluster.control.ControlView;
@@ -61,12 +62,13 @@ public record Foothold(
       Peer self = new Peer(identity.id(), config.advertise());
       Peers peers =
           parts.add(Peers.listen(self, config.listen(), tls, directory::addressOf, registry));
-      Neighbours heartbeats =
+      peers.useElectionLaneWhile(() -> !Level.isBeforeV4(mirror.view()));
+      Neighbours neighbours =
           parts.add(new Neighbours(peers, identity, mirror, directory, config.join()));
-      heartbeats.consultNeighbours();
-      if (heartbeats.distrusted().isDone()) {
+      neighbours.consultNeighbours();
+      if (neighbours.distrusted().isDone()) {
         parts.close();
-        folder.setAside(heartbeats.distrusted().join());
+        folder.setAside(neighbours.distrusted().join());
         continue;
       }
       Optional<Path> setAside = folder.lastSetAside();
@@ -74,7 +76,7 @@ public record Foothold(
       Discovery discovery = new Discovery(peers, mirror, directory, config, isNew);
       discovery.refuseOldMembers();
       Shunned shunned =
-          new Shunned(heartbeats::awaitsWordOf, node -> Neighbours.isBarred(mirror.view(), node));
+          new Shunned(neighbours::awaitsWordOf, node -> Neighbours.isBarred(mirror.view(), node));
       RaftHost raft = parts.add(new RaftHost(raftFolder(folder), peers, shunned));
       ControlGroup control = new ControlGroup(peers, raft, mirror);
       discovery.findCluster(setAside.isEmpty() ? List.of() : membersIn(setAside.get()));
@@ -91,7 +93,7 @@ public record Foothold(
           raft,
           control,
           registry,
-          heartbeats.distrusted(),
+          neighbours.distrusted(),
           refused);
     }
   }

@@ -42,6 +42,11 @@ public record MembershipMetrics(Foothold foothold) implements MeterBinder {
         () -> foothold.raft().groups().stream().filter(MembershipMetrics::isOwnerless).count());
     gauge(
         registry,
+        "election.timeout.seconds",
+        "The silence that this node bears of an owner, which is 1 unless it is short of CPU",
+        () -> foothold.raft().patience().toMillis() / 1e3);
+    gauge(
+        registry,
         "neighbours.silent",
         "Nodes that share a group with this one and do not answer",
         () ->

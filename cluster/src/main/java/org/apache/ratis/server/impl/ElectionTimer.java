@@ -1,5 +1,7 @@
 package org.apache.ratis.server.impl;
 
+import org.apache.ratis.server.DivisionProperties;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import org.apache.ratis.server.RaftServer;
 
@@ -7,6 +9,23 @@ import org.apache.ratis.server.RaftServer;
 /// that are held while the disk works.
 public final class ElectionTimer {
   private ElectionTimer() {}
+
+  /// Has a replica that has yet to start read its time-outs from there, each time anew.
+  public static void goBy(RaftServer.Division division, DivisionProperties timeouts) {
+    try {
+      Field field = RaftServerImpl.class.getDeclaredField("divisionProperties");
+      field.setAccessible(true);
+      field.set(division, timeouts);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis keeps its time-outs elsewhere", e);
+    }
+  }
+
+  /// Ratis goes by the short time-outs of a start until it has had a leader, and on a busy machine
+  /// every round is then too short.
+  public static void endHaste(RaftServer.Division division) {
+    ((RaftServerImpl) division).setFirstElection("it has stood");
+  }
 
   /// Never blocks.
   public static void restart(RaftServer.Division division) {
