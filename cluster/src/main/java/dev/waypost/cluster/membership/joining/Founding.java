@@ -72,10 +72,22 @@ public record Founding(String clusterId, List<Placement> placements, @Nullable S
     return ControlView.EMPTY.with(change).orElseThrow();
   }
 
+  /// Neighbours on the ring. Where racks differ in size, it passes over those of a rack that it has.
   private static List<NodeId> run(List<Member> ring, int first, int step) {
-    return IntStream.range(0, Math.min(Placement.SHARD_REPLICAS, ring.size()))
-        .mapToObj(i -> ring.get(Math.floorMod(first + i * step, ring.size())).id())
-        .toList();
+    List<Member> rest = new ArrayList<>();
+    IntStream.range(0, ring.size())
+        .forEach(i -> rest.add(ring.get(Math.floorMod(first + i * step, ring.size()))));
+    List<Member> chosen = new ArrayList<>();
+    while (chosen.size() < Placement.SHARD_REPLICAS && !rest.isEmpty()) {
+      Member next =
+          rest.stream()
+              .filter(member -> chosen.stream().noneMatch(member::sharesRackWith))
+              .findFirst()
+              .orElse(rest.getFirst());
+      rest.remove(next);
+      chosen.add(next);
+    }
+    return chosen.stream().map(Member::id).toList();
   }
 
   /// One node from each arc of the ring, in different racks where it can be. Far apart, they share

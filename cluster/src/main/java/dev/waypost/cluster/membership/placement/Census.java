@@ -1,5 +1,6 @@
 package dev.waypost.cluster.membership.placement;
 
+import java.util.Objects;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.NodeId;
@@ -43,6 +44,7 @@ public final class Census {
   private static final class Sighting {
     @Nullable CompletableFuture<Optional<NodeReport>> call;
     @Nullable NodeReport report;
+    String rack = "";
     long reportNanos;
     long askedNanos;
     boolean heardBack;
@@ -68,8 +70,9 @@ public final class Census {
     sightings.keySet().retainAll(ids);
     long interval = Math.max(MIN_INTERVAL_NANOS, NANOS_PER_CALL * ids.size());
     int allowance = MAX_CALLS_A_POLL;
+    members.forEach(m -> sightings.computeIfAbsent(m.id(), _ -> new Sighting()).rack = m.rack());
     for (NodeId node : ids) {
-      Sighting sighting = sightings.computeIfAbsent(node, _ -> new Sighting());
+      Sighting sighting = Objects.requireNonNull(sightings.get(node));
       if (sighting.call != null && sighting.call.isDone()) {
         takeIn(sighting, sighting.call.join());
       }
@@ -120,11 +123,12 @@ public final class Census {
             .map(Map.Entry::getKey)
             .toList();
     boolean outage = silent.size() >= Math.max(OUTAGE_MIN_NODES, sightings.size() / OUTAGE_ONE_IN);
-    long patienceNanos = rebuildAfter.toNanos() * (outage ? OUTAGE_PATIENCE_FACTOR : 1);
+    Set<String> lostRacks = lostRacks();
     Health health = new Health(new HashSet<>(), new HashSet<>());
     sightings.forEach(
         (node, sighting) -> {
-          if (sighting.silent && sighting.silentNanos >= patienceNanos) {
+          int factor = outage || lostRacks.contains(sighting.rack) ? OUTAGE_PATIENCE_FACTOR : 1;
+          if (sighting.silent && sighting.silentNanos >= factor * rebuildAfter.toNanos()) {
             health.dead().add(node);
           } else if (sighting.report != null && sighting.silentNanos < UP_GRACE_NANOS) {
             health.up().add(node);
@@ -138,6 +142,15 @@ public final class Census {
           }
         });
     return health;
+  }
+
+  /// The racks of several nodes, of which none answers.
+  private Set<String> lostRacks() {
+    Map<String, List<Sighting>> racks =
+        sightings.values().stream().collect(Collectors.groupingBy(sighting -> sighting.rack));
+    racks.remove("");
+    racks.values().removeIf(nodes -> nodes.size() < 2 || nodes.stream().anyMatch(n -> !n.silent));
+    return racks.keySet();
   }
 
   private static void takeIn(Sighting sighting, Optional<NodeReport> answer) {

@@ -42,6 +42,10 @@ public final class Planner {
   private final List<NodeId> takers;
 
   private final int activeNodes;
+
+  /// Of the active nodes, up or not. One with no rack is a rack by itself.
+  private final long racks;
+
   private final int maxBusy;
 
   private Planner(ControlView view, Health health) {
@@ -55,6 +59,12 @@ public final class Planner {
     working = active.stream().filter(layout::isUp).toList();
     takers = working.stream().filter(node -> !layout.isFull(node)).toList();
     activeNodes = active.size();
+    racks =
+        view.members().stream()
+            .filter(member -> member.state() == Member.State.ACTIVE)
+            .map(member -> member.rack().isEmpty() ? member.id() : member.rack())
+            .distinct()
+            .count();
     maxBusy = Math.max(8, activeNodes / 4);
   }
 
@@ -124,7 +134,7 @@ public final class Planner {
       Member.State state = layout.stateOf(node);
       boolean unwanted = state != Member.State.ACTIVE && (alsoLiveNodes || !layout.isUp(node));
       if (unwanted || layout.isDead(node)) {
-        Optional<NodeId> taker = bestTaker(next, Set.of(node));
+        Optional<NodeId> taker = bestTaker(next, Set.of(node), size);
         if (taker.isPresent()) {
           next.set(next.indexOf(node), taker.get());
         } else if (state == Member.State.LEAVING && isSpare(node, next, size)) {
@@ -136,7 +146,7 @@ public final class Planner {
       next.removeLast();
     }
     for (int missing = size - next.size(); missing > 0; missing--) {
-      bestTaker(next, Set.of()).ifPresent(next::add);
+      bestTaker(next, Set.of(), size).ifPresent(next::add);
     }
     return next;
   }
@@ -161,7 +171,7 @@ public final class Planner {
               .orElseThrow();
       int mates = layout.rackMates(crowded, replicas);
       if (mates > 0 && isCalm(placement)) {
-        bestTaker(replicas, Set.of(crowded))
+        bestTaker(replicas, Set.of(crowded), replicas.size())
             .filter(taker -> !layout.isCramped(taker))
             .filter(taker -> layout.rackMates(taker, replaced(replicas, crowded, taker)) < mates)
             .ifPresent(taker -> moveIfAllowed(placement, replaced(replicas, crowded, taker)));
@@ -230,10 +240,17 @@ public final class Planner {
 
   /// The node outside `replicas` that has room to spare, then shares a rack with the fewest of
   /// those staying, and then is the least loaded.
-  private Optional<NodeId> bestTaker(List<NodeId> replicas, Set<NodeId> leaving) {
+  ///
+  /// None may crowd a rack more than the number of racks forces, unless it already was. So a lost
+  /// rack is waited for: rebuilt in the others, the loss of either would stop half the shards.
+  private Optional<NodeId> bestTaker(List<NodeId> replicas, Set<NodeId> leaving, int size) {
     List<NodeId> staying = replicas.stream().filter(node -> !leaving.contains(node)).toList();
+    long mostMates =
+        Math.max(
+            Math.ceilDiv(size, Math.max(1, racks)) - 1,
+            leaving.stream().mapToInt(node -> layout.rackMates(node, staying)).max().orElse(0));
     return takers.stream()
-        .filter(node -> !replicas.contains(node))
+        .filter(node -> !replicas.contains(node) && layout.rackMates(node, staying) <= mostMates)
         .min(
             Comparator.comparing(layout::isCramped)
                 .thenComparingInt(node -> layout.rackMates(node, staying))

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 ///   Never with two nodes, where neither may.
 /// @param settled every replica is so, and nothing is left to move, split or hand over
 /// @param problems one sentence for each thing that needs attention
+/// @param criticalRacks the racks whose loss would stop a shard, as things are now
 public record ClusterStatus(
     String id,
     @Nullable String restoredFrom,
@@ -20,6 +21,7 @@ public record ClusterStatus(
     boolean healthy,
     boolean settled,
     List<String> problems,
+    List<String> criticalRacks,
     List<Node> nodes,
     Group control,
     Group catalog,

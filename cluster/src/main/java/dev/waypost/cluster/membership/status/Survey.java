@@ -1,5 +1,7 @@
 package dev.waypost.cluster.membership.status;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -54,13 +56,15 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
                     new Health(reports.keySet(), Set.of()).without(tooOld()),
                     Planner.Scope.BALANCE)
                 .isEmpty();
+    SortedMap<String, List<String>> critical = criticalRacks();
     return new ClusterStatus(
         Founding.of(view).clusterId(),
         Founding.of(view).backupId(),
         serving,
         healthy,
         settled,
-        problems(groups),
+        problems(groups, critical),
+        List.copyOf(critical.keySet()),
         nodes(shards),
         control,
         catalog,
@@ -216,7 +220,7 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
   }
 
   /// Groups with the same trouble share one sentence, so that a large outage stays readable.
-  private List<String> problems(List<Group> groups) {
+  private List<String> problems(List<Group> groups, Map<String, List<String>> criticalRacks) {
     List<String> problems = new ArrayList<>();
     view.members().stream()
         .filter(member -> !reports.containsKey(member.id()))
@@ -231,7 +235,25 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
           .ifPresent(t -> byTrouble.computeIfAbsent(t, _ -> new ArrayList<>()).add(group.name()));
     }
     byTrouble.forEach((trouble, names) -> problems.add(someOf(names) + ": " + trouble + "."));
+    criticalRacks.forEach(
+        (rack, names) -> problems.add("The loss of rack " + rack + " would stop " + someOf(names) + "."));
     return problems;
+  }
+
+  /// Each with the shards that it would stop. During a move, only the owner knows the voters.
+  private SortedMap<String, List<String>> criticalRacks() {
+    SortedMap<String, List<String>> racks = new TreeMap<>();
+    for (Placement shard : view.shardMap().all()) {
+      List<NodeId> voters =
+          ownerOf(shard)
+              .flatMap(owner -> replica(owner, shard))
+              .map(NodeReport.Replica::voters)
+              .orElse(shard.replicas());
+      for (String rack : Racks.critical(view, voters, reports.keySet())) {
+        racks.computeIfAbsent(rack, _ -> new ArrayList<>()).add(shard.group());
+      }
+    }
+    return racks;
   }
 
   /// The members that went back to an older release, or joined with one just as the level rose.

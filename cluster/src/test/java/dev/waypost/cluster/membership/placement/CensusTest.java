@@ -1,5 +1,6 @@
 package dev.waypost.cluster.membership.placement;
 
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -48,6 +49,17 @@ class CensusTest {
   @Test
   void anOutageIsGivenTenTimesAsLong() {
     members.stream().limit(10).forEach(member -> down.add(member.id()));
+    assertThat(pass(590).dead()).isEmpty();
+    assertThat(pass(15).dead()).isEqualTo(down);
+  }
+
+  @Test
+  void soIsARackOfTwoNodes() {
+    members = new ArrayList<>(members(4));
+    for (int i = 0; i < 2; i++) {
+      members.add(new Member(NodeId.random(), ANYWHERE, "small", Member.State.ACTIVE));
+      down.add(members.getLast().id());
+    }
     assertThat(pass(590).dead()).isEmpty();
     assertThat(pass(15).dead()).isEqualTo(down);
   }

@@ -141,17 +141,39 @@ class PlannerTest {
   }
 
   @Test
-  void aLostRackIsRebuiltAFewAtATimeAndSpreadAgainWhenItReturns() {
+  void aLostRackIsRebuiltOnlyOnceRemovedAFewAtATimeAndSpreadAgainWhenItReturns() {
     PlannerSimulation cluster = new PlannerSimulation(6, 60, i -> "rack-" + i % 3).settle();
     List<Member> rack = cluster.members.stream().filter(m -> m.rack().equals("rack-1")).toList();
     rack.forEach(cluster::kill);
+    assertThat(cluster.settle().view.placements()).allMatch(p -> cluster.racksOf(p) == 3);
 
+    rack.forEach(member -> cluster.setState(member, Member.State.LEAVING));
     assertThat(cluster.settle().holders()).hasSize(40).isSubsetOf(cluster.health.up());
     assertThat(cluster.mostAtOnce).isLessThanOrEqualTo(15);
 
     cluster.health.dead().clear();
+    rack.forEach(member -> cluster.setState(member, Member.State.ACTIVE));
     rack.forEach(member -> cluster.health.up().add(member.id()));
     assertThat(cluster.settle().view.placements()).allMatch(p -> cluster.racksOf(p) == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6, 7, 11})
+  void noShardEverHasTwoReplicasInOneOfThreeRacks(int nodes) {
+    PlannerSimulation cluster = new PlannerSimulation(6, nodes, i -> "rack-" + i % 3);
+    assertThat(cluster.view.shardMap().all()).allMatch(p -> cluster.racksOf(p) == 3);
+    cluster.settle();
+
+    for (Member member : cluster.members) {
+      cluster.kill(member);
+      assertThat(cluster.settle().view.shardMap().all()).allMatch(p -> cluster.racksOf(p) == 3);
+      assertThat(cluster.groupsOn(member.id()).stream().noneMatch(Placement::isShard))
+          .as("rebuilt")
+          .isEqualTo(cluster.members.stream().anyMatch(member::sharesRackWith));
+      cluster.health.dead().clear();
+      cluster.health.up().add(member.id());
+      cluster.settle();
+    }
   }
 
   @Test

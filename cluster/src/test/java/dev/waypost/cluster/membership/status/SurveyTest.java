@@ -1,5 +1,7 @@
 package dev.waypost.cluster.membership.status;
 
+import org.assertj.core.api.InstanceOfAssertFactories;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.Change;
@@ -39,6 +41,39 @@ class SurveyTest {
 
     assertThat(status.settled()).isTrue();
     assertThat(status.healthy()).isFalse();
+  }
+
+  @Test
+  void everyRackWhoseLossWouldStopAShardIsNamed() {
+    ControlView spread = inRacks("x", "y", "z");
+    Map<NodeId, NodeReport> reports = allWell(spread);
+    assertThat(new Survey(spread, reports).status().problems()).isEmpty();
+    assertThat(new Survey(inRacks("x", "y", "y"), reports).status().problems())
+        .singleElement(InstanceOfAssertFactories.STRING)
+        .startsWith("The loss of rack y would stop shard-0, ");
+
+    reports.remove(C);
+    assertThat(new Survey(spread, reports).status().criticalRacks()).containsExactly("x", "y");
+    assertThat(new Survey(three, reports).status().criticalRacks()).isEmpty();
+  }
+
+  @Test
+  void aMoveWithinARackCannotDoWithoutThatRackWhileBothVote() {
+    var joined = new Member(D, new Address("d", 1), "z", Member.State.ACTIVE);
+    ControlView four =
+        inRacks("x", "y", "z").with(new Change().put(Member.TABLE, "d", joined)).orElseThrow();
+
+    assertThat(Racks.critical(four, List.of(A, B, C, D), Set.of(A, B, C, D))).containsExactly("z");
+  }
+
+  private ControlView inRacks(String... racks) {
+    Change change = new Change();
+    for (int i = 0; i < racks.length; i++) {
+      NodeId id = List.of(A, B, C).get(i);
+      var member = new Member(id, new Address(id.text(), 1), racks[i], Member.State.ACTIVE);
+      change.put(Member.TABLE, id.text(), member);
+    }
+    return three.with(change).orElseThrow();
   }
 
   @Test
