@@ -1444,6 +1444,7 @@ components:
         healthy: { type: boolean }
         settled: { type: boolean }
         problems: { type: array, items: { type: string } }
+        critical_racks: { type: array, items: { type: string }, description: The racks whose loss would now stop a shard. }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
         control: { $ref: "#/components/schemas/GroupStatus" }
         catalog: { $ref: "#/components/schemas/GroupStatus" }

@@ -2,8 +2,8 @@ package dev.waypost.cluster.peer;
 
 /// A kind of traffic. Each has its own connection to each node, so that none queues behind another.
 public enum Lane {
-  /// Heartbeats, on a network thread that does nothing else. Calls must be small, and
-  /// their handlers quick.
+  /// Heartbeats, on a network thread that does nothing else. Calls must be small, and their
+  /// handlers quick.
   CONTROL,
   /// Entries on their way to followers, also on threads of their own.
   LOG,

@@ -1,7 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
-
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -64,7 +62,9 @@ final class DiskWatch {
   private boolean areMajority(List<Follower> followers) {
     List<Voter> voters = Voter.allOf(replica.division().getRaftConf().getCurrentPeers());
     return followers.stream()
-            .filter(each -> voters.contains(each.voter()) && each.heardWithin(replica.timeouts().most()))
+            .filter(
+                each ->
+                    voters.contains(each.voter()) && each.heardWithin(replica.timeouts().most()))
             .count()
         > voters.size() / 2;
   }

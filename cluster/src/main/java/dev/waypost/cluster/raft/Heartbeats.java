@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class Heartbeats {
   /// Takes any requests of [Wire] that are answered at once.
   static final String METHOD = "raft.heartbeats";
+
   private static final Duration DUE =
       RatisSettings.HEARTBEAT.minus(RatisSettings.PULSE.dividedBy(2));
 
@@ -64,12 +65,7 @@ final class Heartbeats {
     long askedNanos = System.nanoTime();
     var _ =
         peers
-            .call(
-                Lane.CONTROL,
-                node,
-                METHOD,
-                Body.of(request.toByteArray()),
-                strain.patience())
+            .call(Lane.CONTROL, node, METHOD, Body.of(request.toByteArray()), strain.patience())
             .whenComplete(
                 (replies, failure) -> {
                   awaited.remove(node);

@@ -6,21 +6,21 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
-/// Carries all groups' questions for a [Standing]. One call to each node is under way at a time, and
-/// the next takes all that has been asked meanwhile. So the slower a node answers, the less often it
-/// is called, and an answer is still always newer than its question. Thread-safe.
+/// Carries all groups' questions for a [Standing]. One call to each node is under way at a time,
+/// and the next takes all that has been asked meanwhile. So the slower a node answers, the less
+/// often it is called, and an answer is still always newer than its question. Thread-safe.
 final class Inquiries {
   private final Peers peers;
   private final Strain strain;
 
   /// For each node with a call under way, the questions that wait for the next one.
-  private final Map<NodeId, Map<ByteBuffer, CompletableFuture<byte[]>>> waiting = new HashMap<>();
+  private final Map<NodeId, Map<ByteString, CompletableFuture<byte[]>>> waiting = new HashMap<>();
 
   Inquiries(Peers peers, Strain strain) {
     this.peers = peers;
@@ -29,7 +29,7 @@ final class Inquiries {
 
   /// Fails if the node is silent for an election's time, or for two if a call is under way.
   CompletableFuture<byte[]> ask(NodeId node, byte[] request) {
-    ByteBuffer question = ByteBuffer.wrap(request);
+    ByteString question = ByteString.copyFrom(request);
     synchronized (this) {
       var next = waiting.putIfAbsent(node, new LinkedHashMap<>());
       if (next != null) {
@@ -41,9 +41,9 @@ final class Inquiries {
     return answer;
   }
 
-  private void send(NodeId node, Map<ByteBuffer, CompletableFuture<byte[]>> questions) {
+  private void send(NodeId node, Map<ByteString, CompletableFuture<byte[]>> questions) {
     ByteWriter bundle = new ByteWriter();
-    questions.keySet().forEach(question -> bundle.blob(question.array()));
+    questions.keySet().forEach(question -> bundle.blob(question.toByteArray()));
     Body body = Body.of(bundle.toByteArray());
     var _ =
         peers
@@ -61,7 +61,7 @@ final class Inquiries {
   }
 
   private void sendNext(NodeId node) {
-    Map<ByteBuffer, CompletableFuture<byte[]>> next;
+    Map<ByteString, CompletableFuture<byte[]>> next;
     synchronized (this) {
       next = waiting.remove(node);
       if (next == null || next.isEmpty()) {

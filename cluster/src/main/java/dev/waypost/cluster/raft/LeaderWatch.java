@@ -1,8 +1,8 @@
 package dev.waypost.cluster.raft;
 
-import dev.waypost.cluster.peer.NodeId;
 import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
 
+import dev.waypost.cluster.peer.NodeId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -12,6 +11,7 @@ import dev.waypost.model.ByteWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,7 +72,8 @@ public final class Leaders {
     return hints.get(group);
   }
 
-  /// Asks the replicas who leads, less and less often while that brings no news. [#hint] shows what they answer.
+  /// Asks the replicas who leads, less and less often while that brings no news. [#hint] shows what
+  /// they answer.
   public void refresh(String group, List<NodeId> replicas) {
     long now = System.nanoTime();
     Hint known = hints.get(group);
@@ -92,9 +93,7 @@ public final class Leaders {
     }
     Wire wire = new Wire(peers, inquiries, group, Shunned.NOBODY);
     for (NodeId node : replicas) {
-      var _ =
-          wire.standingOf(Wire.anyOn(node))
-              .thenAccept(standing -> learn(group, standing));
+      var _ = wire.standingOf(Wire.anyOn(node)).thenAccept(standing -> learn(group, standing));
     }
   }
 

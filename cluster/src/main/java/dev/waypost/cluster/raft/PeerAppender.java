@@ -1,7 +1,6 @@
 package dev.waypost.cluster.raft;
 
 import static dev.waypost.cluster.raft.RatisSettings.CALL_TIMEOUT;
-import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
 import static dev.waypost.cluster.raft.RatisSettings.HEARTBEAT;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -208,7 +207,8 @@ final class PeerAppender extends LogAppenderBase {
     long others =
         replica.appenders().stream()
             .filter(other -> other.hasRoom && voters.contains(other.voter))
-            .filter(other -> System.nanoTime() - other.heardNanos < replica.timeouts().most().toNanos())
+            .filter(
+                other -> System.nanoTime() - other.heardNanos < replica.timeouts().most().toNanos())
             .count();
     return replica.machine().hasRoom()
         && known.getPreviousPeers().isEmpty()

@@ -1,17 +1,15 @@
 package dev.waypost.cluster.raft;
 
-import org.apache.ratis.server.impl.ElectionTimer;
-import java.io.InterruptedIOException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CountDownLatch;
 import dev.waypost.model.ByteReader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -30,6 +28,7 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.impl.ElectionTimer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
@@ -107,7 +106,8 @@ public final class PeerTransport implements RpcType {
       var call = send(Wire.Kind.VOTE, request.getServerRequest(), request);
       var _ =
           call.thenRun(
-              () -> replica.timeouts().onVoteAfter(Duration.ofNanos(System.nanoTime() - askedNanos)));
+              () ->
+                  replica.timeouts().onVoteAfter(Duration.ofNanos(System.nanoTime() - askedNanos)));
       awaitWhileCandidate(call);
       RequestVoteReplyProto reply = Wire.parse(RequestVoteReplyProto.parser(), Wire.await(call));
       if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
@@ -148,7 +148,11 @@ public final class PeerTransport implements RpcType {
         Wire.Kind kind, RaftRpcRequestProto route, MessageLite request) {
       Wire wire = replica.wire();
       Voter to = Voter.of(route.getReplyId());
-      return wire.call(to, wire.request(kind, to), request, replica.timeouts().stretch(RatisSettings.CALL_TIMEOUT));
+      return wire.call(
+          to,
+          wire.request(kind, to),
+          request,
+          replica.timeouts().stretch(RatisSettings.CALL_TIMEOUT));
     }
 
     @Override

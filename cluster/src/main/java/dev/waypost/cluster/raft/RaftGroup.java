@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.NodeId;
-import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -362,7 +361,9 @@ public final class RaftGroup {
     folder.setAsideIfSuspect();
     Replica replica = null;
     try {
-      replica = new Replica(name, node, folder, machine, wire, new Timeouts(strain), this::wakeSupervisor);
+      replica =
+          new Replica(
+              name, node, folder, machine, wire, new Timeouts(strain), this::wakeSupervisor);
       replica.start();
       running = replica;
     } catch (IOException | RuntimeException e) {

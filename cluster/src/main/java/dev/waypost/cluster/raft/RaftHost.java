@@ -1,6 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import java.util.stream.Stream;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +74,9 @@ public final class RaftHost implements AutoCloseable {
     leaders.serve(SUBMIT, RaftGroup::submit);
     heartbeats = new Heartbeats(peers, strain, request -> receive(request).resultNow());
     pulse = new Chore("send heartbeats", RatisSettings.PULSE, this::pulse);
-    watch = new Chore("watch the replicas", RatisSettings.PULSE, () -> running().forEach(Replica::pulse));
+    watch =
+        new Chore(
+            "watch the replicas", RatisSettings.PULSE, () -> running().forEach(Replica::pulse));
   }
 
   /// The names of the replicas on disk, open or not.
@@ -103,7 +105,8 @@ public final class RaftHost implements AutoCloseable {
               : Identity.blank());
       DurableFiles.move(draft.root(), folder.root());
     }
-    RaftGroup group = new RaftGroup(name, folder, machine, new Wire(peers, inquiries, name, shunned), strain);
+    RaftGroup group =
+        new RaftGroup(name, folder, machine, new Wire(peers, inquiries, name, shunned), strain);
     group.open();
     groups.put(name, group);
     return group;

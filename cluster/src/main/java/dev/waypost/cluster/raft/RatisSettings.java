@@ -24,6 +24,7 @@ final class RatisSettings {
   static final Duration ELECTION_MIN = Duration.ofMillis(750);
 
   static final Duration ELECTION_MAX = Duration.ofSeconds(1);
+
   /// How far [Timeouts] may stretch that.
   static final Duration LONGEST_ELECTION = Duration.ofSeconds(8);
 

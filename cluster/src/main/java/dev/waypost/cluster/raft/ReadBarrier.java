@@ -1,6 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.peer.NodeId;
@@ -35,7 +34,9 @@ final class ReadBarrier {
                 .thenApply(ByteReader::signed);
     return index
         .thenCompose(replica::awaitApplied)
-        .orTimeout(replica.timeouts().stretch(RatisSettings.CALL_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(
+            replica.timeouts().stretch(RatisSettings.CALL_TIMEOUT).toMillis(),
+            TimeUnit.MILLISECONDS)
         .handleAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -65,7 +66,9 @@ final class ReadBarrier {
             .distinct()
             .map(
                 voter ->
-                    replica.wire().standingOf(voter)
+                    replica
+                        .wire()
+                        .standingOf(voter)
                         .thenAccept(
                             standing -> {
                               if (standing.term() <= term

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import org.apache.ratis.server.impl.ElectionTimer;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.peer.NodeId;
@@ -32,6 +31,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ElectionTimer;
 import org.apache.ratis.server.impl.UpdaterStop;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -69,7 +69,8 @@ final class Replica {
   private volatile boolean leading;
   private volatile long acknowledgedTerm = -1;
   private volatile long leaderCommit = Long.MAX_VALUE;
-  private volatile long leaderHeardNanos = System.nanoTime() - RatisSettings.LONGEST_ELECTION.toNanos();
+  private volatile long leaderHeardNanos =
+      System.nanoTime() - RatisSettings.LONGEST_ELECTION.toNanos();
   private volatile Owed owed = new Owed(-1, System.nanoTime());
 
   /// An entry that the leader had committed at that time.
@@ -277,7 +278,8 @@ final class Replica {
   private boolean isStuck() {
     Owed oldest = owed;
     return synced.index() < oldest.index()
-        && System.nanoTime() - oldest.sinceNanos() > timeouts.stretch(RatisSettings.CAUGHT_UP_WITHIN).toNanos();
+        && System.nanoTime() - oldest.sinceNanos()
+            > timeouts.stretch(RatisSettings.CAUGHT_UP_WITHIN).toNanos();
   }
 
   @Nullable TermIndex lastEntry() {

@@ -1,7 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -51,12 +49,15 @@ final class StallWatch {
     List<Voter> voters = Voter.allOf(replica.division().getRaftConf().getCurrentPeers());
     if (!voters.contains(replica.self()) || 2 * answered <= voters.size()) {
       stalledLooks.set(0);
-    } else if (stalledLooks.incrementAndGet() > replica.timeouts().stretch(PATIENCE).dividedBy(LOOK)) {
+    } else if (stalledLooks.incrementAndGet()
+        > replica.timeouts().stretch(PATIENCE).dividedBy(LOOK)) {
       replica.fail(new IOException("a majority answers, but has elected nobody: " + describe()));
     }
     for (Voter voter : voters) {
       var _ =
-          replica.wire().standingOf(voter)
+          replica
+              .wire()
+              .standingOf(voter)
               .thenAccept(
                   standing -> {
                     if (standing.led()) {
@@ -71,7 +72,9 @@ final class StallWatch {
   private void giveWay() {
     if (handOver.isDone()) {
       replica.followers().stream()
-          .filter(each -> each.heardWithin(replica.timeouts().most()) && replica.machine().couldGoOn(each))
+          .filter(
+              each ->
+                  each.heardWithin(replica.timeouts().most()) && replica.machine().couldGoOn(each))
           .max(Comparator.comparingLong(Follower::matchIndex))
           .ifPresent(next -> handOver = replica.membership().handOver(next.voter()));
     }

@@ -3,8 +3,6 @@ package dev.waypost.cluster.raft;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Who a replica is, and what it knows of the group's leader.

@@ -6,8 +6,8 @@ import static dev.waypost.cluster.raft.RatisSettings.LONGEST_ELECTION;
 import java.time.Duration;
 
 /// How long a silence this node should bear, given how late its own threads run. On a starved node
-/// heartbeats are late too, and each needless election takes CPU from the next heartbeat. One thread
-/// observes, and any may read.
+/// heartbeats are late too, and each needless election takes CPU from the next heartbeat. One
+/// thread observes, and any may read.
 final class Strain {
   /// A heartbeat and its answer pass four threads, each of which may be this late twice.
   private static final int LAGS_BORNE = 8;
@@ -34,7 +34,7 @@ final class Strain {
     lagNanos =
         Math.max(
             lagNanos * Math.pow(0.5, elapsedNanos / HALF_LIFE_NANOS),
-            Math.min(elapsedNanos - period.toNanos(), most));
+            Math.min((double) (elapsedNanos - period.toNanos()), most));
   }
 
   /// From [RatisSettings#ELECTION_MAX] to [RatisSettings#LONGEST_ELECTION].

@@ -1,7 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
-
 import dev.waypost.cluster.peer.NodeId;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,8 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static dev.waypost.cluster.raft.TestGroup.A;
 import static dev.waypost.cluster.raft.TestGroup.B;
 import static dev.waypost.cluster.raft.TestGroup.C;
@@ -15,7 +12,10 @@ import dev.waypost.cluster.peer.TestPeers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

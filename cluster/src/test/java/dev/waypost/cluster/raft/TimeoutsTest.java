@@ -1,11 +1,11 @@
 package dev.waypost.cluster.raft;
 
-import java.util.stream.LongStream;
 import static dev.waypost.cluster.raft.RatisSettings.ELECTION_MAX;
 import static dev.waypost.cluster.raft.RatisSettings.LONGEST_ELECTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TimeoutsTest {

@@ -1,9 +1,9 @@
 package dev.waypost.cluster.membership.joining;
 
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.ControlGroup;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Placement;

@@ -72,7 +72,8 @@ public record Founding(String clusterId, List<Placement> placements, @Nullable S
     return ControlView.EMPTY.with(change).orElseThrow();
   }
 
-  /// Neighbours on the ring. Where racks differ in size, it passes over those of a rack that it has.
+  /// Neighbours on the ring. Where racks differ in size, it passes over those of a rack that it
+  /// has.
   private static List<NodeId> run(List<Member> ring, int first, int step) {
     List<Member> rest = new ArrayList<>();
     IntStream.range(0, ring.size())

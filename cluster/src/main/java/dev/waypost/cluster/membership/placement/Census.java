@@ -1,6 +1,5 @@
 package dev.waypost.cluster.membership.placement;
 
-import java.util.Objects;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.NodeId;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

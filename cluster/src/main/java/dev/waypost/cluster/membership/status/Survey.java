@@ -1,7 +1,5 @@
 package dev.waypost.cluster.membership.status;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -27,6 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -236,7 +236,8 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     }
     byTrouble.forEach((trouble, names) -> problems.add(someOf(names) + ": " + trouble + "."));
     criticalRacks.forEach(
-        (rack, names) -> problems.add("The loss of rack " + rack + " would stop " + someOf(names) + "."));
+        (rack, names) ->
+            problems.add("The loss of rack " + rack + " would stop " + someOf(names) + "."));
     return problems;
   }
 

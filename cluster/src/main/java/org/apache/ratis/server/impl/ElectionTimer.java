@@ -1,8 +1,8 @@
 package org.apache.ratis.server.impl;
 
-import org.apache.ratis.server.DivisionProperties;
 import java.lang.reflect.Field;
 import java.time.Duration;
+import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 
 /// A follower's election timer. Ratis's public way to restart it is an append, which takes locks

@@ -1,7 +1,5 @@
 package dev.waypost.cluster.membership.status;
 
-import org.assertj.core.api.InstanceOfAssertFactories;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.Change;
@@ -21,7 +19,9 @@ import dev.waypost.model.SlotRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 
 class SurveyTest {
