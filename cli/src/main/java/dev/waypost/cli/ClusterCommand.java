@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,24 +64,27 @@ final class ClusterCommand {
           "this cluster is running from port " + knownPort + "; stop it to change --port");
     }
     int size = Objects.requireNonNullElse(nodes, before.isPresent() ? 1 : DEFAULT_NODES);
-    List<String> arguments = new ArrayList<>(Objects.requireNonNullElse(nodeOptions, List.of()));
+    var arguments = new NodeArguments(Objects.requireNonNullElse(nodeOptions, List.of()));
     for (String own : List.of("--data", "--listen", "--join")) {
-      if (takeOption(arguments, own).isPresent()) {
+      if (arguments.value(own).isPresent()) {
         throw new IllegalArgumentException(
             "'cluster up' sets " + own + " itself, from --dir, --port and --nodes");
       }
     }
-    Optional<String> secretFile = takeOption(arguments, "--secret-file");
+    Optional<String> secretFile = arguments.take("--secret-file").stream().findFirst();
     LocalCluster cluster =
         LocalCluster.at(dir, size, Objects.requireNonNullElse(port, knownPort))
             .growTo(before.map(LocalCluster::size).orElse(0))
-            .withNodeArguments(_ -> arguments);
-    takeOption(new ArrayList<>(arguments), "--tls-cert")
-        .map(Path::of)
-        .ifPresent(cluster::withCertificate);
+            .withNodeArguments(_ -> arguments.words());
     if (secretFile.isPresent()) {
       cluster.withSecret(new JoinSecret(Files.readString(Path.of(secretFile.get()))).text());
     }
+    Path kept = dir.resolve("node-options");
+    List<String> asBefore = arguments.keepIn(kept);
+    if (!asBefore.isEmpty()) {
+      System.err.println("As before, from " + kept + ": " + String.join(", ", asBefore));
+    }
+    arguments.value("--tls-cert").map(Path::of).ifPresent(cluster::withCertificate);
     cluster.start(only == null ? new int[0] : only);
     if (wait) {
       cluster.awaitServing();
@@ -91,20 +93,6 @@ final class ClusterCommand {
     System.err.printf(
         "%d of %s running. To use the cluster: source %s%n",
         running, Words.count(cluster.size(), "node"), dir.resolve("env"));
-  }
-
-  /// Removes `NAME VALUE` or `NAME=VALUE` from `arguments`, and returns the value.
-  private static Optional<String> takeOption(List<String> arguments, String name) {
-    for (int i = 0; i < arguments.size(); i++) {
-      if (arguments.get(i).startsWith(name + "=")) {
-        return Optional.of(arguments.remove(i).substring(name.length() + 1));
-      }
-      if (arguments.get(i).equals(name) && i + 1 < arguments.size()) {
-        arguments.remove(i);
-        return Optional.of(arguments.remove(i));
-      }
-    }
-    return Optional.empty();
   }
 
   @Command(description = "Stop the local nodes. Their data stays.")

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.waypost.e2e.Trip.Fix;
 import dev.waypost.fleet.local.FreePorts;
+import dev.waypost.fleet.local.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,26 @@ class TlsIT {
         node.process().destroyForcibly().waitFor();
       }
     }
+  }
+
+  @Test
+  void aLocalClusterKeepsItsTlsWhenItIsStartedAgain() throws Exception {
+    shell = new Shell(folder).export("PORT", FreePorts.find(LocalCluster.PORT_STEP));
+    List<String> address =
+        shell.lines(
+            """
+            openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=fleet -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out cert.pem
+            home=$PWD
+            trap 'waypost cluster down --dir "$home/fleet"' EXIT
+            waypost cluster up --dir fleet --nodes 1 --port $PORT -- --tls-cert cert.pem --tls-key=key.pem
+            waypost cluster down --dir fleet
+            mkdir elsewhere && cd elsewhere
+            waypost cluster up --dir ../fleet --wait
+            source ../fleet/env
+            curl -sSf --cacert ../cert.pem -o /dev/null "$WAYPOST_URL/healthz"
+            echo "$WAYPOST_URL"
+            """);
+    assertThat(address).singleElement().asString().startsWith("https://");
   }
 
   private void sendByMqtt() throws Exception {
