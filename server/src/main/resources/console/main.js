@@ -7,6 +7,7 @@ import { showDevice } from "./device-panel.js";
 import { attempt, byId, element, inputById, isAbort, notify, onSubmit, reasonFor } from "./dom.js";
 import { followAlerts } from "./feed.js";
 import { keepCurrent, patiently } from "./live.js";
+import { followMalformed } from "./malformed.js";
 import { MapView } from "./map.js";
 import { closePanel } from "./panel.js";
 import { amend, current, draft, dropOthersView, follow, go, mayLeave, openedAlert } from "./route.js";
@@ -18,7 +19,7 @@ import { clock } from "./words.js";
 import { drawZone } from "./zone-editor.js";
 import { showZone } from "./zone-panel.js";
 
-const PAGES = /** @type {const} */ (["map", "visits", "cluster"]);
+const PAGES = /** @type {const} */ (["map", "visits", "malformed", "cluster"]);
 const OPERATOR_PAUSE_MILLIS = 30_000;
 
 const pageWork = new AbortController();
@@ -97,6 +98,7 @@ async function show(view, route, alert) {
   if (page === "map") view.moveTo(route.map);
   if (followed !== `${route.operator} ${route.clock}`) await choose(view, route, signal);
   if (page === "visits") return showVisits(route, signal);
+  if (page === "malformed") return followMalformed(signal);
   try {
     await fillPanel(view, route, alert);
   } catch (error) {

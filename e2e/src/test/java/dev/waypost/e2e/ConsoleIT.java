@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.local.LocalCluster;
 import java.io.IOException;
@@ -487,6 +488,30 @@ class ConsoleIT {
     post("zones", ZONES.replace("200", "300"));
     assertThat(refusalOf("name", " east")).startsWith("Somebody else has changed this zone");
     tab.photograph("conflict");
+  }
+
+  @Test
+  void malformedMessagesAreListedAsTextAndOnlyToTheirOperator() throws Exception {
+    open(strictKey(), "");
+    tab.click(By.id("show-malformed"));
+    tab.see("malformed", "none lately");
+    String hostile = "{\"device\": \"<img src=x>\", \"seq\": 1, \"lat\": 152, \"lon\": 21}";
+    try (var tracker =
+        WaypostClient.connect(ClientOptions.of(cluster.node(1).url(), strictKey()))) {
+      tracker.http().post("/v1/traccar", hostile);
+      tracker.http().post("/v1/traccar", hostile);
+      tracker.http().get("/v1/osmand?id=van-7&lat=north&lon=21&timestamp=1772352000");
+    }
+    tab.see("malformed", "<img src=x>");
+    tab.see("malformed", "north");
+    assertThat(tab.text("malformed")).contains(get("malformed").findValuesAsText("cause"));
+    assertThat(tab.browser.findElements(By.cssSelector("#malformed img"))).isEmpty();
+    tab.photograph("malformed");
+
+    tab.click(By.id("sign-out"));
+    signIn(nextOperatorsKey());
+    tab.click(By.id("show-malformed"));
+    tab.see("malformed", "none lately");
   }
 
   @Test
