@@ -1,6 +1,6 @@
 package dev.waypost.client;
 
-import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.BinaryAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,22 +29,22 @@ final class CarrierChoice {
 
   private record Load(int percent, long heardNanos) {}
 
-  private record Choice(Address carrier, long reviewedNanos) {}
+  private record Choice(BinaryAddress carrier, long reviewedNanos) {}
 
   private final RandomGenerator random;
-  private final Map<Address, Load> loads = new ConcurrentHashMap<>();
+  private final Map<BinaryAddress, Load> loads = new ConcurrentHashMap<>();
   private final Map<Integer, Choice> byColumn = new HashMap<>();
 
   CarrierChoice(RandomGenerator random) {
     this.random = random;
   }
 
-  void heard(Address node, int loadPercent, long nowNanos) {
+  void heard(BinaryAddress node, int loadPercent, long nowNanos) {
     loads.put(node, new Load(loadPercent, nowNanos));
   }
 
   /// A column's `nodes`, of which there are some, beginning with the chosen one.
-  List<Address> inOrder(int column, List<Address> nodes, long nowNanos) {
+  List<BinaryAddress> inOrder(int column, List<BinaryAddress> nodes, long nowNanos) {
     Choice choice = byColumn.get(column);
     if (choice == null || !nodes.contains(choice.carrier())) {
       choice = new Choice(nodes.getFirst(), nowNanos);
@@ -52,22 +52,22 @@ final class CarrierChoice {
       choice = new Choice(review(choice.carrier(), nodes, nowNanos), nowNanos);
     }
     byColumn.put(column, choice);
-    List<Address> ordered = new ArrayList<>(nodes);
+    List<BinaryAddress> ordered = new ArrayList<>(nodes);
     Collections.rotate(ordered, -nodes.indexOf(choice.carrier()));
     return ordered;
   }
 
-  private Address review(Address carrier, List<Address> nodes, long nowNanos) {
+  private BinaryAddress review(BinaryAddress carrier, List<BinaryAddress> nodes, long nowNanos) {
     int percent = loadOf(carrier, nowNanos);
     if (random.nextDouble() >= HASTE * (percent - BUSY_PERCENT) / (100 - BUSY_PERCENT)) {
       return carrier;
     }
-    Address least = Collections.min(nodes, Comparator.comparingInt(node -> loadOf(node, nowNanos)));
+    BinaryAddress least = Collections.min(nodes, Comparator.comparingInt(node -> loadOf(node, nowNanos)));
     return loadOf(least, nowNanos) <= percent - CLEARLY_LESS_PERCENT ? least : carrier;
   }
 
   /// A node that has not been heard of lately is worth a try.
-  private int loadOf(Address node, long nowNanos) {
+  private int loadOf(BinaryAddress node, long nowNanos) {
     Load load = loads.get(node);
     return load == null || nowNanos - load.heardNanos() > MEMORY.toNanos() ? 0 : load.percent();
   }

@@ -1,6 +1,6 @@
 package dev.waypost.client;
 
-import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Frame;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.ByteReader;
@@ -41,7 +41,7 @@ final class Connection {
 
   private static final long HELLO_REQUEST = 1;
 
-  final Address address;
+  final BinaryAddress address;
   final CompletableFuture<Message.Welcome> welcome;
 
   private final ClientOptions options;
@@ -55,7 +55,7 @@ final class Connection {
   private volatile long failedNanos;
   private volatile @Nullable WaypostException failure;
 
-  Connection(Address address, ClientOptions options) {
+  Connection(BinaryAddress address, ClientOptions options) {
     this.address = address;
     this.options = options;
     var answer = new CompletableFuture<Message>();

@@ -1,6 +1,6 @@
 package dev.waypost.client;
 
-import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
 import java.net.URI;
 import java.time.Duration;
@@ -22,12 +22,12 @@ final class Nodes implements AutoCloseable {
   private final ClientOptions options;
 
   /// The configured nodes, and then every other that has greeted us.
-  private final List<Address> known;
+  private final List<BinaryAddress> known;
 
-  private final Map<Address, Connection> connections = new HashMap<>();
+  private final Map<BinaryAddress, Connection> connections = new HashMap<>();
 
   /// Nodes that failed and have not greeted us since.
-  private final Set<Address> suspects = new HashSet<>();
+  private final Set<BinaryAddress> suspects = new HashSet<>();
 
   private int turn;
   private boolean closed;
@@ -57,7 +57,7 @@ final class Nodes implements AutoCloseable {
 
   /// Returns the connection to `node`, or null while the node is in doubt. A node in doubt is
   /// probed in the background, so that nobody waits on a frozen one twice.
-  synchronized @Nullable Connection healthy(Address node) {
+  synchronized @Nullable Connection healthy(BinaryAddress node) {
     Connection connection = connections.get(node);
     if (connection != null && connection.failed()) {
       suspects.add(node);
@@ -97,19 +97,19 @@ final class Nodes implements AutoCloseable {
     open.forEach(Connection::close);
   }
 
-  private synchronized void learn(Address node) {
+  private synchronized void learn(BinaryAddress node) {
     if (!known.contains(node)) {
       known.add(node);
       turn = ThreadLocalRandom.current().nextInt(known.size());
     }
   }
 
-  private Address nextKnown() {
+  private BinaryAddress nextKnown() {
     turn = (turn + 1) % known.size();
     return known.get(turn);
   }
 
-  private Connection open(Address node) {
+  private Connection open(BinaryAddress node) {
     Connection connection = connections.get(node);
     if (connection == null || connection.failed()) {
       connection = new Connection(node, options);
@@ -122,8 +122,8 @@ final class Nodes implements AutoCloseable {
     return connection;
   }
 
-  private static Address binaryAddress(URI url) {
+  private static BinaryAddress binaryAddress(URI url) {
     int defaultPort = "https".equalsIgnoreCase(url.getScheme()) ? 443 : 80;
-    return Address.besideHttp(url.getHost(), url.getPort() < 0 ? defaultPort : url.getPort());
+    return BinaryAddress.besideHttp(url.getHost(), url.getPort() < 0 ? defaultPort : url.getPort());
   }
 }

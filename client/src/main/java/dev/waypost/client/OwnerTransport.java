@@ -1,6 +1,6 @@
 package dev.waypost.client;
 
-import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.Transport;
 import dev.waypost.model.Columns;
@@ -36,7 +36,7 @@ final class OwnerTransport implements Transport {
   private static final int SHARDS_PER_INTERVAL = 200;
 
   private record View(
-      List<SlotRange> ranges, Map<SlotRange, Address> owners, Columns<Address> columns) {}
+      List<SlotRange> ranges, Map<SlotRange, BinaryAddress> owners, Columns<BinaryAddress> columns) {}
 
   private final Nodes nodes;
   private final long sender = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
@@ -85,22 +85,22 @@ final class OwnerTransport implements Transport {
   }
 
   private @Nullable Connection owner(SlotRange slots) {
-    Address owner = view.owners().get(slots);
+    BinaryAddress owner = view.owners().get(slots);
     return owner == null ? null : nodes.healthy(owner);
   }
 
   /// The first node of the owner's column that is not in doubt, after passing over some.
   private @Nullable Connection carrier(SlotRange slots, int passedOver) {
     View known = view;
-    Address owner = known.owners().get(slots);
+    BinaryAddress owner = known.owners().get(slots);
     if (owner == null) {
       return null;
     }
-    List<Address> carriers =
+    List<BinaryAddress> carriers =
         choice.inOrder(
             known.columns().columnOf(owner), known.columns().carriers(owner), System.nanoTime());
     for (int i = 0; i < carriers.size(); i++) {
-      Address node = carriers.get((passedOver + i) % carriers.size());
+      BinaryAddress node = carriers.get((passedOver + i) % carriers.size());
       Connection carrier = carried || !node.equals(owner) ? nodes.healthy(node) : null;
       if (carrier != null) {
         return carrier;
@@ -109,9 +109,9 @@ final class OwnerTransport implements Transport {
     return null;
   }
 
-  private View viewOf(List<SlotRange> ranges, Map<SlotRange, Address> owners) {
+  private View viewOf(List<SlotRange> ranges, Map<SlotRange, BinaryAddress> owners) {
     return new View(
-        ranges, owners, new Columns<>(owners.values(), ranges.size(), Address::toString, sender));
+        ranges, owners, new Columns<>(owners.values(), ranges.size(), BinaryAddress::toString, sender));
   }
 
   private void refresh(long intervalNanos) {
@@ -125,7 +125,7 @@ final class OwnerTransport implements Transport {
 
   private void adopt(Message.Layout layout) {
     List<SlotRange> ranges = layout.shards().stream().map(Message.Shard::slots).toList();
-    Map<SlotRange, Address> owners = new HashMap<>();
+    Map<SlotRange, BinaryAddress> owners = new HashMap<>();
     for (Message.Shard shard : layout.shards()) {
       if (shard.owner() != null) {
         owners.put(shard.slots(), shard.owner());
@@ -143,7 +143,7 @@ final class OwnerTransport implements Transport {
     private final Connection connection;
 
     /// The owner that this path goes round. Slowness alone is no reason to go back to it.
-    private final @Nullable Address avoided;
+    private final @Nullable BinaryAddress avoided;
 
     private volatile boolean relayed;
     private long lastRequest;
@@ -151,7 +151,7 @@ final class OwnerTransport implements Transport {
     private long reviewNanos;
     private boolean retired;
 
-    Path(SlotRange slots, Connection connection, long keptNanos, @Nullable Address avoided) {
+    Path(SlotRange slots, Connection connection, long keptNanos, @Nullable BinaryAddress avoided) {
       this.avoided = avoided;
       reviewNanos = System.nanoTime() + keptNanos;
       this.slots = slots;

@@ -2,7 +2,7 @@ package dev.waypost.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.BinaryAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,9 +17,9 @@ class CarrierChoiceTest {
   @Test
   void sendersLeaveASlowCarrierWithoutSwampingAnother() {
     Random random = new Random(1);
-    List<Address> column = IntStream.range(0, 10).mapToObj(i -> new Address("host", i)).toList();
+    List<BinaryAddress> column = IntStream.range(0, 10).mapToObj(i -> new BinaryAddress("host", i)).toList();
     List<CarrierChoice> senders = new ArrayList<>();
-    List<List<Address>> orders = new ArrayList<>();
+    List<List<BinaryAddress>> orders = new ArrayList<>();
     for (int i = 0; i < SENDERS; i++) {
       senders.add(new CarrierChoice(random));
       orders.add(new ArrayList<>(column));
@@ -31,7 +31,7 @@ class CarrierChoiceTest {
       int[] before = carried;
       carried = new int[column.size()];
       for (int i = 0; i < SENDERS; i++) {
-        Address carrier = senders.get(i).inOrder(0, orders.get(i), nowNanos).getFirst();
+        BinaryAddress carrier = senders.get(i).inOrder(0, orders.get(i), nowNanos).getFirst();
         int own = carrier.port() == 0 ? 85 : 45;
         senders.get(i).heard(carrier, Math.min(100, own + 2 * before[carrier.port()]), nowNanos);
         carried[carrier.port()]++;

@@ -1,7 +1,7 @@
 package dev.waypost.server;
 
 import dev.waypost.client.WaypostException;
-import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -26,7 +26,7 @@ public final class FakeShards implements ShardAccess {
   private final Map<Long, Long> nextBatch = new HashMap<>();
   private final List<Position> saved = new ArrayList<>();
   private List<SlotRange> ranges = SlotRange.ALL.split(3);
-  volatile List<Address> owners = List.of();
+  volatile List<BinaryAddress> owners = List.of();
   volatile long clockCorrectionMillis;
   volatile double faultRate;
   volatile int leastDelayMillis;

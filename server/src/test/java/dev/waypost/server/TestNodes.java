@@ -1,7 +1,7 @@
 package dev.waypost.server;
 
 import dev.waypost.client.ClientOptions;
-import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
@@ -101,7 +101,7 @@ final class TestNodes implements AutoCloseable {
       ports.add(freePorts());
       deployments.add(deploy(i));
     }
-    shards.owners = ports.stream().map(port -> Address.besideHttp("localhost", port)).toList();
+    shards.owners = ports.stream().map(port -> BinaryAddress.besideHttp("localhost", port)).toList();
   }
 
   TestNodes(int count, long seed) {

@@ -111,7 +111,7 @@ public record Frame(long request, Message message) {
 
   private static void writeLayout(List<Shard> shards, ByteWriter out) {
     for (Shard shard : shards) {
-      Address owner = Objects.requireNonNullElse(shard.owner(), new Address("", 0));
+      BinaryAddress owner = Objects.requireNonNullElse(shard.owner(), new BinaryAddress("", 0));
       out.varint(shard.slots().to()).text(owner.host()).varint(owner.port());
     }
   }
@@ -120,7 +120,7 @@ public record Frame(long request, Message message) {
     List<Shard> shards = new ArrayList<>();
     for (int from = 0; from < SlotRange.SLOTS; from = shards.getLast().slots().to()) {
       var slots = new SlotRange(from, in.count());
-      var owner = new Address(in.text(), in.count());
+      var owner = new BinaryAddress(in.text(), in.count());
       shards.add(new Shard(slots, owner.host().isEmpty() ? null : owner));
     }
     return new Layout(shards);

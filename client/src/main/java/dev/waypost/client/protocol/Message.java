@@ -22,7 +22,7 @@ public sealed interface Message {
   record Layout(List<Shard> shards) implements Message {}
 
   /// One line of a [Layout]; the owner is null while the node knows of none.
-  record Shard(SlotRange slots, @Nullable Address owner) {}
+  record Shard(SlotRange slots, @Nullable BinaryAddress owner) {}
 
   /// Positions for one shard. Answered by [Saved]. A stream's batches count from 0, and one that
   /// follows a missing batch is refused. `sentMillis` is by any steady clock of the sender, or 0.

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/// Sorts rows into one [Lane] per shard and drives the lanes from one thread, the pump, which many
+/// Sorts rows into one [ShardLane] per shard and drives the lanes from one thread, the pump, which many
 /// senders may share.
 ///
 /// Each device's rows are first saved in the order of the `send` calls, through refusals, failovers
@@ -51,10 +51,10 @@ public final class OrderedSender implements AutoCloseable {
   private final char[] firstLane = new char[SlotRange.SLOTS / SLOTS_PER_BUCKET];
 
   private List<SlotRange> ranges = List.of();
-  private Lane[] lanes = {};
+  private ShardLane[] lanes = {};
 
   /// Only these cost anything, so a sender that has few shards' devices is as quick in any cluster.
-  private final List<Lane> usedLanes = new ArrayList<>();
+  private final List<ShardLane> usedLanes = new ArrayList<>();
 
   private long nextRoundNanos = System.nanoTime();
   private boolean roundPlanned;
@@ -161,7 +161,7 @@ public final class OrderedSender implements AutoCloseable {
       WaypostException cause = ended;
       if (cause != null) {
         sleepNanos = Long.MAX_VALUE;
-        for (Lane lane : lanes) {
+        for (ShardLane lane : lanes) {
           outcomes.failed(lane.drain(), cause);
         }
       }
@@ -191,7 +191,7 @@ public final class OrderedSender implements AutoCloseable {
 
     roundPlanned = false;
     transport.spreadOver(usedLanes.size());
-    for (Lane lane : usedLanes) {
+    for (ShardLane lane : usedLanes) {
       lane.advance(nowNanos, round);
       roundPlanned |= lane.hasUnsent();
       inFlight |= lane.hasInFlight();
@@ -208,22 +208,22 @@ public final class OrderedSender implements AutoCloseable {
     if (latest.equals(ranges)) {
       return;
     }
-    Map<SlotRange, Lane> retired = new HashMap<>();
-    for (Lane lane : lanes) {
+    Map<SlotRange, ShardLane> retired = new HashMap<>();
+    for (ShardLane lane : lanes) {
       retired.put(lane.slots, lane);
     }
     ranges = latest;
-    lanes = new Lane[latest.size()];
+    lanes = new ShardLane[latest.size()];
     for (int i = 0, bucket = 0; i < lanes.length; i++) {
       SlotRange slots = latest.get(i);
-      Lane kept = retired.remove(slots);
-      lanes[i] = kept != null ? kept : new Lane(slots, transport, policy, outcomes);
+      ShardLane kept = retired.remove(slots);
+      lanes[i] = kept != null ? kept : new ShardLane(slots, transport, policy, outcomes);
       while (bucket < firstLane.length && slots.contains(bucket * SLOTS_PER_BUCKET)) {
         firstLane[bucket++] = (char) i;
       }
     }
     usedLanes.removeIf(lane -> retired.containsKey(lane.slots));
-    for (Lane lane : retired.values()) {
+    for (ShardLane lane : retired.values()) {
       for (Batch batch : lane.drain().stream().flatMap(whole -> whole.split().stream()).toList()) {
         var _ =
             distribute(batch.rows(), 0, batch.rows().length, batch.sealedNanos())
@@ -244,7 +244,7 @@ public final class OrderedSender implements AutoCloseable {
   }
 
   /// Gathers what lanes report under the lock, so that callers' code runs outside it.
-  private final class Outcomes implements Lane.Owner {
+  private final class Outcomes implements ShardLane.Owner {
     private final List<Runnable> reports = new ArrayList<>();
 
     @Override

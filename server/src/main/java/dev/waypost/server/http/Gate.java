@@ -13,7 +13,7 @@ public interface Gate {
   /// One request's way through the gate, which ends with its answer at the latest.
   interface Turn {
     /// Completes on the request's event loop once the rest may be read, or fails with a problem.
-    Future<Void> ask(Head head);
+    Future<Void> ask(BodyStart head);
 
     /// The whole body has come.
     void arrived();

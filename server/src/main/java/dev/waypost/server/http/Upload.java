@@ -61,7 +61,7 @@ final class Upload {
     return new Problem(413, "a request may hold 32 MiB at most, unpacked; send it in parts");
   }
 
-  /// `itsTurn` is given for a body of positions, of which only the [Head] is read before that.
+  /// `itsTurn` is given for a body of positions, of which only the [BodyStart] is read before that.
   ///
   /// @return all of the body that is not staged
   Future<byte[]> receive(Gate.@Nullable Turn itsTurn, Duration patience) {
@@ -76,7 +76,7 @@ final class Upload {
       throw tooLarge();
     }
     context.addEndHandler(_ -> giveBack());
-    resize(Math.clamp(declaredBytes, 0, turn == null ? TRUSTED_BYTES : Head.BYTES));
+    resize(Math.clamp(declaredBytes, 0, turn == null ? TRUSTED_BYTES : BodyStart.BYTES));
     if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {
       request.response().writeContinue();
     }
@@ -118,7 +118,7 @@ final class Upload {
       }
       chunk.getBytes(body, size);
       size = needed;
-      if (turn != null && granted == null && size >= Head.BYTES && size != declaredBytes) {
+      if (turn != null && granted == null && size >= BodyStart.BYTES && size != declaredBytes) {
         awaitTurn(
             turn, Math.clamp(declaredBytes < 0 ? GUESSED_BYTES : declaredBytes, size, MAX_BYTES));
       }
@@ -174,9 +174,9 @@ final class Upload {
     }
   }
 
-  private Head head(long bodyBytes, boolean ended) {
+  private BodyStart head(long bodyBytes, boolean ended) {
     String encoding = context.request().getHeader(HttpHeaders.CONTENT_ENCODING);
-    return Head.of(Arrays.copyOf(body, size), encoding, bodyBytes, ended);
+    return BodyStart.of(Arrays.copyOf(body, size), encoding, bodyBytes, ended);
   }
 
   private void end() {

@@ -1,7 +1,7 @@
 package dev.waypost.server.ingest;
 
 import dev.waypost.client.WaypostException;
-import dev.waypost.client.protocol.Address;
+import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
@@ -82,9 +82,9 @@ public record ClusterShards(Shards shards, Control control, LongSupplier clockMi
     return shards.isCutOffFrom(slots);
   }
 
-  private @Nullable Address owner(ControlView view, SlotRange slots) {
+  private @Nullable BinaryAddress owner(ControlView view, SlotRange slots) {
     return view.member(shards.owner(slots))
-        .map(member -> new Address(member.address().host(), member.address().binaryPort()))
+        .map(member -> new BinaryAddress(member.address().host(), member.address().binaryPort()))
         .orElse(null);
   }
 

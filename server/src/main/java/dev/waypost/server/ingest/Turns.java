@@ -10,7 +10,7 @@ import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.Gate;
-import dev.waypost.server.http.Head;
+import dev.waypost.server.http.BodyStart;
 import dev.waypost.server.problem.Problem;
 import io.vertx.core.AsyncResult;
 import io.vertx.core.Context;
@@ -59,7 +59,7 @@ public record Turns(Ingest ingest) implements Gate {
     }
 
     @Override
-    public Future<Void> ask(Head head) {
+    public Future<Void> ask(BodyStart head) {
       if (head.wholeBytes() < LEAST_BYTES) {
         return Future.succeededFuture();
       }
@@ -111,7 +111,7 @@ public record Turns(Ingest ingest) implements Gate {
     }
 
     /// Most bodies show in their first lines that they are live.
-    private boolean isBacklog(Head head) {
+    private boolean isBacklog(BodyStart head) {
       return !anyIsLive(rowsOf(head, FIRST_LINES_BYTES))
           && areAllOld(rowsOf(head, head.text().length));
     }
@@ -127,7 +127,7 @@ public record Turns(Ingest ingest) implements Gate {
     }
 
     /// Those of the whole lines in so many bytes, if there are lines.
-    private PositionWriter rowsOf(Head head, int bytes) {
+    private PositionWriter rowsOf(BodyStart head, int bytes) {
       byte[] text = head.text();
       String start = new String(text, 0, Math.min(bytes, text.length), ISO_8859_1);
       int end = head.isAll() && bytes >= text.length ? text.length : start.lastIndexOf('\n');

@@ -23,8 +23,8 @@ public record MalformedApi(MalformedCopies copies) {
       long count,
       String firstAt,
       String lastAt) {
-    static Shown of(Fault fault) {
-      Fault.Subject subject = fault.subject();
+    static Shown of(MessageFault fault) {
+      MessageFault.Subject subject = fault.subject();
       return new Shown(
           subject.operator(),
           subject.way(),
@@ -42,7 +42,7 @@ public record MalformedApi(MalformedCopies copies) {
   }
 
   private void list(Call call) {
-    int limit = call.intParam("limit", Faults.MOST_PER_OPERATOR, 1, MOST_LISTED);
+    int limit = call.intParam("limit", MessageFaults.MOST_PER_OPERATOR, 1, MOST_LISTED);
     List<Shown> shown = copies.gather(call.operatorOrAll(), limit).stream().map(Shown::of).toList();
     call.json(Map.of("malformed", shown));
   }

@@ -29,7 +29,7 @@ public final class MalformedCopies implements AutoCloseable {
   private static final Duration COPY_GAP = Duration.ofMillis(20);
   private static final Duration SAVE_GAP = Duration.ofSeconds(5);
 
-  private record Some(List<Fault> faults) {}
+  private record Some(List<MessageFault> faults) {}
 
   private record Wanted(@Nullable String operator, int limit) {}
 
@@ -74,19 +74,19 @@ public final class MalformedCopies implements AutoCloseable {
   /// What the members within reach hold, the newest first. Blocks for a moment.
   ///
   /// @param operator null for all
-  List<Fault> gather(@Nullable String operator, int limit) {
+  List<MessageFault> gather(@Nullable String operator, int limit) {
     var wanted = new Wanted(operator, limit);
     List<CompletableFuture<Some>> answers =
         control.view().members().stream()
             .map(member -> peers.call(member.id(), LIST, wanted, PATIENCE))
             .map(answer -> answer.exceptionally(_ -> new Some(List.of())))
             .toList();
-    List<Fault> all = answers.stream().flatMap(answer -> answer.join().faults().stream()).toList();
-    return Faults.join(all).stream().limit(limit).toList();
+    List<MessageFault> all = answers.stream().flatMap(answer -> answer.join().faults().stream()).toList();
+    return MessageFaults.join(all).stream().limit(limit).toList();
   }
 
   /// Completes once one of the others has them, or all have failed.
-  private CompletableFuture<Void> send(List<Fault> news) {
+  private CompletableFuture<Void> send(List<MessageFault> news) {
     NodeId self = peers.self().id();
     var kept = new CompletableFuture<Void>();
     CompletableFuture<?>[] calls =
@@ -102,7 +102,7 @@ public final class MalformedCopies implements AutoCloseable {
   private synchronized void save() throws IOException {
     long version = list.tidy();
     if (version != savedVersion) {
-      CheckedFile.write(file, new Some(list.newest(null, Faults.MOST).reversed()));
+      CheckedFile.write(file, new Some(list.newest(null, MessageFaults.MOST).reversed()));
       savedVersion = version;
     }
   }

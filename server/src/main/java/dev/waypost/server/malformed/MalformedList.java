@@ -22,8 +22,8 @@ public final class MalformedList {
 
   private final UUID counter = UUID.randomUUID();
   private final LongSupplier clock;
-  private final Faults faults = new Faults();
-  private Faults uncopied = new Faults();
+  private final MessageFaults faults = new MessageFaults();
+  private MessageFaults uncopied = new MessageFaults();
   private boolean hasUncopied;
   private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
   private @Nullable Runnable onNews;
@@ -48,7 +48,7 @@ public final class MalformedList {
       public void accept(String cause) {
         if (rows++ < MOST_ROWS_OF_A_MESSAGE) {
           add(
-              new Fault.Subject(operator, way, shown(sender), shown(cause)),
+              new MessageFault.Subject(operator, way, shown(sender), shown(cause)),
               shown(new String(message, 0, Math.min(message.length, 4 * MOST_CHARS), UTF_8)));
         }
       }
@@ -61,9 +61,9 @@ public final class MalformedList {
     return lastCopy.copy();
   }
 
-  private synchronized void add(Fault.Subject subject, String message) {
+  private synchronized void add(MessageFault.Subject subject, String message) {
     long nowMillis = clock.getAsLong();
-    Fault sum = faults.count(new Fault(counter, subject, message, 1, nowMillis, nowMillis));
+    MessageFault sum = faults.count(new MessageFault(counter, subject, message, 1, nowMillis, nowMillis));
     version++;
     if (onNews != null) {
       uncopied.keep(sum);
@@ -87,16 +87,16 @@ public final class MalformedList {
 
   /// Hands what is new to `sender`, whose answer says when that is on another node. Returns that
   /// answer, which never fails.
-  CompletableFuture<Void> copy(Function<List<Fault>, CompletableFuture<Void>> sender) {
-    List<Fault> news;
+  CompletableFuture<Void> copy(Function<List<MessageFault>, CompletableFuture<Void>> sender) {
+    List<MessageFault> news;
     CompletableFuture<Void> copy;
     synchronized (this) {
       if (!hasUncopied) {
         return copied();
       }
-      news = uncopied.newest(null, Faults.MOST).reversed();
+      news = uncopied.newest(null, MessageFaults.MOST).reversed();
       copy = lastCopy;
-      uncopied = new Faults();
+      uncopied = new MessageFaults();
       hasUncopied = false;
     }
     var _ =
@@ -106,13 +106,13 @@ public final class MalformedList {
     return copy.copy();
   }
 
-  synchronized void keep(Collection<Fault> copies) {
+  synchronized void keep(Collection<MessageFault> copies) {
     copies.forEach(faults::keep);
     version++;
   }
 
-  /// As in [Faults#newest].
-  synchronized List<Fault> newest(@Nullable String operator, int limit) {
+  /// As in [MessageFaults#newest].
+  synchronized List<MessageFault> newest(@Nullable String operator, int limit) {
     return faults.newest(operator, limit);
   }
 

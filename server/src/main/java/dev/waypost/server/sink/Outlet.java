@@ -19,7 +19,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/// One sink on one node: its [Destination], its meters, and a [Lane] for each shard owned here.
+/// One sink on one node: its [Destination], its meters, and a [SinkLane] for each shard owned here.
 final class Outlet implements AutoCloseable {
   /// A replica, while it has these slots.
   record Owned(Shard shard, SlotRange slots) {}
@@ -45,7 +45,7 @@ final class Outlet implements AutoCloseable {
   private final LongSupplier clockMillis;
   private final Runnable onGone;
   private final AtomicBoolean pausing = new AtomicBoolean();
-  private final Map<Owned, Lane> lanes = new ConcurrentHashMap<>();
+  private final Map<Owned, SinkLane> lanes = new ConcurrentHashMap<>();
   private final Counter delivered;
   private final Counter failures;
   private final Gauge lag;
@@ -99,7 +99,7 @@ final class Outlet implements AutoCloseable {
       Objects.requireNonNull(lanes.remove(lost)).stop();
     }
     for (Owned gained : owned.stream().filter(shard -> !lanes.containsKey(shard)).toList()) {
-      var lane = new Lane(this, gained.shard(), gained.slots());
+      var lane = new SinkLane(this, gained.shard(), gained.slots());
       lanes.put(gained, lane);
       if (sink.pausedBecause() == null) {
         lane.start();
@@ -138,7 +138,7 @@ final class Outlet implements AutoCloseable {
 
   Status status() {
     Status total = Status.NONE;
-    for (Map.Entry<Owned, Lane> entry : lanes.entrySet()) {
+    for (Map.Entry<Owned, SinkLane> entry : lanes.entrySet()) {
       Owned owned = entry.getKey();
       try {
         long lastStamp = owned.shard().history().lastStamp();
@@ -158,8 +158,8 @@ final class Outlet implements AutoCloseable {
   /// The first stamp in a shard that the sink has yet to receive. Without a lane, by its saved
   /// place.
   long firstUndelivered(Shard shard) throws IOException {
-    Lane lane = lanes.get(new Owned(shard, shard.slots()));
-    return (lane != null ? lane : new Lane(this, shard, shard.slots())).firstUndelivered();
+    SinkLane lane = lanes.get(new Owned(shard, shard.slots()));
+    return (lane != null ? lane : new SinkLane(this, shard, shard.slots())).firstUndelivered();
   }
 
   @Override

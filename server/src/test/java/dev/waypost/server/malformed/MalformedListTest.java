@@ -22,7 +22,7 @@ class MalformedListTest {
       add(list, "acme", "line %d: lat \"x%d\" is not a number".formatted(i, i));
     }
     assertThat(causes("acme"))
-        .hasSize(Faults.MOST_PER_OPERATOR)
+        .hasSize(MessageFaults.MOST_PER_OPERATOR)
         .startsWith("line 999: lat \"x999\" is not a number")
         .endsWith("device is missing");
     assertThat(causes("globex")).hasSize(1);
@@ -31,10 +31,10 @@ class MalformedListTest {
   @Test
   void manyOperatorsShareABoundedList() {
     add(list, "quiet", "device is missing");
-    for (int i = 0; i < 2 * Faults.MOST; i++) {
+    for (int i = 0; i < 2 * MessageFaults.MOST; i++) {
       add(list, "operator " + i % 300, "line " + i);
     }
-    assertThat(list.newest(null, Integer.MAX_VALUE)).hasSize(Faults.MOST);
+    assertThat(list.newest(null, Integer.MAX_VALUE)).hasSize(MessageFaults.MOST);
     assertThat(causes("quiet")).hasSize(1);
   }
 
@@ -46,11 +46,11 @@ class MalformedListTest {
     add(list, "acme", "device is missing");
     add(other, "acme", "device is missing");
 
-    List<Fault> gathered = new ArrayList<>(other.newest("acme", 9));
+    List<MessageFault> gathered = new ArrayList<>(other.newest("acme", 9));
     gathered.addAll(list.newest("acme", 9));
-    assertThat(Faults.join(gathered))
+    assertThat(MessageFaults.join(gathered))
         .singleElement()
-        .extracting(Fault::count, Fault::firstMillis, Fault::lastMillis)
+        .extracting(MessageFault::count, MessageFault::firstMillis, MessageFault::lastMillis)
         .containsExactly(3L, 0L, 2L);
   }
 
@@ -84,14 +84,14 @@ class MalformedListTest {
     }
     assertThat(list.newest("acme", 99))
         .hasSize(20)
-        .extracting(Fault::message)
+        .extracting(MessageFault::message)
         .containsOnly("key=[key]&" + "é".repeat(390) + "…");
   }
 
   @Test
   void aFaultIsKeptForAWeek() {
     add(list, "acme", "device is missing");
-    nowMillis = Faults.KEPT.toMillis();
+    nowMillis = MessageFaults.KEPT.toMillis();
     long version = list.tidy();
     assertThat(causes("acme")).hasSize(1);
     assertThat(list.tidy()).isGreaterThan(version);

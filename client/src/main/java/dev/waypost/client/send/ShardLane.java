@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// no later than the first unsaved row, so no row's first copy overtakes another's.
 ///
 /// Guarded by the sender's lock.
-final class Lane {
+final class ShardLane {
   private static final int BATCH_BYTES = 128 << 10;
   private static final int MAX_IN_FLIGHT = 16;
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -71,7 +71,7 @@ final class Lane {
   private long heardNanos;
   private long resumeNanos = System.nanoTime();
 
-  Lane(SlotRange slots, Transport transport, SendPolicy policy, Owner owner) {
+  ShardLane(SlotRange slots, Transport transport, SendPolicy policy, Owner owner) {
     this.slots = slots;
     this.transport = transport;
     this.patienceNanos = TimeUnit.NANOSECONDS.convert(policy.patience());

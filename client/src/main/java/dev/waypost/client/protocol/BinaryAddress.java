@@ -1,10 +1,10 @@
 package dev.waypost.client.protocol;
 
 /// Where a node speaks the binary protocol.
-public record Address(String host, int port) {
+public record BinaryAddress(String host, int port) {
   /// Returns the binary address of the node that serves HTTP on `httpPort`.
-  public static Address besideHttp(String host, int httpPort) {
-    return new Address(host, httpPort + 1);
+  public static BinaryAddress besideHttp(String host, int httpPort) {
+    return new BinaryAddress(host, httpPort + 1);
   }
 
   @Override

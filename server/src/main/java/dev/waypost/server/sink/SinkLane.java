@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 ///
 /// Its place moves only past what the receiver has taken. A deposed owner may go on for a moment
 /// beside the new one: each sends in order from a place that was reached, so that only repeats.
-final class Lane {
-  private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+final class SinkLane {
+  private static final Logger LOG = LoggerFactory.getLogger(SinkLane.class);
   private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
   private static final Duration IDLE_LOOK = Duration.ofSeconds(30);
   private static final Duration PAUSE_AFTER_FAULT = Duration.ofSeconds(1);
@@ -40,7 +40,7 @@ final class Lane {
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
   private long savedNanos = System.nanoTime() - SAVE_INTERVAL.toNanos();
 
-  Lane(Outlet outlet, Shard shard, SlotRange slots) {
+  SinkLane(Outlet outlet, Shard shard, SlotRange slots) {
     this.outlet = outlet;
     this.shard = shard;
     this.slots = slots;

@@ -16,7 +16,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class LaneTest implements Transport, Lane.Owner {
+class ShardLaneTest implements Transport, ShardLane.Owner {
   private record Sent(long batch, byte[] rows, CompletableFuture<Void> answer) {}
 
   private final List<Sent> sent = new ArrayList<>();
@@ -26,7 +26,7 @@ class LaneTest implements Transport, Lane.Owner {
   @Test
   void aRefusedLaneSendsAllThatItOwesInOneBatch() {
     var policy = new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {});
-    var lane = new Lane(SlotRange.ALL, this, policy, this);
+    var lane = new ShardLane(SlotRange.ALL, this, policy, this);
     List<Receipt> receipts = new ArrayList<>();
     for (byte row = 0; row < 5; row++) {
       receipts.add(new Receipt(System.nanoTime()));
@@ -52,7 +52,7 @@ class LaneTest implements Transport, Lane.Owner {
   @Test
   void butNoBatchSpansMoreThanAFewSecondsOfAStall() {
     var policy = new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {});
-    var lane = new Lane(SlotRange.ALL, this, policy, this);
+    var lane = new ShardLane(SlotRange.ALL, this, policy, this);
     long nowNanos = System.nanoTime();
     for (byte age : new byte[] {90, 88, 60, 30, 29}) {
       lane.add(new byte[] {age}, 0, 1, new Receipt(nowNanos - Duration.ofSeconds(age).toNanos()));
@@ -66,7 +66,7 @@ class LaneTest implements Transport, Lane.Owner {
   @Test
   void patienceDoesNotRunOutWhileTheQueueAheadMoves() {
     long nowNanos = System.nanoTime();
-    Lane lane = laneWithOneBatchSent();
+    ShardLane lane = laneWithOneBatchSent();
 
     queueMoves = true;
     lane.advance(nowNanos + Duration.ofMinutes(5).toNanos(), true);
@@ -80,7 +80,7 @@ class LaneTest implements Transport, Lane.Owner {
   @Test
   void butItDoesWhileOneShardRefusesAndOthersSave() {
     long nowNanos = System.nanoTime();
-    Lane lane = laneWithOneBatchSent();
+    ShardLane lane = laneWithOneBatchSent();
     queueMoves = true;
     assertThatThrownBy(
             () -> {
@@ -96,7 +96,7 @@ class LaneTest implements Transport, Lane.Owner {
 
   @Test
   void aSignInThatTookTooLongIsTriedAgain() {
-    Lane lane = laneWithOneBatchSent();
+    ShardLane lane = laneWithOneBatchSent();
     sent.getFirst().answer().completeExceptionally(refusal(408));
     lane.advance(System.nanoTime(), true);
     assertThat(sent).hasSize(2);
@@ -130,7 +130,7 @@ class LaneTest implements Transport, Lane.Owner {
   @Test
   void aLaneThatLeavesASlowDetourDoesNotTakeItAgain() {
     long nowNanos = System.nanoTime();
-    Lane lane = laneWithOneBatchSent();
+    ShardLane lane = laneWithOneBatchSent();
     sent.getFirst()
         .answer()
         .completeExceptionally(new WaypostException(WaypostException.UNAVAILABLE, "reset"));
@@ -142,9 +142,9 @@ class LaneTest implements Transport, Lane.Owner {
     assertThat(sent).as("to the owner, round it, and to the owner again").hasSize(3);
   }
 
-  private Lane laneWithOneBatchSent() {
+  private ShardLane laneWithOneBatchSent() {
     var lane =
-        new Lane(
+        new ShardLane(
             SlotRange.ALL,
             this,
             new SendPolicy(Duration.ZERO, Duration.ofMinutes(1), true, _ -> {}),

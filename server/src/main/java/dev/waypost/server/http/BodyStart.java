@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// @param text unpacked, and cut off anywhere
 /// @param wholeBytes the likely size of the whole body, unpacked
 /// @param isAll whether the text is the whole body
-public record Head(byte[] text, int wholeBytes, boolean isAll) {
+public record BodyStart(byte[] text, int wholeBytes, boolean isAll) {
   /// So much of a body is read before it has its turn.
   static final int BYTES = 16 << 10;
 
@@ -20,9 +20,9 @@ public record Head(byte[] text, int wholeBytes, boolean isAll) {
   private static final int CHUNK_BYTES = 512;
 
   /// `bodyBytes` is the size of the whole body as it is sent, and `ended` whether all has come.
-  static Head of(byte[] start, @Nullable String encoding, long bodyBytes, boolean ended) {
+  static BodyStart of(byte[] start, @Nullable String encoding, long bodyBytes, boolean ended) {
     if (!Compression.isPacked(start, encoding)) {
-      return new Head(start, (int) bodyBytes, ended);
+      return new BodyStart(start, (int) bodyBytes, ended);
     }
     var packed = new ByteArrayInputStream(start);
     byte[] text = new byte[MAX_TEXT_BYTES];
@@ -37,7 +37,7 @@ public record Head(byte[] text, int wholeBytes, boolean isAll) {
       // The head has ended. Any damage is reported when the whole is unpacked.
     }
     long unpackedBytes = bodyBytes * size / Math.max(1, start.length - packed.available());
-    return new Head(
+    return new BodyStart(
         Arrays.copyOf(text, size),
         Math.clamp(unpackedBytes, (int) bodyBytes, Upload.MAX_BYTES),
         ended && size < MAX_TEXT_BYTES - CHUNK_BYTES);

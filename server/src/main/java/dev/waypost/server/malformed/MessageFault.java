@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// @param counter that process. Of two records that differ only in their counts, one is an older
 ///   copy
 /// @param message the start of the latest such message
-record Fault(
+record MessageFault(
     UUID counter, Subject subject, String message, long count, long firstMillis, long lastMillis) {
 
   /// @param operator null for a sender whose rows name their own
@@ -22,14 +22,14 @@ record Fault(
     return new Id(counter, subject);
   }
 
-  Fault orNewer(Fault copy) {
+  MessageFault orNewer(MessageFault copy) {
     return copy.lastMillis > lastMillis || (copy.lastMillis == lastMillis && copy.count > count)
         ? copy
         : this;
   }
 
-  Fault plus(Fault other) {
-    return new Fault(
+  MessageFault plus(MessageFault other) {
+    return new MessageFault(
         counter,
         subject,
         other.lastMillis >= lastMillis ? other.message : message,

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A bounded set of faults, in which a flood pushes out only its own like: no other operator's, and
 /// no rarer cause. For one thread at a time.
-final class Faults {
+final class MessageFaults {
   static final int MOST_PER_OPERATOR = 100;
   static final int MOST = 10_000;
   static final Duration KEPT = Duration.ofDays(7);
@@ -27,15 +27,15 @@ final class Faults {
   /// What differs between two causes of one kind.
   private static final Pattern VALUES = Pattern.compile("\".*\"|\\d+");
 
-  private record Held(Fault fault, String kind) {}
+  private record Held(MessageFault fault, String kind) {}
 
   /// Each in the order of its last change.
-  private final Map<Optional<String>, SequencedMap<Fault.Id, Held>> byOperator = new HashMap<>();
+  private final Map<Optional<String>, SequencedMap<MessageFault.Id, Held>> byOperator = new HashMap<>();
 
   private int size;
 
   /// Takes a fault, unless it holds a newer copy.
-  void keep(Fault fault) {
+  void keep(MessageFault fault) {
     var own = of(fault);
     Held known = own.remove(fault.id());
     if (known != null) {
@@ -52,9 +52,9 @@ final class Faults {
   }
 
   /// Adds a fault to its count so far, and returns the sum.
-  Fault count(Fault fault) {
+  MessageFault count(MessageFault fault) {
     Held known = of(fault).get(fault.id());
-    Fault sum = known == null ? fault : known.fault().plus(fault);
+    MessageFault sum = known == null ? fault : known.fault().plus(fault);
     keep(sum);
     return sum;
   }
@@ -62,12 +62,12 @@ final class Faults {
   /// The newest first.
   ///
   /// @param operator null for all
-  List<Fault> newest(@Nullable String operator, int limit) {
+  List<MessageFault> newest(@Nullable String operator, int limit) {
     return byOperator.entrySet().stream()
         .filter(own -> operator == null || own.getKey().equals(Optional.of(operator)))
         .flatMap(own -> own.getValue().reversed().values().stream())
         .map(Held::fault)
-        .sorted(comparingLong(Fault::lastMillis).reversed())
+        .sorted(comparingLong(MessageFault::lastMillis).reversed())
         .limit(limit)
         .toList();
   }
@@ -83,21 +83,21 @@ final class Faults {
   }
 
   /// Joins what several nodes hold into one fault for each subject, the newest first.
-  static List<Fault> join(Collection<Fault> gathered) {
-    Map<Fault.Id, Fault> distinct = new LinkedHashMap<>();
-    gathered.forEach(fault -> distinct.merge(fault.id(), fault, Fault::orNewer));
-    Map<Fault.Subject, Fault> sums = new LinkedHashMap<>();
-    distinct.values().forEach(fault -> sums.merge(fault.subject(), fault, Fault::plus));
-    return sums.values().stream().sorted(comparingLong(Fault::lastMillis).reversed()).toList();
+  static List<MessageFault> join(Collection<MessageFault> gathered) {
+    Map<MessageFault.Id, MessageFault> distinct = new LinkedHashMap<>();
+    gathered.forEach(fault -> distinct.merge(fault.id(), fault, MessageFault::orNewer));
+    Map<MessageFault.Subject, MessageFault> sums = new LinkedHashMap<>();
+    distinct.values().forEach(fault -> sums.merge(fault.subject(), fault, MessageFault::plus));
+    return sums.values().stream().sorted(comparingLong(MessageFault::lastMillis).reversed()).toList();
   }
 
-  private SequencedMap<Fault.Id, Held> of(Fault fault) {
+  private SequencedMap<MessageFault.Id, Held> of(MessageFault fault) {
     return byOperator.computeIfAbsent(
         Optional.ofNullable(fault.subject().operator()), _ -> new LinkedHashMap<>());
   }
 
   /// The oldest of the commonest kind.
-  private void dropOne(SequencedMap<Fault.Id, Held> own) {
+  private void dropOne(SequencedMap<MessageFault.Id, Held> own) {
     var kinds = own.values().stream().collect(groupingBy(Held::kind, LinkedHashMap::new, toList()));
     own.remove(Collections.max(kinds.values(), comparingInt(List::size)).getFirst().fault().id());
     size--;
