@@ -62,7 +62,8 @@ final class CarrierChoice {
     if (random.nextDouble() >= HASTE * (percent - BUSY_PERCENT) / (100 - BUSY_PERCENT)) {
       return carrier;
     }
-    BinaryAddress least = Collections.min(nodes, Comparator.comparingInt(node -> loadOf(node, nowNanos)));
+    BinaryAddress least =
+        Collections.min(nodes, Comparator.comparingInt(node -> loadOf(node, nowNanos)));
     return loadOf(least, nowNanos) <= percent - CLEARLY_LESS_PERCENT ? least : carrier;
   }
 

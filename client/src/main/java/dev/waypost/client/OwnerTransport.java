@@ -36,7 +36,9 @@ final class OwnerTransport implements Transport {
   private static final int SHARDS_PER_INTERVAL = 200;
 
   private record View(
-      List<SlotRange> ranges, Map<SlotRange, BinaryAddress> owners, Columns<BinaryAddress> columns) {}
+      List<SlotRange> ranges,
+      Map<SlotRange, BinaryAddress> owners,
+      Columns<BinaryAddress> columns) {}
 
   private final Nodes nodes;
   private final long sender = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
@@ -111,7 +113,9 @@ final class OwnerTransport implements Transport {
 
   private View viewOf(List<SlotRange> ranges, Map<SlotRange, BinaryAddress> owners) {
     return new View(
-        ranges, owners, new Columns<>(owners.values(), ranges.size(), BinaryAddress::toString, sender));
+        ranges,
+        owners,
+        new Columns<>(owners.values(), ranges.size(), BinaryAddress::toString, sender));
   }
 
   private void refresh(long intervalNanos) {

@@ -17,7 +17,8 @@ class CarrierChoiceTest {
   @Test
   void sendersLeaveASlowCarrierWithoutSwampingAnother() {
     Random random = new Random(1);
-    List<BinaryAddress> column = IntStream.range(0, 10).mapToObj(i -> new BinaryAddress("host", i)).toList();
+    List<BinaryAddress> column =
+        IntStream.range(0, 10).mapToObj(i -> new BinaryAddress("host", i)).toList();
     List<CarrierChoice> senders = new ArrayList<>();
     List<List<BinaryAddress>> orders = new ArrayList<>();
     for (int i = 0; i < SENDERS; i++) {

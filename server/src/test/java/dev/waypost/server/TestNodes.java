@@ -101,7 +101,8 @@ final class TestNodes implements AutoCloseable {
       ports.add(freePorts());
       deployments.add(deploy(i));
     }
-    shards.owners = ports.stream().map(port -> BinaryAddress.besideHttp("localhost", port)).toList();
+    shards.owners =
+        ports.stream().map(port -> BinaryAddress.besideHttp("localhost", port)).toList();
   }
 
   TestNodes(int count, long seed) {

@@ -18,8 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/// Sorts rows into one [ShardLane] per shard and drives the lanes from one thread, the pump, which many
-/// senders may share.
+/// Sorts rows into one [ShardLane] per shard and drives the lanes from one thread, the pump, which
+/// many senders may share.
 ///
 /// Each device's rows are first saved in the order of the `send` calls, through refusals, failovers
 /// and splits. The caller bounds how much is outstanding. Thread-safe.

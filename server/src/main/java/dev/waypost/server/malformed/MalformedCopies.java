@@ -81,7 +81,8 @@ public final class MalformedCopies implements AutoCloseable {
             .map(member -> peers.call(member.id(), LIST, wanted, PATIENCE))
             .map(answer -> answer.exceptionally(_ -> new Some(List.of())))
             .toList();
-    List<MessageFault> all = answers.stream().flatMap(answer -> answer.join().faults().stream()).toList();
+    List<MessageFault> all =
+        answers.stream().flatMap(answer -> answer.join().faults().stream()).toList();
     return MessageFaults.join(all).stream().limit(limit).toList();
   }
 

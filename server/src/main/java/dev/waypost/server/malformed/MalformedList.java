@@ -63,7 +63,8 @@ public final class MalformedList {
 
   private synchronized void add(MessageFault.Subject subject, String message) {
     long nowMillis = clock.getAsLong();
-    MessageFault sum = faults.count(new MessageFault(counter, subject, message, 1, nowMillis, nowMillis));
+    MessageFault sum =
+        faults.count(new MessageFault(counter, subject, message, 1, nowMillis, nowMillis));
     version++;
     if (onNews != null) {
       uncopied.keep(sum);

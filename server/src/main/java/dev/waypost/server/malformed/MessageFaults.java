@@ -30,7 +30,8 @@ final class MessageFaults {
   private record Held(MessageFault fault, String kind) {}
 
   /// Each in the order of its last change.
-  private final Map<Optional<String>, SequencedMap<MessageFault.Id, Held>> byOperator = new HashMap<>();
+  private final Map<Optional<String>, SequencedMap<MessageFault.Id, Held>> byOperator =
+      new HashMap<>();
 
   private int size;
 
@@ -88,7 +89,9 @@ final class MessageFaults {
     gathered.forEach(fault -> distinct.merge(fault.id(), fault, MessageFault::orNewer));
     Map<MessageFault.Subject, MessageFault> sums = new LinkedHashMap<>();
     distinct.values().forEach(fault -> sums.merge(fault.subject(), fault, MessageFault::plus));
-    return sums.values().stream().sorted(comparingLong(MessageFault::lastMillis).reversed()).toList();
+    return sums.values().stream()
+        .sorted(comparingLong(MessageFault::lastMillis).reversed())
+        .toList();
   }
 
   private SequencedMap<MessageFault.Id, Held> of(MessageFault fault) {
