@@ -3,6 +3,7 @@ package dev.waypost.e2e;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.local.LocalCluster;
@@ -61,7 +62,7 @@ class StoredDataIT {
     }
   }
 
-  /// Makes a release's archive:
+  /// Makes one of a release's archives:
   ///
   /// ```
   /// mvn -q -pl e2e -am verify -Dtest=None -Dit.test='StoredDataIT#stores*' -Dwaypost.release=0.1.0
@@ -72,19 +73,60 @@ class StoredDataIT {
   @Test
   @EnabledIfSystemProperty(named = "waypost.release", matches = ".+")
   void storesThisReleasesData() throws Exception {
+    String afterCursor =
+        store(
+            "",
+            Map.of("first.csv", positions(1, 40), "second.csv", positions(41, 60), "next.csv", positions(61, 80)),
+            """
+            waypost operators create acme > key
+            waypost zones import zones.ndjson --operator acme
+            waypost send first.csv --operator acme --wait""",
+            "waypost send second.csv --wait");
+    assertThat(afterCursor)
+        .containsPattern("\"exit\".*\"seq\":61,")
+        .containsPattern("\"linger\".*\"seq\":61,");
+  }
+
+  /// Makes the other, whose trucks are each in the middle of some trouble. It posts their rows,
+  /// since `send` would promise that no older ones are to come.
+  @Test
+  @EnabledIfSystemProperty(named = "waypost.release", matches = ".+")
+  void storesThisReleasesUntidyData() throws Exception {
+    String post = "curl -fsS -H \"Authorization: Bearer $(cat key)\" \"$WAYPOST_URL/v1/%s\" %s; ";
+    String afterCursor =
+        store(
+            "-untidy",
+            Map.of(
+                "early.csv", trips("given-up road 1-10", "given-up road 21-25", "retired yard 1-10"),
+                "first.csv", trips("staying yard 1-10", "gap-in-checkpoint road 1-10", "gap-in-checkpoint road 17-22", "restarted road 991-1000", "restarted road 1001-1001"),
+                "second.csv", trips("gap-in-checkpoint road 16-16", "gap-in-tail road 1-10", "gap-in-tail yard 21-22"),
+                "next.csv", trips("staying road 11-12", "gap-in-checkpoint yard 11-15", "gap-in-tail road 11-20", "given-up road 11-12", "given-up yard 13-16", "given-up road 17-20", "restarted yard 1002-1008", "retired yard 1-10")),
+            "waypost operators create acme --strict > key; waypost zones import zones.ndjson --operator acme; "
+                + post.formatted("positions", "--data-binary @early.csv")
+                + post.formatted("devices/retired", "-X DELETE")
+                + "sleep 65; "
+                + post.formatted("positions", "--data-binary @first.csv")
+                + "true",
+            post.formatted("positions", "--data-binary @second.csv") + "true");
+    assertThat(afterCursor)
+        .contains("staying", "gap-in-checkpoint", "gap-in-tail", "given-up", "restarted")
+        .doesNotContain("retired");
+  }
+
+  /// Runs one script before the backup and one after its restore. Returns the alerts of `next.csv`.
+  private String store(String suffix, Map<String, String> files, String first, String second)
+      throws Exception {
     Path made = folder.resolve("made");
     Shell shell = new Shell(made);
     shell.write("zones.ndjson", ZONES);
-    shell.write("first.csv", positions(1, 40));
-    shell.write("second.csv", positions(41, 60));
-    shell.write("next.csv", positions(61, 80));
+    for (var file : files.entrySet()) {
+      shell.write(file.getKey(), file.getValue());
+    }
     try (var node = start(made.resolve("origin"), List.of())) {
-      shell.use(node).lines("waypost operators create acme > key");
+      shell.use(node).lines(first);
       shell.export("KEY", shell.read("key").strip());
       shell.lines(
           """
-          waypost zones import zones.ndjson --operator acme
-          waypost send first.csv --operator acme --wait
           waypost backup backup
           export WAYPOST_KEY=$KEY
           %s > backed-up"""
@@ -95,21 +137,19 @@ class StoredDataIT {
       String now = client.http().get("/v1/alerts?operator=acme&cursor=now");
       shell.write("cursor", new JsonMapper().readTree(now).required("cursor").asText());
       shell.use(node).export("WAYPOST_KEY", shell.read("key").strip());
-      shell.lines("waypost send second.csv --wait; " + EVERYTHING + " > everything");
+      shell.lines(second + "; " + EVERYTHING + " > everything");
     }
     Path archive =
-        Files.createDirectories(ARCHIVES).resolve(System.getProperty("waypost.release") + ".zip");
+        Files.createDirectories(ARCHIVES).resolve(System.getProperty("waypost.release") + suffix + ".zip");
     shell.lines(
         "'%s' -cMf '%s' node/secret node/node-0 backup key cursor next.csv everything backed-up"
             .formatted(JAR, archive));
     try (var node = start(made.resolve("node"), List.of())) {
       shell.export("WAYPOST_URL", node.urls()).lines(GO_ON + " > after-cursor");
     }
-    assertThat(shell.read("after-cursor"))
-        .containsPattern("\"exit\".*\"seq\":61,")
-        .containsPattern("\"linger\".*\"seq\":61,");
     shell.lines("'%s' -uMf '%s' after-cursor".formatted(JAR, archive));
     whatAReleaseStoredOpensWholeAndGoesOn(archive);
+return shell.read("after-cursor");
   }
 
   /// Release 0.1.0 exported the yard's hole counterclockwise, as it was drawn, against RFC 7946.
@@ -135,6 +175,21 @@ class StoredDataIT {
         .boxed()
         .flatMap(seq -> IntStream.range(0, 24).mapToObj(truck -> position(truck, seq)))
         .collect(joining("", "device,seq,time,lat,lon,accuracy_m\n", ""));
+  }
+
+  /// Each stretch names a truck, where it is, and its first and last step of 30 s. Its counter
+  /// restarts after step 1000.
+  private static String trips(String... stretches) {
+    var csv = new StringBuilder("device,seq,time,lat,lon\n");
+    for (String stretch : stretches) {
+      String[] words = stretch.split(" ", -1);
+      String[] steps = words[2].split("-", -1);
+      String lat = words[1].equals("yard") ? "52.01" : "52.05";
+      for (int step = Integer.parseInt(steps[0]); step <= Integer.parseInt(steps[1]); step++) {
+        csv.append("%s,%d,%d,%s,21.01\n".formatted(words[0], step > 1000 ? step - 1000 : step, 1_750_000_000 + 30 * step, lat));
+      }
+    }
+    return csv.toString();
   }
 
   private static String position(int truck, int seq) {
