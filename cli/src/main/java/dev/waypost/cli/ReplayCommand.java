@@ -1,6 +1,9 @@
 package dev.waypost.cli;
 
 import dev.waypost.catalog.UnsavedZones;
+import dev.waypost.cli.replay.EditHistory;
+import dev.waypost.cli.replay.FileOrder;
+import dev.waypost.cli.replay.HeldRows;
 import dev.waypost.engine.Replay;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
@@ -27,6 +30,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,7 +62,8 @@ final class ReplayCommand implements Callable<Integer> {
       names = "--positions",
       required = true,
       paramLabel = "FILE",
-      description = "CSV, NDJSON, JSON or GPX, in order of arrival; - for standard input.")
+      description =
+          "CSV, NDJSON, JSON or GPX, in order of arrival if it has received_at; - for standard input.")
   private Path positions;
 
   @Option(
@@ -86,13 +92,11 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (history) {
-      InputFile.read(zones, this::load);
-      Replay replay = new Replay(catalog.catalog());
-      long refused = InputFile.read(positions, file -> judge(file, replay));
-      report(replay, refused);
-      return refused == 0 ? 0 : 1;
-    }
+    InputFile.read(zones, this::load);
+    Replay replay = new Replay(catalog.catalog());
+    long refused = InputFile.read(positions, file -> judge(file, replay));
+    report(replay, refused);
+    return refused == 0 ? 0 : 1;
   }
 
   private long load(InputFile file) throws IOException {
@@ -131,28 +135,39 @@ final class ReplayCommand implements Callable<Integer> {
     AlertWriter alerts = new AlertWriter();
     try (PositionReader reader = positionFlags.open(file, options, times.times());
         ReadAhead batches = readAhead(reader, replay);
+        HeldRows held = new HeldRows();
         AlertPrinter out = new AlertPrinter(output)) {
-      for (PositionWriter rows = batches.next(); rows.rows() > 0; rows = batches.next()) {
-        positionOperators.add(rows);
-        axes.add(rows);
-        if (history.isEmpty() && !exported) {
-          replay.add(rows.array(), 0, rows.size(), alerts);
-        } else {
-          history.hold(rows);
-        }
-        out.print(alerts.cursor());
-        alerts.clear();
-        file.progress(replay.engine().count(Counter.POSITIONS), "positions");
-      }
-      history.play(
-          replay,
-          alerts,
+      IORunnable drain =
           () -> {
             out.print(alerts.cursor());
             alerts.clear();
-          });
+          };
+      IOConsumer<byte[]> judge =
+          rows -> {
+            replay.add(rows, 0, rows.length, alerts);
+            drain.run();
+          };
+      boolean amongEdits = exported || !history.isEmpty();
+      PositionWriter rows = batches.next();
+      boolean asTheyCome = !amongEdits && FileOrder.hasArrivalTimes(rows);
+      for (long read = 0; rows.rows() > 0; rows = batches.next()) {
+        positionOperators.add(rows);
+        axes.add(rows);
+        if (asTheyCome) {
+          judge.accept(rows.toByteArray());
+        } else {
+          held.add(rows);
+        }
+        read += rows.rows();
+        file.progress(read, "positions");
+      }
+      if (amongEdits) {
+        history.play(held, replay, alerts, drain);
+      } else {
+        new FileOrder(held).play(judge);
+      }
       replay.finish(alerts);
-      out.print(alerts.cursor());
+      drain.run();
       positionFlags.warnOfTimes(file, reader, "the greatest time so far, or 1970");
     }
     return file.complaints();

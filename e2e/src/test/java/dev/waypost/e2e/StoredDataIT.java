@@ -3,7 +3,6 @@ package dev.waypost.e2e;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.local.LocalCluster;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -76,7 +76,13 @@ class StoredDataIT {
     String afterCursor =
         store(
             "",
-            Map.of("first.csv", positions(1, 40), "second.csv", positions(41, 60), "next.csv", positions(61, 80)),
+            Map.of(
+                "first.csv",
+                positions(1, 40),
+                "second.csv",
+                positions(41, 60),
+                "next.csv",
+                positions(61, 80)),
             """
             waypost operators create acme > key
             waypost zones import zones.ndjson --operator acme
@@ -97,10 +103,30 @@ class StoredDataIT {
         store(
             "-untidy",
             Map.of(
-                "early.csv", trips("given-up road 1-10", "given-up road 21-25", "retired yard 1-10"),
-                "first.csv", trips("staying yard 1-10", "gap-in-checkpoint road 1-10", "gap-in-checkpoint road 17-22", "restarted road 991-1000", "restarted road 1001-1001"),
-                "second.csv", trips("gap-in-checkpoint road 16-16", "gap-in-tail road 1-10", "gap-in-tail yard 21-22"),
-                "next.csv", trips("staying road 11-12", "gap-in-checkpoint yard 11-15", "gap-in-tail road 11-20", "given-up road 11-12", "given-up yard 13-16", "given-up road 17-20", "restarted yard 1002-1008", "retired yard 1-10")),
+                "early.csv",
+                    trips("given-up road 1-10", "given-up road 21-25", "retired yard 1-10"),
+                "first.csv",
+                    trips(
+                        "staying yard 1-10",
+                        "gap-in-checkpoint road 1-10",
+                        "gap-in-checkpoint road 17-22",
+                        "restarted road 991-1000",
+                        "restarted road 1001-1001"),
+                "second.csv",
+                    trips(
+                        "gap-in-checkpoint road 16-16",
+                        "gap-in-tail road 1-10",
+                        "gap-in-tail yard 21-22"),
+                "next.csv",
+                    trips(
+                        "staying road 11-12",
+                        "gap-in-checkpoint yard 11-15",
+                        "gap-in-tail road 11-20",
+                        "given-up road 11-12",
+                        "given-up yard 13-16",
+                        "given-up road 17-20",
+                        "restarted yard 1002-1008",
+                        "retired yard 1-10")),
             "waypost operators create acme --strict > key; waypost zones import zones.ndjson --operator acme; "
                 + post.formatted("positions", "--data-binary @early.csv")
                 + post.formatted("devices/retired", "-X DELETE")
@@ -140,7 +166,8 @@ class StoredDataIT {
       shell.lines(second + "; " + EVERYTHING + " > everything");
     }
     Path archive =
-        Files.createDirectories(ARCHIVES).resolve(System.getProperty("waypost.release") + suffix + ".zip");
+        Files.createDirectories(ARCHIVES)
+            .resolve(System.getProperty("waypost.release") + suffix + ".zip");
     shell.lines(
         "'%s' -cMf '%s' node/secret node/node-0 backup key cursor next.csv everything backed-up"
             .formatted(JAR, archive));
@@ -149,7 +176,7 @@ class StoredDataIT {
     }
     shell.lines("'%s' -uMf '%s' after-cursor".formatted(JAR, archive));
     whatAReleaseStoredOpensWholeAndGoesOn(archive);
-return shell.read("after-cursor");
+    return shell.read("after-cursor");
   }
 
   /// Release 0.1.0 exported the yard's hole counterclockwise, as it was drawn, against RFC 7946.
@@ -186,7 +213,10 @@ return shell.read("after-cursor");
       String[] steps = words[2].split("-", -1);
       String lat = words[1].equals("yard") ? "52.01" : "52.05";
       for (int step = Integer.parseInt(steps[0]); step <= Integer.parseInt(steps[1]); step++) {
-        csv.append("%s,%d,%d,%s,21.01\n".formatted(words[0], step > 1000 ? step - 1000 : step, 1_750_000_000 + 30 * step, lat));
+        csv.append(
+            "%s,%d,%d,%s,21.01\n"
+                .formatted(
+                    words[0], step > 1000 ? step - 1000 : step, 1_750_000_000 + 30 * step, lat));
       }
     }
     return csv.toString();

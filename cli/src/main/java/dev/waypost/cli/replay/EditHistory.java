@@ -1,4 +1,4 @@
-package dev.waypost.cli;
+package dev.waypost.cli.replay;
 
 import dev.waypost.engine.Replay;
 import dev.waypost.geo.CatalogWriter;
@@ -7,19 +7,10 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
-import dev.waypost.model.PositionWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,16 +18,13 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.commons.io.function.IORunnable;
-import org.jspecify.annotations.Nullable;
 
 /// Replays the edits of `zones export --history` among the positions, each when it was made.
 ///
-/// Saved positions come device by device, so they are put back in order of arrival first. The rows
-/// wait in a temporary file, and take 16 bytes of memory each.
-final class EditHistory implements Closeable {
+/// Saved positions come device by device, so they are put back in order of arrival first. That
+/// takes 16 bytes of memory for each.
+public final class EditHistory {
   private static final int SECOND = 1000;
-  private static final int BATCH_BYTES = 64 << 10;
-  private static final int LENGTH_BITS = 16;
 
   private final CatalogWriter catalog;
 
@@ -46,19 +34,13 @@ final class EditHistory implements Closeable {
   /// The edits that did more than create zones.
   private final Set<Long> redraws = new HashSet<>();
 
-  private final LongArrayList arrivals = new LongArrayList();
-
-  /// Where each row lies in the file, and its length.
-  private final LongArrayList places = new LongArrayList();
-
-  private @Nullable FileChannel file;
   private long lastArrivalMillis;
 
-  EditHistory(CatalogWriter catalog) {
+  public EditHistory(CatalogWriter catalog) {
     this.catalog = catalog;
   }
 
-  void add(Zone zone, int revision, long editedAtMillis) {
+  public void add(Zone zone, int revision, long editedAtMillis) {
     edits
         .computeIfAbsent(editedAtMillis, _ -> new LongArrayList())
         .addAll(catalog.store(List.of(zone)));
@@ -67,26 +49,8 @@ final class EditHistory implements Closeable {
     }
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return edits.isEmpty();
-  }
-
-  /// Keeps rows until [#play].
-  void hold(PositionWriter rows) throws IOException {
-    if (file == null) {
-      file =
-          FileChannel.open(
-              Files.createTempFile("waypost-replay", ".rows"),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
-    }
-    long start = file.position();
-    for (PositionCursor row = rows.cursor(); row.next(); ) {
-      arrivals.add(arrivalMillis(row));
-      places.add((start + row.offset()) << LENGTH_BITS | row.length());
-    }
-    Channels.newOutputStream(file).write(rows.array(), 0, rows.size());
   }
 
   /// Without a cluster's word for it: whoever creates zones and sends positions within one second
@@ -122,31 +86,29 @@ final class EditHistory implements Closeable {
   }
 
   /// Judges the rows, and makes the edits between them. Calls `drain` as alerts gather in `out`.
-  void play(Replay replay, AlertWriter out, IORunnable drain) throws IOException {
-    LongArrays.radixSort(arrivals.elements(), places.elements(), 0, arrivals.size());
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment rows =
-          file == null
-              ? MemorySegment.NULL
-              : file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
-      byte[] batch = new byte[2 * BATCH_BYTES];
-      for (int i = 0; i < arrivals.size(); ) {
-        while (nextEditMillis() <= arrivals.getLong(i)) {
-          edit(replay, out);
-        }
-        long untilMillis = nextEditMillis();
-        int size = 0;
-        for (;
-            i < arrivals.size() && arrivals.getLong(i) < untilMillis && size < BATCH_BYTES;
-            i++) {
-          int length = (int) places.getLong(i) & ((1 << LENGTH_BITS) - 1);
-          MemorySegment.copy(
-              rows, ValueLayout.JAVA_BYTE, places.getLong(i) >>> LENGTH_BITS, batch, size, length);
-          size += length;
-        }
-        replay.add(batch, 0, size, out);
-        drain.run();
+  public void play(HeldRows held, Replay replay, AlertWriter out, IORunnable drain)
+      throws IOException {
+    long[] places = held.places();
+    long[] arrivals = new long[places.length];
+    for (int i = 0; i < places.length; i++) {
+      arrivals[i] = arrivalMillis(held.read(places[i]));
+    }
+    LongArrays.radixSort(arrivals, places);
+    for (int from = 0, to = 0; from < places.length; from = to) {
+      while (nextEditMillis() <= arrivals[from]) {
+        edit(replay, out);
       }
+      for (long until = nextEditMillis(); to < places.length && arrivals[to] < until; ) {
+        to++;
+      }
+      held.play(
+          places,
+          from,
+          to,
+          rows -> {
+            replay.add(rows, 0, rows.length, out);
+            drain.run();
+          });
     }
     while (!edits.isEmpty()) {
       edit(replay, out);
@@ -162,12 +124,5 @@ final class EditHistory implements Closeable {
     replay.advanceTo(edit.getKey(), out);
     catalog.edit(edit.getKey(), edit.getValue(), EditRules.VERBATIM);
     replay.advanceTo(edit.getKey(), out);
-  }
-
-  @Override
-  public void close() throws IOException {
-    if (file != null) {
-      file.close();
-    }
   }
 }
