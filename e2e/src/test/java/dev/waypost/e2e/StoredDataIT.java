@@ -132,7 +132,7 @@ class StoredDataIT {
                 + post.formatted("devices/retired", "-X DELETE")
                 + "sleep 65; "
                 + post.formatted("positions", "--data-binary @first.csv")
-                + "true",
+                + "sleep 5",
             post.formatted("positions", "--data-binary @second.csv") + "true");
     assertThat(afterCursor)
         .contains("staying", "gap-in-checkpoint", "gap-in-tail", "given-up", "restarted")
