@@ -64,7 +64,7 @@ paths:
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/partial"
         - { name: format, in: query, required: true, schema: { type: string, enum: [json, csv] }, description: "Without it, `Accept` decides, and else it is CSV." }
-        - { name: history, in: query, schema: { type: boolean }, description: "For CSV: adds `cluster_time`, `cluster_event` and the rows of retirements and reclassifications, which `waypost replay` needs." }
+        - { name: history, in: query, schema: { type: boolean }, description: "For CSV: adds the columns that begin with `cluster_` and the rows of retirements and reclassifications, which `waypost replay` needs." }
         - $ref: "#/components/parameters/historyLimit"
         - $ref: "#/components/parameters/page"
       responses:

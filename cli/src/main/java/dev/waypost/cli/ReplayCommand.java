@@ -1,6 +1,7 @@
 package dev.waypost.cli;
 
 import dev.waypost.catalog.UnsavedZones;
+import dev.waypost.model.Position;
 import dev.waypost.cli.replay.EditHistory;
 import dev.waypost.cli.replay.FileOrder;
 import dev.waypost.cli.replay.HeldRows;
@@ -70,6 +71,12 @@ final class ReplayCommand implements Callable<Integer> {
       names = "--strict",
       description = "No margin, filter or crossings: each position is inside or not.")
   private boolean strict;
+
+  @Option(
+      names = "--left-0.1.0",
+      paramLabel = "TIME",
+      description = "For a cluster's export: when it was upgraded from release 0.1.0, whose rules judge the rows before.")
+  private @Nullable String leftFirstRelease;
 
   @Mixin private OperatorOption operator;
   @Mixin private PositionFlags positionFlags;
@@ -166,7 +173,10 @@ final class ReplayCommand implements Callable<Integer> {
       } else {
         new FileOrder(held).play(judge);
       }
-      replay.finish(alerts);
+      if (reader.clusterUntilMillis() != Position.ABSENT) {
+replay.advanceTo(reader.clusterUntilMillis(), alerts);
+}
+replay.finish(alerts);
       drain.run();
       positionFlags.warnOfTimes(file, reader, "the greatest time so far, or 1970");
     }
@@ -174,9 +184,11 @@ final class ReplayCommand implements Callable<Integer> {
   }
 
   private ReadAhead readAhead(PositionReader reader, Replay replay) {
-    exported = reader.hasClusterTimes();
+    exported = reader.hasClusterTimes() || leftFirstRelease != null;
     if (exported) {
-      replay.expectLoggedTimes(new LegacyEngine(catalog.catalog(), Spill.HEAP).under(Rules.V2));
+      replay.startIn(new LegacyEngine(catalog.catalog(), Spill.HEAP));
+      history.upgradeAt(
+          leftFirstRelease == null ? Long.MIN_VALUE : times.times().boundMillis(leftFirstRelease, "--left-0.1.0"));
     }
     return new ReadAhead(reader.forReplay());
   }

@@ -164,7 +164,7 @@ class ZonesIT {
   }
 
   @Test
-  @KnownBug("replay-dates-presumed-alerts-to-the-second")
+  
   void soItDoesForSilentDevicesWhoseClocksAreBehind(@TempDir Path scratch) throws Exception {
     Shell shell = new Shell(scratch).use(cluster);
     shell.lines(
@@ -180,6 +180,25 @@ class ZonesIT {
         waypost alerts --operator behind | sort > alerts
         waypost zones export --history --operator behind > zones
         waypost positions --operator behind > saved.csv
+        """);
+
+    assertThat(shell.lines("waypost replay --zones zones --positions saved.csv | sort"))
+        .isEqualTo(shell.read("alerts").lines().toList());
+  }
+
+  @Test
+  void soItDoesForWhatIsPresumedAfterTheLastRow(@TempDir Path scratch) throws Exception {
+    Shell shell = new Shell(scratch).use(cluster);
+    shell.lines(
+        """
+        echo $'id,lat,lon,radius_m,linger_s,linger_when_silent\\ndock,52,21,100,1,true' > dock.csv
+        waypost zones import dock.csv --operator asleep
+        now=$(date +%s)
+        printf '%s\\n' device,seq,time,lat,lon van,1,$((now - 1)),52,21 van,2,$((now - 1)).5,52,21 | waypost send - --operator asleep
+        until waypost alerts --operator asleep | grep -q presumed; do sleep 0.2; done
+        waypost alerts --operator asleep | sort > alerts
+        waypost zones export --history --operator asleep > zones
+        waypost positions --operator asleep > saved.csv
         """);
 
     assertThat(shell.lines("waypost replay --zones zones --positions saved.csv | sort"))

@@ -1,5 +1,7 @@
 package dev.waypost.legacy;
 
+import java.util.Set;
+import static java.util.stream.Collectors.toSet;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.query.Questions;
@@ -88,7 +90,12 @@ public final class LegacyEngine implements ShardEngine {
   }
 
   @Override
-  public Saved capture() {
+public Set<String> operatorsBehind() {
+return questions.operators().stream().filter(frozen::isBehind).collect(toSet());
+}
+
+@Override
+public Saved capture() {
     return frozen.capture()::writeTo;
   }
 

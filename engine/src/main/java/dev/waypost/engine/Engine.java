@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import java.util.Set;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatchUp;
 import dev.waypost.engine.pipeline.Pipeline;
@@ -213,7 +214,12 @@ public final class Engine implements ShardEngine {
   }
 
   @Override
-  public Queries queries() {
+public Set<String> operatorsBehind() {
+return world.meter.behind();
+}
+
+@Override
+public Queries queries() {
     return queries;
   }
 }

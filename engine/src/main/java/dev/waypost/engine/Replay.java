@@ -24,7 +24,8 @@ public final class Replay {
 
   private final PositionCursor cursor = new PositionCursor();
   private final PositionBatch batch = new PositionBatch();
-  private final FileClock clock = new FileClock();
+  private final ExportedWaits waits = new ExportedWaits();
+private final FileClock clock = new FileClock();
 
   /// A row that would move the clock far, and those after it.
   private final List<Position> ahead = new ArrayList<>();
@@ -38,10 +39,23 @@ public final class Replay {
     engine = new Engine(catalog);
   }
 
-  /// Says, before any row, that the rows are a cluster's history. Those before the first with a
-  /// logged time were logged by an earlier release, and go to `earlier`.
-  public void expectLoggedTimes(ShardEngine earlier) {
+  /// Says, before any row, that the rows are a cluster's history. They go to `earlier` until one
+  /// names rules that it does not have.
+  public void startIn(ShardEngine earlier) {
     engine = earlier;
+  }
+
+  /// Has the rows from now on judged by these rules, unless it has come to later ones.
+  public void moveOnTo(Rules rules, AlertWriter out) {
+    if (rules.compareTo(engine.rules()) > 0) {
+      applyAhead(1, out);
+      engine = engine.under(rules);
+    }
+  }
+
+  /// For the caller to fill in before any row, if the rows are a cluster's history.
+  public ExportedWaits waits() {
+    return waits;
   }
 
   /// Takes the next rows, and appends their alerts to `out`. Throws if a device cannot be judged.
@@ -49,11 +63,11 @@ public final class Replay {
     cursor.wrap(rows, offset, length);
     int from = offset;
     while (cursor.next()) {
-      if (engine.rules() != Rules.CURRENT && cursor.loggedAtMillis() != ABSENT) {
+      Rules rules = cursor.rules();
+      if (rules != null && rules.compareTo(engine.rules()) > 0) {
         apply(clock.millis(), rows, from, cursor.offset() - from, out);
-        applyAhead(1, out);
         from = cursor.offset();
-        engine = engine.under(Rules.CURRENT);
+        moveOnTo(rules, out);
       }
       long before = clock.millis();
       long millis = FileClock.timeOf(cursor);
@@ -125,7 +139,7 @@ public final class Replay {
     tickedMillis = clockMillis;
     long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
     engine.replay(
-        Tick.of(wallMillis, elapsed, catalog.version()),
+        waits.tick(wallMillis, elapsed, catalog.version()),
         hasArrivalTimes,
         batch.decode(rows, offset, length),
         out);

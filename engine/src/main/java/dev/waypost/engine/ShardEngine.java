@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import java.util.Set;
 import dev.waypost.engine.query.Questions;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
@@ -90,5 +91,8 @@ public interface ShardEngine {
   /// Whether an operator has work left over from earlier ticks. For any thread.
   boolean isBehind(String operator);
 
-  Questions queries();
+  /// All the operators that are behind.
+Set<String> operatorsBehind();
+
+Questions queries();
 }

@@ -13,7 +13,10 @@ public enum ClusterEvent {
   RECLASSIFIED;
 
   public static final int BITS = 2;
-  public static final List<ClusterEvent> ALL = List.of(values());
+  /// In place of an event, says that more is known of a position: its rules and its [Hindrance].
+public static final int MORE = (1 << BITS) - 1;
+
+public static final List<ClusterEvent> ALL = List.of(values());
 
   /// The one in the lowest [#BITS].
   public static ClusterEvent of(long bits) {

@@ -1,5 +1,7 @@
 package dev.waypost.model;
 
+import org.jspecify.annotations.Nullable;
+
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
@@ -21,6 +23,8 @@ public final class PositionCursor {
   private long receivedAtMillis;
   private long logged;
   private long catalogVersion;
+private Rules rules = Rules.V3;
+private Hindrance hindrance = Hindrance.NONE;
 
   public static PositionCursor over(byte[] rows) {
     return new PositionCursor().wrap(rows, 0, rows.length);
@@ -51,9 +55,26 @@ public final class PositionCursor {
     epoch = (has & PositionRow.EPOCH) != 0 ? in.varint() : ABSENT;
     floor = (has & PositionRow.FLOOR) != 0 ? in.varint() : ABSENT;
     receivedAtMillis = (has & PositionRow.RECEIVED_AT) != 0 ? in.signed() : ABSENT;
-    logged = (has & PositionRow.LOGGED_AT) != 0 ? in.signed() : 0;
-    catalogVersion = (has & PositionRow.LOGGED_AT) != 0 ? in.varint() : 0;
+    if ((has & PositionRow.LOGGED_AT) != 0) {
+      readLogged();
+    }
     return true;
+  }
+
+  private void readLogged() {
+    logged = in.signed();
+    catalogVersion = in.varint();
+    boolean more = hasMore();
+rules = more ? Rules.of(in.varint()) : Rules.V3;
+    hindrance = more ? Hindrance.of(in.varint(), in.varint()) : Hindrance.NONE;
+  }
+
+  private boolean hasMore() {
+return (logged & ClusterEvent.MORE) == ClusterEvent.MORE;
+}
+
+private boolean isLogged() {
+    return (flags & PositionRow.LOGGED_AT) != 0;
   }
 
   /// Makes the row that starts at `rowOffset` the current one.
@@ -159,16 +180,25 @@ public final class PositionCursor {
 
   /// When a cluster logged the row, which orders it among zone edits.
   public long loggedAtMillis() {
-    return (flags & PositionRow.LOGGED_AT) != 0 ? logged >> ClusterEvent.BITS : ABSENT;
+    return isLogged() ? logged >> ClusterEvent.BITS : ABSENT;
   }
 
   /// The version of the zone catalog by which a cluster judged the row, or 0.
   public long catalogVersion() {
-    return catalogVersion;
+    return isLogged() ? catalogVersion : 0;
   }
 
   public ClusterEvent event() {
-    return ClusterEvent.of(logged);
+    return isLogged() && !hasMore() ? ClusterEvent.of(logged) : ClusterEvent.NONE;
+  }
+
+  /// Those by which a cluster judged a position. Null if it has no [#loggedAtMillis].
+  public @Nullable Rules rules() {
+    return isLogged() ? rules : null;
+  }
+
+  public Hindrance hindrance() {
+    return isLogged() ? hindrance : Hindrance.NONE;
   }
 
   public Position toPosition() {

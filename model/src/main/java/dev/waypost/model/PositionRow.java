@@ -10,9 +10,10 @@ import static dev.waypost.model.Position.ABSENT;
 ///   varint seq | zigzag time ms | varint accuracy dm | varint speed dm/s
 ///   | varint epoch | varint floor | zigzag received-at ms
 ///   | zigzag four times the logged-at ms plus the row's event, and varint catalog version
+///   | if that event is ClusterEvent.MORE: varint rules, stood ms and terms of its Hindrance
 /// ```
 ///
-/// Only the archive and `replay` have rows with the last field.
+/// Only the archive and `replay` have rows with the last two lines.
 ///
 /// The frame, log entry or segment that holds rows carries the format's version.
 final class PositionRow {

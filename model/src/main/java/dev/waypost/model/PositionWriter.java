@@ -88,6 +88,13 @@ public final class PositionWriter {
     out.signed(millis << ClusterEvent.BITS | event.ordinal()).varint(catalogVersion);
   }
 
+  /// The same for a position, with its [PositionCursor#rules] and hindrance.
+  public void markLogged(long millis, long catalogVersion, Rules rules, Hindrance hindrance) {
+    out.array()[lastFlagsAt] |= (byte) PositionRow.LOGGED_AT;
+    out.signed(millis << ClusterEvent.BITS | ClusterEvent.MORE).varint(catalogVersion);
+    out.varint(rules.number()).varint(hindrance.stoodMillis()).varint(hindrance.terms());
+  }
+
   /// Adds a row that says when the device with this [DeviceKey] was retired.
   public void addRetirement(byte[] key, long millis, long catalogVersion) {
     addPlaceless(key, millis, millis);

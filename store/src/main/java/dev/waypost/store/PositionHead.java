@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
@@ -40,7 +41,12 @@ final class PositionHead implements Head {
     log.add(arrival, version, batch);
   }
 
-  /// For rows that hold their own times and version.
+  /// Holds for the rows that are appended from now on.
+synchronized void setHindrances(Map<String, Hindrance> all) {
+log.setHindrances(all);
+}
+
+/// For rows that hold their own times and version.
   void append(PositionWriter rows) {
     if (rows.rows() > 0) {
       append(0, 0, new PositionBatch().decode(rows.array(), 0, rows.size()));

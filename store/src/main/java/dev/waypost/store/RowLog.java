@@ -1,5 +1,7 @@
 package dev.waypost.store;
 
+import java.util.Map;
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.LittleEndian;
 import dev.waypost.model.PositionBatch;
 import java.util.Arrays;
@@ -31,7 +33,8 @@ final class RowLog {
   private static final int MOST_BYTES = 192 << 20;
 
   private final LongKeys longKeys = new LongKeys();
-  private byte[][] blocks = new byte[0][];
+  private final HindranceLog hindrances = new HindranceLog();
+private byte[][] blocks = new byte[0][];
   private int[] batches = new int[16];
 
   /// The catalog version of each batch. In its header, it would change [#bytes].
@@ -48,7 +51,12 @@ final class RowLog {
     nextBlockBytes = Math.max(expectedBytes, FIRST_BLOCK_BYTES);
   }
 
-  void add(long arrival, long version, PositionBatch arrived) {
+  /// Holds for the batches from the next on.
+void setHindrances(Map<String, Hindrance> all) {
+hindrances.add(batchCount, all);
+}
+
+void add(long arrival, long version, PositionBatch arrived) {
     int count = arrived.size();
     if (count == 0) {
       return;
@@ -107,7 +115,7 @@ final class RowLog {
   }
 
   Rows rows() {
-    return new Rows(blocks, longKeys.keys(), batches, versions, batchCount, rowCount);
+    return new Rows(blocks, longKeys.keys(), batches, versions, hindrances, batchCount, rowCount);
   }
 
   /// The log as it was at one moment. Reading it takes no lock.
@@ -116,6 +124,7 @@ final class RowLog {
     private final byte[][] longKeys;
     private final int[] batches;
     private final long[] versions;
+final HindranceLog hindrances;
     private final int batchCount;
     private final int rowCount;
 
@@ -123,13 +132,13 @@ final class RowLog {
         byte[][] blocks,
         byte[][] longKeys,
         int[] batches,
-        long[] versions,
-        int batchCount,
+        long[] versions, HindranceLog hindrances, int batchCount,
         int rowCount) {
       this.blocks = blocks;
       this.longKeys = longKeys;
       this.batches = batches;
       this.versions = versions;
+this.hindrances = hindrances;
       this.batchCount = batchCount;
       this.rowCount = rowCount;
     }

@@ -3,6 +3,8 @@ package dev.waypost.store;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
+import dev.waypost.model.Hindrance;
+import dev.waypost.model.Rules;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
@@ -13,15 +15,17 @@ import java.util.function.BooleanSupplier;
 /// same fields. One instance serves one thread.
 ///
 /// ```
-/// run   = 1 bit, the last | 5 bits of rows - 1 | 6 bits, which fields it has | more | field*
+/// run   = 1 bit, the last | 5 bits of rows - 1 | 6 bits, which fields it has | more | exact | field*
 /// more  = only if those 6 bits show neither seq nor time: 5 bits, for seq, time, a column of
 ///         logged times, and the rows' event
+/// exact = only if that event is ClusterEvent.MORE: 2 bits, for the columns of their Hindrance
 /// field = 1 bit, counted in its round unit | column, as [ColumnCodec] writes it
 /// ```
 ///
 /// The `seq` is stored less the row's number, and the time of arrival as its lag behind the
 /// position's own whole second, so that both are mostly constant. Rows have a logged time and a
 /// catalog version if their run has `more`. With no column, the first is their time of arrival.
+/// Those of an `exact` run were judged by rules 4, and their lag is behind their own millisecond.
 final class TrackCodec {
   private static final int ROWS_BITS = 5;
   private static final int RUN_BITS = 1 + ROWS_BITS;
@@ -39,17 +43,23 @@ final class TrackCodec {
   private static final int LON = 8;
   private static final int VERSION = 9;
   private static final int LOGGED = 10;
-  private static final int COLUMNS = 11;
+  private static final int STOOD = 11;
+private static final int TERMS = 12;
+private static final int COLUMNS = 13;
   private static final int OPTIONAL = 6;
   private static final int ALWAYS = 1 << LAG | 1 << LAT | 1 << LON;
   private static final int ORDERED = 1 << SEQ | 1 << TIME;
   private static final int MORE_BITS = 3 + ClusterEvent.BITS;
+private static final int EXACT_BITS = 2;
+
+/// The columns that a run leaves out if all its rows have the usual value.
+private static final int SPARSE = 1 << LOGGED | 1 << STOOD | 1 << TERMS;
 
   /// A run's fields have a bit for each column, and above these its event.
   private static final int EVENT_SHIFT = COLUMNS;
 
   /// What senders often round each column to: seconds, metres, and six decimals of a degree.
-  private static final int[] ROUND_UNITS = {1, 1000, 1, 1, 10, 10, 1000, 10, 10, 1, 1000};
+  private static final int[] ROUND_UNITS = {1, 1000, 1, 1, 10, 10, 1000, 10, 10, 1, 1000, 1, 1};
 
   private final long startMillis;
   private final long[][] columns = new long[COLUMNS][RUN_ROWS];
@@ -73,8 +83,11 @@ final class TrackCodec {
     rows = 0;
   }
 
-  /// Adds a row to the track. Its entry's [Arrival] and catalog version give what it lacks.
-  void add(PositionCursor row, long arrival, long version) {
+  /// Adds a row to the track. Its entry's [Arrival], catalog version and hindrance give what it lacks.
+void add(PositionCursor row, long arrival, long version, Hindrance ofEntry) {
+Rules own = row.rules();
+boolean exact = own == null ? Arrival.isExact(arrival) : !own.isBeforeV4();
+Hindrance hindrance = own == null ? ofEntry : row.hindrance();
     long received =
         row.receivedAtMillis() == ABSENT ? Arrival.receivedMillis(arrival) : row.receivedAtMillis();
     long logged =
@@ -82,19 +95,21 @@ final class TrackCodec {
     int has =
         ALWAYS
             | (logged == ABSENT ? 0 : 1 << VERSION)
-            | row.event().ordinal() << EVENT_SHIFT
+            | (exact ? ClusterEvent.MORE : row.event().ordinal()) << EVENT_SHIFT
             | (row.seq() == ABSENT ? 0 : 1 << SEQ)
             | (row.timeMillis() == ABSENT ? 0 : 1 << TIME)
             | (row.epoch() == ABSENT ? 0 : 1 << EPOCH)
             | (row.floor() == ABSENT ? 0 : 1 << FLOOR)
             | (row.accuracyDm() == UNKNOWN ? 0 : 1 << ACCURACY)
             | (row.speedDmps() == UNKNOWN ? 0 : 1 << SPEED);
-    if (rows == RUN_ROWS || (rows > 0 && has != (fields & ~(1 << LOGGED)))) {
+    if (rows == RUN_ROWS || (rows > 0 && has != (fields & ~SPARSE))) {
       writeRun(false);
     }
     fields = (rows == 0 ? 0 : fields) | has;
     fields |= logged == ABSENT || logged == received ? 0 : 1 << LOGGED;
-    int at = rows++;
+    fields |= hindrance.stoodMillis() == 0 ? 0 : 1 << STOOD;
+fields |= hindrance.terms() == 0 ? 0 : 1 << TERMS;
+int at = rows++;
     columns[SEQ][at] = row.seq() - at;
     columns[TIME][at] = row.timeMillis();
     columns[EPOCH][at] = row.epoch();
@@ -104,7 +119,9 @@ final class TrackCodec {
     columns[LAG][at] = received - lagOrigin(row.timeMillis());
     columns[VERSION][at] = row.loggedAtMillis() == ABSENT ? version : row.catalogVersion();
     columns[LOGGED][at] = logged - startMillis;
-    columns[LAT][at] = row.latE7();
+    columns[STOOD][at] = hindrance.stoodMillis();
+columns[TERMS][at] = hindrance.terms();
+columns[LAT][at] = row.latE7();
     columns[LON][at] = row.lonE7();
   }
 
@@ -115,13 +132,16 @@ final class TrackCodec {
   }
 
   private void writeRun(boolean last) {
-    bits.reserve(2 + COLUMNS * (1 + ColumnCodec.mostPuts(rows)));
+    bits.reserve(3 + COLUMNS * (1 + ColumnCodec.mostPuts(rows)));
     boolean more = has(VERSION);
     int shown = fields & ((1 << OPTIONAL) - 1) & ~(more ? ORDERED : 0);
     bits.put((last ? 1 : 0) | (rows - 1) << 1 | shown << RUN_BITS, RUN_BITS + OPTIONAL);
     if (more) {
-      bits.put((fields & ORDERED) | (fields >>> LOGGED) << 2, MORE_BITS);
-    }
+      bits.put((fields & ORDERED) | (has(LOGGED) ? 4 : 0) | (fields >>> EVENT_SHIFT) << 3, MORE_BITS);
+}
+if (isExact()) {
+bits.put(fields >>> STOOD & ((1 << EXACT_BITS) - 1), EXACT_BITS);
+}
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {
         long[] values = columns[column];
@@ -174,7 +194,12 @@ final class TrackCodec {
             received);
         if (has(VERSION)) {
           long logged = has(LOGGED) ? startMillis + columns[LOGGED][i] : received;
-          out.markLogged(logged, columns[VERSION][i], ClusterEvent.of(fields >>> EVENT_SHIFT));
+          if (isExact()) {
+Hindrance hindrance = Hindrance.of(value(STOOD, i, 0), value(TERMS, i, 0));
+out.markLogged(logged, columns[VERSION][i], Rules.V4, hindrance);
+} else {
+out.markLogged(logged, columns[VERSION][i], ClusterEvent.of(fields >>> EVENT_SHIFT));
+}
         }
       }
       if (!goOn.getAsBoolean()) {
@@ -189,8 +214,9 @@ final class TrackCodec {
     fields = (int) in.take(OPTIONAL) | ALWAYS;
     if ((fields & ORDERED) == 0) {
       int more = (int) in.take(MORE_BITS);
-      fields |= 1 << VERSION | (more & ORDERED) | (more >>> 2) << LOGGED;
-    }
+      fields |= 1 << VERSION | (more & ORDERED) | (more >>> 2 & 1) << LOGGED | (more >>> 3) << EVENT_SHIFT;
+fields |= isExact() ? (int) in.take(EXACT_BITS) << STOOD : 0;
+}
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {
         long unit = in.take(1) != 0 ? ROUND_UNITS[column] : 1;
@@ -211,7 +237,11 @@ final class TrackCodec {
     return (fields & 1 << column) != 0;
   }
 
-  private long lagOrigin(long timeMillis) {
-    return timeMillis == ABSENT ? startMillis : timeMillis / 1000 * 1000;
-  }
+  private boolean isExact() {
+return fields >>> EVENT_SHIFT == ClusterEvent.MORE;
+}
+
+private long lagOrigin(long timeMillis) {
+return timeMillis == ABSENT ? startMillis : isExact() ? timeMillis : timeMillis / 1000 * 1000;
+}
 }

@@ -1,5 +1,7 @@
 package dev.waypost.store;
 
+import dev.waypost.model.Hindrance;
+import java.util.function.IntFunction;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -180,6 +182,7 @@ final class TrackSorter {
   /// Gives the codec these rows. Returns false, part way, if one is not of the device with `key`.
   private boolean code(long[] sorted, int from, int to, byte[] key) {
     codec.begin();
+IntFunction<Hindrance> hindrances = rows.hindrances.of(key);
     for (int i = from; i < to; i++) {
       int number = (int) sorted[i];
       byte[] block = rows.block(addresses[number]);
@@ -190,7 +193,8 @@ final class TrackSorter {
       if (!Arrays.equals(own, at, at + DeviceKey.length(own, at), key, 0, key.length)) {
         return false;
       }
-      codec.add(row, rows.arrival(batches[number]), rows.version(batches[number]));
+      int batch = batches[number];
+codec.add(row, rows.arrival(batch), rows.version(batch), hindrances.apply(batch));
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.waypost.cli.replay;
 
+import dev.waypost.model.Rules;
 import dev.waypost.engine.Replay;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.EditRules;
@@ -35,6 +36,7 @@ public final class EditHistory {
   private final Set<Long> redraws = new HashSet<>();
 
   private long lastArrivalMillis;
+private long upgradeMillis = Long.MAX_VALUE;
 
   public EditHistory(CatalogWriter catalog) {
     this.catalog = catalog;
@@ -94,11 +96,14 @@ public final class EditHistory {
       arrivals[i] = arrivalMillis(held.read(places[i]));
     }
     LongArrays.radixSort(arrivals, places);
+for (long place : places) {
+replay.waits().note(held.read(place));
+}
     for (int from = 0, to = 0; from < places.length; from = to) {
-      while (nextEditMillis() <= arrivals[from]) {
-        edit(replay, out);
-      }
-      for (long until = nextEditMillis(); to < places.length && arrivals[to] < until; ) {
+      while (nextMillis() <= arrivals[from]) {
+makeNext(replay, out);
+}
+      for (long until = nextMillis(); to < places.length && arrivals[to] < until; ) {
         to++;
       }
       held.play(
@@ -111,6 +116,24 @@ public final class EditHistory {
           });
     }
     while (!edits.isEmpty()) {
+makeNext(replay, out);
+}
+  }
+
+  /// Has the rules of release 0.2.0 begin at a time.
+  public void upgradeAt(long millis) {
+    upgradeMillis = millis;
+  }
+
+  private long nextMillis() {
+    return Math.min(upgradeMillis, nextEditMillis());
+  }
+
+  private void makeNext(Replay replay, AlertWriter out) {
+    if (upgradeMillis < nextEditMillis()) {
+      upgradeMillis = Long.MAX_VALUE;
+      replay.moveOnTo(Rules.V2, out);
+    } else {
       edit(replay, out);
     }
   }

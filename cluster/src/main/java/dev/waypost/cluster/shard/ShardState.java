@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.model.Hindrance;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.storage.Spill;
@@ -78,7 +79,8 @@ public final class ShardState {
   private final Spill spill;
   private final ShardHistory history;
   private final NavigableMap<String, byte[]> notes;
-  private final PositionBatch positions = new PositionBatch();
+  private final Hindrances hindrances;
+private final PositionBatch positions = new PositionBatch();
   private final AlertWriter alerts = new AlertWriter();
   private volatile @Nullable ShardEngine engine;
   private volatile Ledger ledger;
@@ -90,6 +92,7 @@ public final class ShardState {
     this.history = history;
     ledger = preamble.ledger();
     notes = new ConcurrentSkipListMap<>(preamble.notes());
+hindrances = new Hindrances(notes);
     history.alerts().setDropped(operator -> DroppedAlerts.newest(notes, operator));
   }
 
@@ -132,7 +135,8 @@ public final class ShardState {
     for (Command command : entry.commands()) {
       tick = command instanceof Command.Meter meter ? tick.within(meter.allowance()) : tick;
     }
-    engine.apply(tick, positions, alerts);
+    Map<String, Hindrance> hindered = entry.rules().isBeforeV4() ? null : hindrances.follow(ledger.stamp(), stamp, entry.waits(), engine.operatorsBehind());
+engine.apply(tick, positions, alerts);
     for (RuntimeException fault : engine.takeFaults()) {
       LOG.error("Shard {} failed to judge a position", ledger.slots(), fault);
     }
@@ -144,7 +148,7 @@ public final class ShardState {
         positions,
         alerts.array(),
         alerts.size(),
-        contextOf(entry, engine.takeReclassifications()));
+        contextOf(entry, hindered, engine.takeReclassifications()));
     boolean needsCheckpoint = false;
     for (Command command : entry.commands()) {
       switch (command) {
@@ -177,8 +181,7 @@ public final class ShardState {
     return next;
   }
 
-  private ShardHistory.@Nullable Context contextOf(
-      Entry entry, List<Reclassification> reclassified) {
+  private ShardHistory.@Nullable Context contextOf(Entry entry, @Nullable Map<String, Hindrance> hindered, List<Reclassification> reclassified) {
     if (entry.rules().isBeforeV3()) {
       return null;
     }
@@ -189,7 +192,7 @@ public final class ShardState {
       }
     }
     long version = entry.catalogVersion();
-    return new ShardHistory.Context(version, zones.editTimeMillis(version), reclassified, retired);
+    return new ShardHistory.Context(version, zones.editTimeMillis(version), reclassified, retired, hindered);
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.

@@ -194,7 +194,11 @@ public final class Meter {
     return queueing.isEmpty() ? List.of() : List.copyOf(queueing);
   }
 
-  /// Whether an operator had work left at the end of the last tick. For any thread.
+  public Set<String> behind() {
+return behind;
+}
+
+/// Whether an operator had work left at the end of the last tick. For any thread.
   public boolean isBehind(String operator) {
     return behind.contains(operator);
   }

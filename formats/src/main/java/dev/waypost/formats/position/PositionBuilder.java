@@ -5,6 +5,8 @@ import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.model.Hindrance;
+import dev.waypost.model.Rules;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.Hemispheres;
 import dev.waypost.formats.value.Numbers;
@@ -59,7 +61,8 @@ public final class PositionBuilder {
 
   private String operatorSource = "the field \"operator\"";
   private long untimedRows;
-  private boolean replaying;
+  private long untilMillis = ABSENT;
+private boolean replaying;
   private boolean exactId;
 
   /// A receiver's port that the row gives as its device. Any other name for the device outranks it.
@@ -182,7 +185,11 @@ public final class PositionBuilder {
     return untimedRows;
   }
 
-  /// See [PositionReader#forReplay].
+  long untilMillis() {
+return untilMillis;
+}
+
+/// See [PositionReader#forReplay].
   void forReplay() {
     replaying = true;
   }
@@ -210,7 +217,10 @@ public final class PositionBuilder {
     writeKey();
     long loggedMillis = replaying ? millis(PositionField.CLUSTER_TIME) : ABSENT;
     ClusterEvent event = loggedMillis == ABSENT ? ClusterEvent.NONE : event();
-    if (event == ClusterEvent.RETIRED) {
+    if (replaying && hasValue(PositionField.CLUSTER_UNTIL)) {
+untilMillis = millis(PositionField.CLUSTER_UNTIL);
+}
+if (event == ClusterEvent.RETIRED) {
       out.addRetirement(key.array(), loggedMillis, 0);
       return;
     }
@@ -221,7 +231,9 @@ public final class PositionBuilder {
       return;
     }
     long timeMillis = timeMillis();
-    boolean invalid = isInvalid();
+    Rules rules = loggedMillis == ABSENT ? Rules.V3 : rules();
+Hindrance hindrance = loggedMillis == ABSENT ? Hindrance.NONE : hindrance();
+boolean invalid = isInvalid();
     // A receiver with no fix may leave its place out. The row still fills its place in the
     // sequence.
     boolean placeless = invalid && !hasValue(PositionField.LAT) && !hasValue(PositionField.LON);
@@ -238,9 +250,22 @@ public final class PositionBuilder {
         count(PositionField.FLOOR),
         loggedMillis != ABSENT ? loggedMillis : millis(PositionField.RECEIVED_AT));
     if (loggedMillis != ABSENT) {
-      out.markLogged(loggedMillis, 0, ClusterEvent.NONE);
+      out.markLogged(loggedMillis, 0, rules, hindrance);
     }
     untimedRows += timeMillis == ABSENT && !hasValue(PositionField.RECEIVED_AT) ? 1 : 0;
+  }
+
+  /// Release 0.3.0 exported a `cluster_time` and no rules.
+  private Rules rules() {
+    long number = count(PositionField.CLUSTER_RULES);
+    return number == ABSENT ? Rules.V3 : Rules.of(number);
+  }
+
+  private Hindrance hindrance() {
+    return new Hindrance(
+        Math.max(0, count(PositionField.CLUSTER_STOOD_MS)),
+        Math.max(0, count(PositionField.CLUSTER_LEAD_MS)),
+        hasValue(PositionField.CLUSTER_REFUSING));
   }
 
   private boolean isInvalid() {

@@ -3,6 +3,9 @@ package dev.waypost.formats.position;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
+import dev.waypost.model.Hindrance;
+import dev.waypost.model.Rules;
+import org.jspecify.annotations.Nullable;
 import dev.waypost.formats.text.CsvWriter;
 import dev.waypost.formats.value.Times;
 import dev.waypost.model.ClusterEvent;
@@ -18,22 +21,25 @@ public final class PositionCsvWriter implements Flushable {
   private static final String HEADER =
       "operator,device,seq,time,epoch,lat,lon,accuracy_m,speed_mps,floor,received_at";
 
-  /// From `epoch` to `floor`.
+  private static final String HISTORY_HEADER = ",cluster_time,cluster_event,cluster_rules,cluster_stood_ms,cluster_lead_ms,cluster_refusing,cluster_until";
+
+/// From `epoch` to `floor`.
   private static final int COLUMNS_BETWEEN_TIMES = 6;
 
   private final CsvWriter csv;
   private final boolean history;
+private long untilMillis = ABSENT;
 
   /// Writes the header.
   public PositionCsvWriter(OutputStream out) throws IOException {
     this(out, false);
   }
 
-  /// @param history whether to add what `replay` needs: `cluster_time` and `cluster_event`
+  /// @param history whether to add the columns that `replay` needs
   public PositionCsvWriter(OutputStream out, boolean history) throws IOException {
     this.history = history;
     csv = new CsvWriter(out);
-    csv.plain(history ? HEADER + ",cluster_time,cluster_event" : HEADER).endRow();
+    csv.plain(history ? HEADER + HISTORY_HEADER : HEADER).endRow();
   }
 
   /// Whether a header is one that this class writes.
@@ -41,7 +47,12 @@ public final class PositionCsvWriter implements Flushable {
     return String.join(",", header).startsWith(HEADER);
   }
 
-  public void write(PositionCursor row, long clusterMillis) throws IOException {
+  /// Has the next row say that all the rows up to this time are there.
+public void setCompleteUntil(long millis) {
+untilMillis = millis;
+}
+
+public void write(PositionCursor row, long clusterMillis) throws IOException {
     if (row.event() == ClusterEvent.NONE) {
       writeFields(row.toPosition());
     } else {
@@ -53,18 +64,24 @@ public final class PositionCsvWriter implements Flushable {
       }
       time(timed ? row.receivedAtMillis() : ABSENT);
     }
-    endRow(clusterMillis, row.event().label());
+    endRow(clusterMillis, row.event(), row.rules(), row.hindrance());
   }
 
   public void write(Position position) throws IOException {
     writeFields(position);
-    endRow(ABSENT, "");
+    endRow(ABSENT, ClusterEvent.NONE, null, Hindrance.NONE);
   }
 
-  private void endRow(long loggedAtMillis, String event) throws IOException {
+  private void endRow(long loggedAtMillis, ClusterEvent event, @Nullable Rules rules, Hindrance hindrance) throws IOException {
     if (history) {
       time(loggedAtMillis);
-      csv.plain(event);
+      csv.plain(event.label());
+      count(rules == null || event != ClusterEvent.NONE ? ABSENT : rules.number());
+      count(hindrance.stoodMillis() == 0 ? ABSENT : hindrance.stoodMillis());
+      count(hindrance.leadMillis() == 0 ? ABSENT : hindrance.leadMillis());
+      csv.plain(hindrance.refusing() ? "true" : "");
+      time(untilMillis);
+      untilMillis = ABSENT;
     }
     csv.endRow();
   }

@@ -39,7 +39,12 @@ public enum PositionField implements FieldNames.Field {
   RECEIVED_AT("receivedat servertime"),
   /// What a cluster's export tells `replay`.
   CLUSTER_TIME("clustertime"),
-  CLUSTER_EVENT("clusterevent");
+  CLUSTER_EVENT("clusterevent"),
+CLUSTER_RULES("clusterrules"),
+CLUSTER_STOOD_MS("clusterstoodms"),
+CLUSTER_LEAD_MS("clusterleadms"),
+CLUSTER_REFUSING("clusterrefusing"),
+CLUSTER_UNTIL("clusteruntil");
 
   static final Set<String> VAGUE_DEVICE_NAMES =
       Set.of("unit", "tracker", "registration", "devicename", "vehiclename");

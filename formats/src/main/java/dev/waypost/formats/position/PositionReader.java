@@ -113,7 +113,12 @@ public final class PositionReader implements Closeable {
     return rows instanceof CsvRows csv && csv.hasClusterTimes();
   }
 
-  /// Whether the input holds nothing at all, not even a header.
+  /// The `cluster_until` of an export that is read [#forReplay], or absent.
+public long clusterUntilMillis() {
+return row.untilMillis();
+}
+
+/// Whether the input holds nothing at all, not even a header.
   public boolean isEmpty() {
     return empty;
   }

@@ -74,7 +74,10 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
         return;
       }
       var csv = new PositionCsvWriter(pager.paced(call.export(CSV, stagingFolder)), history);
-      var times = new ClusterTimes(edits.catalog().zones());
+      if (call.param("to") == null && call.param("limit") == null && call.param("cursor") == null) {
+csv.setCompleteUntil(System.currentTimeMillis());
+}
+var times = new ClusterTimes(edits.catalog().zones());
       writeAll(
           call,
           pager,

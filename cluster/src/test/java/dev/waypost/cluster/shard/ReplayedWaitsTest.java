@@ -1,0 +1,220 @@
+package dev.waypost.cluster.shard;
+
+import static dev.waypost.model.Position.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Replay;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Delay;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.Hindrance;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Rules;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertPlace;
+import dev.waypost.store.PositionArchive;
+import dev.waypost.store.SegmentFolder;
+import dev.waypost.store.Selection;
+import dev.waypost.store.ShardHistory;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A replay of what a shard saved waits for gaps as that shard did. The truck's only positions
+/// inside the zone are the ones that come after a later one.
+class ReplayedWaitsTest {
+  private static final String OPERATOR = "acme";
+  private static final double IN = 50;
+  private static final double OUT = 50.002;
+
+  @TempDir Path folder;
+  private final CatalogWriter zones = CatalogWriter.inMemory();
+  private ShardState shard;
+  private long nowMillis = 1_800_000_000_900L;
+  private long nextSeq = 1;
+
+  @BeforeEach
+  void driveOutside() throws IOException {
+    zones.configure(new OperatorSettings(OPERATOR, true));
+    zones.edit(0, List.of(Zone.of(OPERATOR, "A", Shape.circle(10, IN, 100))));
+    open(ShardState.empty(SlotRange.ALL, zones.catalog()));
+    IntStream.range(0, 8).forEach(_ -> arrive(take(OUT, 1)));
+  }
+
+  @Test
+  void aGapThatIsFilledJustInTime() throws IOException {
+    List<Position> overtaken = overtake(1);
+    pass(2_990);
+    arrive(overtaken);
+    assertReplayedAlike(2);
+  }
+
+  @Test
+  void andOneThatJustIsNot() throws IOException {
+    nowMillis += 150;
+    List<Position> overtaken = overtake(1);
+    pass(3_010);
+    arrive(overtaken);
+    assertThat(replayed()).isEqualTo(logged()).allMatch(alert -> alert.has(Alert.LATE));
+  }
+
+  @Test
+  void oneWhoseWaitStoodInAFailoverWithACutAndRestarts() throws IOException {
+    List<Position> overtaken = overtake(1);
+    shard.history().cut();
+    open(shard.capture());
+    log(40_000, calm(2_000), List.of());
+    open(shard.capture());
+    arrive(overtaken);
+    open(shard.capture());
+    assertReplayedAlike(2);
+  }
+
+  @Test
+  void oneWhoseOperatorWasHeldUp() throws IOException {
+    List<Position> overtaken = overtake(1);
+    log(10_000, delayed(10_000, new Delay(9_000, 9_000, 0)), List.of());
+    arrive(overtaken);
+    assertReplayedAlike(2);
+  }
+
+  @Test
+  void oneThatOpenedWhileItsSenderWasBehind() throws IOException {
+    List<Position> overtaken = take(IN, 1);
+    log(0, delayed(0, new Delay(0, 4_000, 4_000)), take(OUT, 1));
+    pass(6_000);
+    arrive(overtaken);
+    assertReplayedAlike(2);
+  }
+
+  @Test
+  void anOutageWhoseBacklogWasRefused() throws IOException {
+    List<Position> backlog = overtake(20);
+    for (int i = 0; i < 20; i++) {
+      log(5_000, new WaitTime(5_000, Map.of(), Set.of(OPERATOR)), List.of(next(OUT, 5_000)));
+    }
+    pass(50_000);
+    arrive(backlog);
+    assertReplayedAlike(2);
+  }
+
+  @Test
+  void aPositionWithNoTimeIsDatedAlike() throws IOException {
+    pass(5_000);
+    arrive(List.of(Position.of(OPERATOR, "truck", nextSeq, ABSENT, IN, 10)));
+    assertReplayedAlike(1);
+  }
+
+  @Test
+  void aCalmSpellLeavesNothingToSave() throws IOException {
+    log(40_000, calm(0), List.of());
+    arrive(take(OUT, 1));
+    pass(20 * 60_000);
+    arrive(take(OUT, 1));
+
+    var row = PositionCursor.over(saved());
+    assertThat(IntStream.range(0, 10).mapToObj(_ -> row.next() ? row.hindrance() : Hindrance.NONE))
+        .endsWith(Hindrance.NONE, new Hindrance(40_000, 0, false), Hindrance.NONE);
+    assertThat(shard.notes()).isEmpty();
+  }
+
+  private List<Position> overtake(int count) {
+    List<Position> inside = take(IN, count);
+    arrive(take(OUT, 1));
+    return inside;
+  }
+
+  /// Positions that the truck takes, 5 s apart, and does not send.
+  private List<Position> take(double lat, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            _ -> {
+              pass(5_000);
+              return next(lat, 0);
+            })
+        .toList();
+  }
+
+  private Position next(double lat, long inMillis) {
+    return Position.of(OPERATOR, "truck", nextSeq++, nowMillis + inMillis, lat, 10);
+  }
+
+  private static WaitTime calm(long elapsedMillis) {
+    return new WaitTime(elapsedMillis, Map.of(), Set.of());
+  }
+
+  private static WaitTime delayed(long elapsedMillis, Delay delay) {
+    return new WaitTime(elapsedMillis, Map.of(OPERATOR, delay), Set.of());
+  }
+
+  private void pass(long millis) {
+    log(millis, calm(millis), List.of());
+  }
+
+  private void arrive(List<Position> positions) {
+    log(0, calm(0), positions);
+  }
+
+  private void log(long afterMillis, WaitTime waits, List<Position> positions) {
+    nowMillis += afterMillis;
+    var rows = new PositionWriter();
+    positions.forEach(rows::add);
+    long version = zones.catalog().version();
+    var entry = new Entry(1, 0, SlotRange.ALL, nowMillis * 1000, version, waits, Tick.Portion.UNMETERED, List.of(), Rules.CURRENT);
+    var _ = shard.apply(entry, new ByteReader(rows.toByteArray()));
+  }
+
+  private void open(ShardState.Image image) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    image.writeTo(bytes);
+    var in = new ByteArrayInputStream(bytes.toByteArray());
+    Preamble preamble = Preamble.readFrom(in);
+    ShardHistory history =
+        ShardHistory.open(new SegmentFolder(folder), SlotRange.ALL, preamble.manifest(), Runnable::run);
+    shard = new ShardState(preamble, history, zones.catalog(), Spill.HEAP);
+    shard.loadEngine(in);
+  }
+
+  private void assertReplayedAlike(int alerts) throws IOException {
+    assertThat(logged()).hasSize(alerts).noneMatch(alert -> alert.has(Alert.LATE));
+    assertThat(replayed()).isEqualTo(logged());
+  }
+
+  private List<Alert> logged() throws IOException {
+    return AlertCursor.over(shard.history().alerts().read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100).groups()).drain();
+  }
+
+  private byte[] saved() throws IOException {
+    return shard.history().positions().read(Selection.of(OPERATOR), SlotRange.ALL, PositionArchive.Place.START, 1_000).rows();
+  }
+
+  private List<Alert> replayed() throws IOException {
+    byte[] rows = saved();
+    Replay replay = new Replay(zones.catalog());
+    for (var row = PositionCursor.over(rows); row.next(); ) {
+      replay.waits().note(row);
+    }
+    AlertWriter out = new AlertWriter();
+    replay.add(rows, 0, rows.length, out);
+    replay.finish(out);
+    return out.cursor().drain();
+  }
+}

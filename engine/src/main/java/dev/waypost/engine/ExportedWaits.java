@@ -1,0 +1,121 @@
+package dev.waypost.engine;
+
+import dev.waypost.engine.tick.Delay;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.model.Hindrance;
+import dev.waypost.model.PositionCursor;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/// The delays of a cluster, as the [Hindrance]s of its exported rows show them. A [Replay] has one
+/// clock for all of an operator's devices, which stands for as long as any of their shards' did. So
+/// it never gives up a wait before the cluster did.
+public final class ExportedWaits {
+  /// A device's last row so far.
+  private static final class Last {
+    long millis;
+    long stoodMillis;
+  }
+
+  private final Long2ObjectMap<Last> lasts = new Long2ObjectOpenHashMap<>();
+
+  /// By operator, the spells in which its waits stand: from when, until when. None overlap.
+  private final Map<String, NavigableMap<Long, Long>> spells = new HashMap<>();
+
+  /// By their start, the operators of those spells.
+  private final NavigableMap<Long, List<String>> starts = new TreeMap<>();
+
+  /// By time and operator, the leads and refusals.
+  private final Map<Long, Map<String, Hindrance>> terms = new HashMap<>();
+
+  /// The operators whose spell may go on after the last tick.
+  private final Set<String> standing = new HashSet<>();
+
+  /// Takes every row in order of its logged time, before any is replayed.
+  public void note(PositionCursor row) {
+    var rules = row.rules();
+    if (rules == null || rules.isBeforeV4()) {
+      return;
+    }
+    long millis = row.loggedAtMillis();
+    Hindrance hindrance = row.hindrance();
+    long stoodMillis = hindrance.stoodMillis();
+    Last last = lasts.get(row.keyHash());
+    if (last == null) {
+      last = new Last();
+      lasts.put(row.keyHash(), last);
+    } else if (stoodMillis != last.stoodMillis) {
+      long since = stoodMillis > last.stoodMillis ? stoodMillis - last.stoodMillis : stoodMillis;
+      stand(row.operator(), last.millis, millis, Math.min(since, millis - last.millis));
+    }
+    last.millis = millis;
+    last.stoodMillis = stoodMillis;
+    if (hindrance.terms() != 0) {
+      terms.computeIfAbsent(millis, _ -> new HashMap<>()).merge(row.operator(), hindrance, Hindrance::and);
+    }
+  }
+
+  /// Has an operator's waits stand for at least so long within a period, which ends after all
+  /// spells so far. What they lack of that is added as late as can be.
+  private void stand(String operator, long fromMillis, long toMillis, long millis) {
+    NavigableMap<Long, Long> own = spells.computeIfAbsent(operator, _ -> new TreeMap<>());
+    long lacking = millis - stoodWithin(own, fromMillis, toMillis);
+    if (lacking > 0) {
+      long start = toMillis - lacking;
+      while (!own.isEmpty() && own.lastEntry().getValue() >= start) {
+        var joined = own.pollLastEntry();
+        start -= joined.getValue() - joined.getKey();
+      }
+      own.put(start, toMillis);
+      starts.computeIfAbsent(start, _ -> new ArrayList<>()).add(operator);
+    }
+  }
+
+  private static long stoodWithin(NavigableMap<Long, Long> spells, long fromMillis, long toMillis) {
+    long millis = 0;
+    for (var spell : spells.headMap(toMillis, false).descendingMap().entrySet()) {
+      if (spell.getValue() <= fromMillis) {
+        break;
+      }
+      millis += Math.min(toMillis, spell.getValue()) - Math.max(fromMillis, spell.getKey());
+    }
+    return millis;
+  }
+
+  /// The next tick, with its delays.
+  Tick tick(long wallMillis, long elapsedMillis, long catalogVersion) {
+    while (!starts.isEmpty() && starts.firstKey() < wallMillis) {
+      standing.addAll(starts.pollFirstEntry().getValue());
+    }
+    Map<String, Hindrance> now = terms.getOrDefault(wallMillis, Map.of());
+    if (standing.isEmpty() && now.isEmpty()) {
+      return Tick.of(wallMillis, elapsedMillis, catalogVersion);
+    }
+    Map<String, Delay> delays = new HashMap<>();
+    Set<String> refused = new HashSet<>();
+    Set<String> concerned = new HashSet<>(standing);
+    concerned.addAll(now.keySet());
+    for (String operator : concerned) {
+      NavigableMap<Long, Long> own = spells.getOrDefault(operator, new TreeMap<>());
+      Hindrance hindrance = now.getOrDefault(operator, Hindrance.NONE);
+      long stoodMillis = stoodWithin(own, wallMillis - elapsedMillis, wallMillis);
+      delays.put(operator, new Delay(stoodMillis, hindrance.leadMillis(), hindrance.leadMillis()));
+      if (hindrance.refusing()) {
+        refused.add(operator);
+      }
+      var spell = own.lowerEntry(wallMillis);
+      if (spell == null || spell.getValue() <= wallMillis) {
+        standing.remove(operator);
+      }
+    }
+    return new Tick(wallMillis, elapsedMillis, catalogVersion, delays, refused, Tick.Portion.UNMETERED);
+  }
+}
