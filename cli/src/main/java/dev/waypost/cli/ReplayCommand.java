@@ -49,7 +49,10 @@ final class ReplayCommand implements Callable<Integer> {
   /// Zones with no `effective_at` were there before the first position.
   private static final long EDIT_TIME_MILLIS = 0;
 
-  private static final List<Counter> REPORTED =
+  /// The clock of a shard's waits can be a little ahead of the times that it logs.
+private static final long CLOCK_SLACK_MILLIS = 100;
+
+private static final List<Counter> REPORTED =
       List.of(Counter.DUPLICATES, Counter.LATE, Counter.UNUSABLE, Counter.WILD, Counter.GLITCHES);
 
   @Option(
@@ -173,8 +176,8 @@ final class ReplayCommand implements Callable<Integer> {
       } else {
         new FileOrder(held).play(judge);
       }
-      if (reader.clusterUntilMillis() != Position.ABSENT) {
-replay.advanceTo(reader.clusterUntilMillis(), alerts);
+      if (reader.lastPresumedMillis() != Position.ABSENT) {
+replay.advanceTo(reader.lastPresumedMillis() + CLOCK_SLACK_MILLIS, alerts);
 }
 replay.finish(alerts);
       drain.run();

@@ -116,12 +116,13 @@ class WarsawIT {
       String[] f = row.split(",", -1);
       missing.add(String.join(",", "ztm", f[0], f[1], f[2], "", e7(f[3]), e7(f[4]), "", "", ""));
     }
-    // The cluster adds the last three columns.
+    // The cluster adds the columns after the tenth.
     Set<String> printed =
         saved
             .lines()
             .skip(1)
-            .map(row -> row.replaceFirst("(,[^,]*){3}$", ""))
+            
+.map(row -> String.join(",", List.of(row.split(",", -1)).subList(0, 10)))
             .collect(Collectors.toSet());
     missing.removeAll(printed);
     assertThat(missing.stream().limit(5)).as("of %d rows not returned", missing.size()).isEmpty();

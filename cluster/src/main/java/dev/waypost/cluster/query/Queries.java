@@ -68,13 +68,15 @@ public final class Queries {
 
   private final Scatter scatter;
   private final Completeness completeness;
+private final Presumptions presumptions;
 
   /// There is one on each node, since it also answers the others.
   public Queries(Shards shards, Shares shares, Control control) {
     scatter = new Scatter(shards, Duration.ofSeconds(10));
     completeness = new Completeness(scatter, () -> !Level.isBeforeV4(control.view()));
     ReadTurns turns = shares.turns();
-    var visits = new VisitSteps(shares.memory());
+    presumptions = new Presumptions(scatter, turns, () -> !Level.isBeforeV4(control.view()));
+var visits = new VisitSteps(shares.memory());
     Function<Walk.Question, String> walker = question -> question.selection().operator();
     scatter.serve(PositionSteps.METHOD, turns, walker, PositionSteps::answer);
     scatter.serve(VisitSteps.ALL, turns, walker, visits::all);
@@ -128,7 +130,11 @@ public final class Queries {
     return joined(Walk.page(scatter, VisitSteps.ALL, Tokens.VISITS, selection, cursor, limit));
   }
 
-  public Completeness completeness() {
+  public Presumptions presumptions() {
+return presumptions;
+}
+
+public Completeness completeness() {
     return completeness;
   }
 

@@ -61,7 +61,7 @@ public final class PositionBuilder {
 
   private String operatorSource = "the field \"operator\"";
   private long untimedRows;
-  private long untilMillis = ABSENT;
+  private long presumedMillis = ABSENT;
 private boolean replaying;
   private boolean exactId;
 
@@ -185,8 +185,8 @@ private boolean replaying;
     return untimedRows;
   }
 
-  long untilMillis() {
-return untilMillis;
+  long presumedMillis() {
+return presumedMillis;
 }
 
 /// See [PositionReader#forReplay].
@@ -194,8 +194,12 @@ return untilMillis;
     replaying = true;
   }
 
-  /// Whether the row is one that only `replay` has a use for.
+  /// Whether the row is one that only `replay` has a use for, or that only gives [#presumedMillis].
   boolean isPassedOver() {
+    if (has(PositionField.CLUSTER_EVENT) && text(PositionField.CLUSTER_EVENT).isIgnoringCase(PositionCsvWriter.PRESUMED)) {
+      presumedMillis = replaying ? Math.max(presumedMillis, millis(PositionField.CLUSTER_TIME)) : ABSENT;
+      return true;
+    }
     return !replaying && event() != ClusterEvent.NONE;
   }
 
@@ -217,9 +221,7 @@ return untilMillis;
     writeKey();
     long loggedMillis = replaying ? millis(PositionField.CLUSTER_TIME) : ABSENT;
     ClusterEvent event = loggedMillis == ABSENT ? ClusterEvent.NONE : event();
-    if (replaying && hasValue(PositionField.CLUSTER_UNTIL)) {
-untilMillis = millis(PositionField.CLUSTER_UNTIL);
-}
+    
 if (event == ClusterEvent.RETIRED) {
       out.addRetirement(key.array(), loggedMillis, 0);
       return;

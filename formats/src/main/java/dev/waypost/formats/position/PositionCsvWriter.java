@@ -21,14 +21,17 @@ public final class PositionCsvWriter implements Flushable {
   private static final String HEADER =
       "operator,device,seq,time,epoch,lat,lon,accuracy_m,speed_mps,floor,received_at";
 
-  private static final String HISTORY_HEADER = ",cluster_time,cluster_event,cluster_rules,cluster_stood_ms,cluster_lead_ms,cluster_refusing,cluster_until";
+  private static final String HISTORY_HEADER = ",cluster_time,cluster_event,cluster_rules,cluster_stood_ms,cluster_lead_ms,cluster_refusing";
+
+/// The `cluster_event` of the row that [#writePresumed] writes.
+static final String PRESUMED = "presumed";
 
 /// From `epoch` to `floor`.
   private static final int COLUMNS_BETWEEN_TIMES = 6;
 
   private final CsvWriter csv;
   private final boolean history;
-private long untilMillis = ABSENT;
+
 
   /// Writes the header.
   public PositionCsvWriter(OutputStream out) throws IOException {
@@ -47,41 +50,45 @@ private long untilMillis = ABSENT;
     return String.join(",", header).startsWith(HEADER);
   }
 
-  /// Has the next row say that all the rows up to this time are there.
-public void setCompleteUntil(long millis) {
-untilMillis = millis;
-}
+  /// Writes a row that says when an alert was presumed for a device.
+  public void writePresumed(String operator, String device, long millis) throws IOException {
+    writePlaceless(operator, device, ABSENT, ABSENT);
+    endRow(millis, PRESUMED, null, Hindrance.NONE);
+  }
 
 public void write(PositionCursor row, long clusterMillis) throws IOException {
     if (row.event() == ClusterEvent.NONE) {
       writeFields(row.toPosition());
     } else {
       boolean timed = row.event() == ClusterEvent.RECLASSIFIED;
-      csv.text(row.operator()).text(row.device()).plain("");
-      time(timed ? row.timeMillis() : ABSENT);
-      for (int i = 0; i < COLUMNS_BETWEEN_TIMES; i++) {
-        csv.plain("");
-      }
-      time(timed ? row.receivedAtMillis() : ABSENT);
+      writePlaceless(row.operator(), row.device(), timed ? row.timeMillis() : ABSENT, timed ? row.receivedAtMillis() : ABSENT);
+}
+    endRow(clusterMillis, row.event().label(), row.rules(), row.hindrance());
+  }
+
+  private void writePlaceless(String operator, String device, long timeMillis, long receivedAtMillis) {
+    csv.text(operator).text(device).plain("");
+    time(timeMillis);
+    for (int i = 0; i < COLUMNS_BETWEEN_TIMES; i++) {
+      csv.plain("");
     }
-    endRow(clusterMillis, row.event(), row.rules(), row.hindrance());
+    time(receivedAtMillis);
   }
 
   public void write(Position position) throws IOException {
     writeFields(position);
-    endRow(ABSENT, ClusterEvent.NONE, null, Hindrance.NONE);
+    endRow(ABSENT, "", null, Hindrance.NONE);
   }
 
-  private void endRow(long loggedAtMillis, ClusterEvent event, @Nullable Rules rules, Hindrance hindrance) throws IOException {
+  private void endRow(long loggedAtMillis, String event, @Nullable Rules rules, Hindrance hindrance) throws IOException {
     if (history) {
       time(loggedAtMillis);
-      csv.plain(event.label());
-      count(rules == null || event != ClusterEvent.NONE ? ABSENT : rules.number());
+      csv.plain(event);
+      count(rules == null || !event.isEmpty() ? ABSENT : rules.number());
       count(hindrance.stoodMillis() == 0 ? ABSENT : hindrance.stoodMillis());
       count(hindrance.leadMillis() == 0 ? ABSENT : hindrance.leadMillis());
       csv.plain(hindrance.refusing() ? "true" : "");
-      time(untilMillis);
-      untilMillis = ABSENT;
+      
     }
     csv.endRow();
   }

@@ -43,8 +43,7 @@ public enum PositionField implements FieldNames.Field {
 CLUSTER_RULES("clusterrules"),
 CLUSTER_STOOD_MS("clusterstoodms"),
 CLUSTER_LEAD_MS("clusterleadms"),
-CLUSTER_REFUSING("clusterrefusing"),
-CLUSTER_UNTIL("clusteruntil");
+CLUSTER_REFUSING("clusterrefusing");
 
   static final Set<String> VAGUE_DEVICE_NAMES =
       Set.of("unit", "tracker", "registration", "devicename", "vehiclename");

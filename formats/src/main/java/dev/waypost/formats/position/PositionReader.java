@@ -113,9 +113,9 @@ public final class PositionReader implements Closeable {
     return rows instanceof CsvRows csv && csv.hasClusterTimes();
   }
 
-  /// The `cluster_until` of an export that is read [#forReplay], or absent.
-public long clusterUntilMillis() {
-return row.untilMillis();
+  /// When the cluster last presumed an alert, if an export that was read [#forReplay] says so. Else absent.
+public long lastPresumedMillis() {
+return row.presumedMillis();
 }
 
 /// Whether the input holds nothing at all, not even a header.
@@ -157,10 +157,10 @@ return row.untilMillis();
       if (!rows.next(row, refused)) {
         return false;
       }
-      if (row.isPassedOver()) {
-        continue;
-      }
       try {
+if (row.isPassedOver()) {
+continue;
+}
         row.writeTo(out);
         return true;
       } catch (MalformedException e) {

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 final class ClusterTimes {
   private final ZoneCatalog zones;
   private String operator = "";
+private long latestMillis = Position.ABSENT;
 
   /// For a version, the first later one that may have edited that operator's zones.
   private final Long2LongMap nextEdits = new Long2LongOpenHashMap();
@@ -19,7 +20,22 @@ final class ClusterTimes {
     this.zones = zones;
   }
 
+  boolean hasLatest() {
+    return latestMillis != Position.ABSENT;
+  }
+
+  /// The latest time that [#millisOf] has given.
+  long latestMillis() {
+    return latestMillis;
+  }
+
   long millisOf(PositionCursor row) {
+    long millis = beforeUnknownEdits(row);
+    latestMillis = Math.max(latestMillis, millis);
+    return millis;
+  }
+
+  private long beforeUnknownEdits(PositionCursor row) {
     long logged = row.loggedAtMillis();
     long known = row.catalogVersion();
     if (logged == Position.ABSENT || !wasMadeBy(known + 1, logged)) {

@@ -4,6 +4,7 @@ import static dev.waypost.cluster.query.Queries.BYTES_PER_VISIT;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.query.Page;
@@ -74,9 +75,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
         return;
       }
       var csv = new PositionCsvWriter(pager.paced(call.export(CSV, stagingFolder)), history);
-      if (call.param("to") == null && call.param("limit") == null && call.param("cursor") == null) {
-csv.setCompleteUntil(System.currentTimeMillis());
-}
+      long startMillis = System.currentTimeMillis();
 var times = new ClusterTimes(edits.catalog().zones());
       writeAll(
           call,
@@ -86,6 +85,12 @@ var times = new ClusterTimes(edits.catalog().zones());
               csv.write(row, times.millisOf(row));
             }
           });
+      if (history && times.hasLatest() && Stream.of("to", "limit", "cursor").allMatch(name -> call.param(name) == null)) {
+        var last = queries.presumptions().last(selection.between(times.latestMillis() + 1, startMillis + 1));
+        if (last.isPresent()) {
+          csv.writePresumed(last.get().operator(), last.get().device(), last.get().millis());
+        }
+      }
       csv.flush();
     }
   }
