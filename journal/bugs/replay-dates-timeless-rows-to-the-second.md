@@ -1,4 +1,4 @@
-# Open: `replay` dates a position that has no `time` up to a second earlier than the cluster did
+# `replay` dates a position that has no `time` up to a second earlier than the cluster did
 - **Found by:** the tester of the operator's tools, a model.
 - **How it showed:** With `linger_s` 3, the cluster gave a stay of 4.41 s, and the replay of its export one of 5 s with a linger. Release 0.2.0 does the same.
 - **Cause:** The engine dates such a position by the millisecond of its log entry, and history keeps only the second.
@@ -6,3 +6,4 @@
 - **Wrong guesses:** None.
 - **Cost:** None.
 - **Test:** `ReplayedWaitsTest.aPositionWithNoTimeIsDatedAlike`, which is expected to fail.
+- **Since:** fixed in 0.4.0, as [told here](../what-an-export-tells-replay.md).

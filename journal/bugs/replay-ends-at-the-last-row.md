@@ -1,4 +1,4 @@
-# Open: `replay` lacks what the cluster presumed after an export's last row
+# `replay` lacks what the cluster presumed after an export's last row
 - **Found by:** the tester of the operator's tools, a model.
 - **How it showed:** Two parked trailers fell silent. The cluster presumed a linger for one, and an enter into a new zone for the other. The replay had neither, unless some other device had reported afterwards.
 - **Cause:** An export does not say when it was taken, so the replay's clock stops at its last row or edit.
@@ -6,3 +6,4 @@
 - **Wrong guesses:** None.
 - **Cost:** None.
 - **Test:** `ReplayedWaitsTest.whatIsPresumedAfterTheLastRowIsInTheReplay`, which is expected to fail.
+- **Since:** fixed in 0.4.0, as [told here](../what-an-export-tells-replay.md).

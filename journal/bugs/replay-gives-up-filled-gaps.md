@@ -1,4 +1,4 @@
-# Open: `replay` gives up gaps that the cluster filled
+# `replay` gives up gaps that the cluster filled
 - **Found by:** the tester of the operator's tools, a model.
 - **How it showed:** The only position inside a zone came 2.2 to 2.8 s after the next one, or after a restart of the node. The cluster logged the visit, and the replay of its exports had none.
 - **Cause:** A shard runs its waits in milliseconds, and stops them during its own delays. History keeps only the second in which a row was logged.
@@ -6,3 +6,4 @@
 - **Wrong guesses:** A second's grace in `replay` would fill the gaps that the cluster gave up after 3 to 4 s, and would not help after a failover. It was not built either.
 - **Cost:** None.
 - **Test:** Two tests of `ReplayedWaitsTest`, which are expected to fail.
+- **Since:** fixed in 0.4.0, as [told here](../what-an-export-tells-replay.md).

@@ -1,0 +1,38 @@
+# What an export must tell `replay`
+
+## The problem
+
+`replay` of a cluster's export should give the cluster's alerts. The archive kept arrivals to the second and nothing of the cluster's own delays, so `replay`
+gave up gaps that had been filled in a wait's last second or after a failover, and dated some alerts up to a second out. It also stopped at the last row.
+With a fourth set of rules it could not have told which had judged a row.
+
+## Options
+
+| Way | Verdict |
+|---|---|
+| A table of log entries in each segment | A row still has to name its entry, which takes several bits. Reading one device would mean decoding the whole table |
+| Rows for the entries that were held up | One slow sender would add 20 rows a second for each shard to an export |
+| Milliseconds only for rows that look odd | Every wait of the filter also ends by arrival, so any row can matter |
+| Let the engine see only tenths of a second | Waits could end early, to save disk |
+| An engine for each shard in `replay` | Exact, but an export has no shards, and alerts would no longer come in order of time |
+| **The millisecond for each row, and its operator's hindrance where it has one** | Chosen |
+
+Only the last was built. `experiments/ArrivalCost.java` codes 1.6 million rows of the workload `day`, whose entries vary by 40 ms. The machine was busy, so the
+times are rough.
+
+| | Bytes a row | Coding, ns a row |
+|---|---|---|
+| Whole seconds | 6.89 | 264 to 269 |
+| Milliseconds | 7.89 | 253 to 259 |
+| The same within 15 minutes of a stall | 8.19 | 290 |
+
+So exact replays cost a seventh more disk for positions. The way back to less is the table of entries.
+
+`replay` has one clock for each operator, which stands whenever any of its devices' shards stood. That is never shorter than a shard's own wait, which is what
+the promise needs. It can be longer: a position that just missed its wait on one shard, while another failed over, is in time in the replay.
+
+## The end of an export
+
+The first build put the export's own time in its first row. Then no two exports were alike, and a user could no longer compare one with that of a restored
+backup. A closing row in every export would have broken scripts that count lines. So there is a closing row only if the cluster presumed a linger or an
+edit after all the other rows, and it bears the time of that alert.
