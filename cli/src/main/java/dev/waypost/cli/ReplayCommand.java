@@ -1,7 +1,6 @@
 package dev.waypost.cli;
 
 import dev.waypost.catalog.UnsavedZones;
-import dev.waypost.model.Position;
 import dev.waypost.cli.replay.EditHistory;
 import dev.waypost.cli.replay.FileOrder;
 import dev.waypost.cli.replay.HeldRows;
@@ -19,8 +18,8 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.model.Rules;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -50,9 +49,9 @@ final class ReplayCommand implements Callable<Integer> {
   private static final long EDIT_TIME_MILLIS = 0;
 
   /// The clock of a shard's waits can be a little ahead of the times that it logs.
-private static final long CLOCK_SLACK_MILLIS = 100;
+  private static final long CLOCK_SLACK_MILLIS = 100;
 
-private static final List<Counter> REPORTED =
+  private static final List<Counter> REPORTED =
       List.of(Counter.DUPLICATES, Counter.LATE, Counter.UNUSABLE, Counter.WILD, Counter.GLITCHES);
 
   @Option(
@@ -78,7 +77,8 @@ private static final List<Counter> REPORTED =
   @Option(
       names = "--left-0.1.0",
       paramLabel = "TIME",
-      description = "For a cluster's export: when it was upgraded from release 0.1.0, whose rules judge the rows before.")
+      description =
+          "For a cluster's export: when it was upgraded from release 0.1.0, whose rules judge the rows before.")
   private @Nullable String leftFirstRelease;
 
   @Mixin private OperatorOption operator;
@@ -177,9 +177,9 @@ private static final List<Counter> REPORTED =
         new FileOrder(held).play(judge);
       }
       if (reader.lastPresumedMillis() != Position.ABSENT) {
-replay.advanceTo(reader.lastPresumedMillis() + CLOCK_SLACK_MILLIS, alerts);
-}
-replay.finish(alerts);
+        replay.advanceTo(reader.lastPresumedMillis() + CLOCK_SLACK_MILLIS, alerts);
+      }
+      replay.finish(alerts);
       drain.run();
       positionFlags.warnOfTimes(file, reader, "the greatest time so far, or 1970");
     }
@@ -191,7 +191,9 @@ replay.finish(alerts);
     if (exported) {
       replay.startIn(new LegacyEngine(catalog.catalog(), Spill.HEAP));
       history.upgradeAt(
-          leftFirstRelease == null ? Long.MIN_VALUE : times.times().boundMillis(leftFirstRelease, "--left-0.1.0"));
+          leftFirstRelease == null
+              ? Long.MIN_VALUE
+              : times.times().boundMillis(leftFirstRelease, "--left-0.1.0"));
     }
     return new ReadAhead(reader.forReplay());
   }

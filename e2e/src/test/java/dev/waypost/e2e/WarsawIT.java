@@ -121,8 +121,7 @@ class WarsawIT {
         saved
             .lines()
             .skip(1)
-            
-.map(row -> String.join(",", List.of(row.split(",", -1)).subList(0, 10)))
+            .map(row -> String.join(",", List.of(row.split(",", -1)).subList(0, 10)))
             .collect(Collectors.toSet());
     missing.removeAll(printed);
     assertThat(missing.stream().limit(5)).as("of %d rows not returned", missing.size()).isEmpty();

@@ -3,7 +3,6 @@ package dev.waypost.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.fleet.local.LocalCluster;
-import dev.waypost.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -164,7 +163,6 @@ class ZonesIT {
   }
 
   @Test
-  
   void soItDoesForSilentDevicesWhoseClocksAreBehind(@TempDir Path scratch) throws Exception {
     Shell shell = new Shell(scratch).use(cluster);
     shell.lines(

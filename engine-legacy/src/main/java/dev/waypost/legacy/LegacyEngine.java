@@ -1,7 +1,7 @@
 package dev.waypost.legacy;
 
-import java.util.Set;
 import static java.util.stream.Collectors.toSet;
+
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.query.Questions;
@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The engine of release 0.3.0, for entries that were logged under its rules or earlier ones. Its
@@ -90,12 +91,12 @@ public final class LegacyEngine implements ShardEngine {
   }
 
   @Override
-public Set<String> operatorsBehind() {
-return questions.operators().stream().filter(frozen::isBehind).collect(toSet());
-}
+  public Set<String> operatorsBehind() {
+    return questions.operators().stream().filter(frozen::isBehind).collect(toSet());
+  }
 
-@Override
-public Saved capture() {
+  @Override
+  public Saved capture() {
     return frozen.capture()::writeTo;
   }
 

@@ -1,6 +1,5 @@
 package dev.waypost.engine;
 
-import java.util.Set;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatchUp;
 import dev.waypost.engine.pipeline.Pipeline;
@@ -25,6 +24,7 @@ import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The engine of the current rules. [Pipeline] is the way into the code.
@@ -133,7 +133,7 @@ public final class Engine implements ShardEngine {
       int alerts = out.alerts();
       world.alerts = out;
       long version = world.catalog.versionAt(event.editMillis(), world.version);
-      pipeline.sweep.repeat(device, version, event.untilMillis());
+      pipeline.sweep.repeat(device, version, event);
       world.count(Counter.ALERTS, out.alerts() - alerts);
     }
   }
@@ -214,12 +214,12 @@ public final class Engine implements ShardEngine {
   }
 
   @Override
-public Set<String> operatorsBehind() {
-return world.meter.behind();
-}
+  public Set<String> operatorsBehind() {
+    return world.meter.behind();
+  }
 
-@Override
-public Queries queries() {
+  @Override
+  public Queries queries() {
     return queries;
   }
 }

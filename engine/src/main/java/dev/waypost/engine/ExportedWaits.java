@@ -59,7 +59,9 @@ public final class ExportedWaits {
     last.millis = millis;
     last.stoodMillis = stoodMillis;
     if (hindrance.terms() != 0) {
-      terms.computeIfAbsent(millis, _ -> new HashMap<>()).merge(row.operator(), hindrance, Hindrance::and);
+      terms
+          .computeIfAbsent(millis, _ -> new HashMap<>())
+          .merge(row.operator(), hindrance, Hindrance::and);
     }
   }
 
@@ -116,6 +118,7 @@ public final class ExportedWaits {
         standing.remove(operator);
       }
     }
-    return new Tick(wallMillis, elapsedMillis, catalogVersion, delays, refused, Tick.Portion.UNMETERED);
+    return new Tick(
+        wallMillis, elapsedMillis, catalogVersion, delays, refused, Tick.Portion.UNMETERED);
   }
 }

@@ -4,7 +4,6 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Counter;
-import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ClusterEvent;
@@ -25,7 +24,7 @@ public final class Replay {
   private final PositionCursor cursor = new PositionCursor();
   private final PositionBatch batch = new PositionBatch();
   private final ExportedWaits waits = new ExportedWaits();
-private final FileClock clock = new FileClock();
+  private final FileClock clock = new FileClock();
 
   /// A row that would move the clock far, and those after it.
   private final List<Position> ahead = new ArrayList<>();
@@ -101,7 +100,9 @@ private final FileClock clock = new FileClock();
       engine.retire(event.operator(), event.device());
     } else {
       byte[] key = DeviceKey.of(event.operator(), event.device());
-      engine.repeat(new Reclassification(key, event.receivedAtMillis(), event.timeMillis()), out);
+      engine.repeat(
+          new Reclassification(key, event.receivedAtMillis(), event.timeMillis(), event.floor()),
+          out);
     }
     advanceTo(millis, out);
   }

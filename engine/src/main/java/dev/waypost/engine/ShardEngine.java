@@ -1,6 +1,5 @@
 package dev.waypost.engine;
 
-import java.util.Set;
 import dev.waypost.engine.query.Questions;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
@@ -12,6 +11,7 @@ import dev.waypost.model.Rules;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Turns positions into alerts for one shard, or for one file.
@@ -92,7 +92,7 @@ public interface ShardEngine {
   boolean isBehind(String operator);
 
   /// All the operators that are behind.
-Set<String> operatorsBehind();
+  Set<String> operatorsBehind();
 
-Questions queries();
+  Questions queries();
 }

@@ -9,14 +9,15 @@ public enum ClusterEvent {
   NONE,
   RETIRED,
   /// The device was judged where it stood, by a [Reclassification]. The row's time and time of
-  /// arrival are that record's two times.
+  /// arrival are that record's two times, and its floor is the silence.
   RECLASSIFIED;
 
   public static final int BITS = 2;
-  /// In place of an event, says that more is known of a position: its rules and its [Hindrance].
-public static final int MORE = (1 << BITS) - 1;
 
-public static final List<ClusterEvent> ALL = List.of(values());
+  /// In place of an event, says that more is known of a position: its rules and its [Hindrance].
+  public static final int MORE = (1 << BITS) - 1;
+
+  public static final List<ClusterEvent> ALL = List.of(values());
 
   /// The one in the lowest [#BITS].
   public static ClusterEvent of(long bits) {

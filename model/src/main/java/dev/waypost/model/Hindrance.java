@@ -1,7 +1,7 @@
 package dev.waypost.model;
 
-/// How a shard had held up an operator's positions when it logged one of them. It is saved with
-/// the position, so that `replay` waits as long as the shard did.
+/// How a shard had held up an operator's positions when it logged one of them. It is saved with the
+/// position, so that `replay` waits as long as the shard did.
 ///
 /// @param stoodMillis how long that operator's waits had stood still, in all. It starts again at 0
 ///   after a calm spell that no wait outlasts

@@ -1,9 +1,9 @@
 package dev.waypost.model;
 
-import org.jspecify.annotations.Nullable;
-
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
+
+import org.jspecify.annotations.Nullable;
 
 /// Walks the rows that [PositionWriter] wrote, without allocating. The getters describe the row
 /// that [#next] last reached, in the units of [Position].
@@ -23,8 +23,8 @@ public final class PositionCursor {
   private long receivedAtMillis;
   private long logged;
   private long catalogVersion;
-private Rules rules = Rules.V3;
-private Hindrance hindrance = Hindrance.NONE;
+  private Rules rules = Rules.V3;
+  private Hindrance hindrance = Hindrance.NONE;
 
   public static PositionCursor over(byte[] rows) {
     return new PositionCursor().wrap(rows, 0, rows.length);
@@ -65,15 +65,15 @@ private Hindrance hindrance = Hindrance.NONE;
     logged = in.signed();
     catalogVersion = in.varint();
     boolean more = hasMore();
-rules = more ? Rules.of(in.varint()) : Rules.V3;
+    rules = more ? Rules.of(in.varint()) : Rules.V3;
     hindrance = more ? Hindrance.of(in.varint(), in.varint()) : Hindrance.NONE;
   }
 
   private boolean hasMore() {
-return (logged & ClusterEvent.MORE) == ClusterEvent.MORE;
-}
+    return (logged & ClusterEvent.MORE) == ClusterEvent.MORE;
+  }
 
-private boolean isLogged() {
+  private boolean isLogged() {
     return (flags & PositionRow.LOGGED_AT) != 0;
   }
 

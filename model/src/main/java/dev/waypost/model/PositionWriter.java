@@ -97,18 +97,18 @@ public final class PositionWriter {
 
   /// Adds a row that says when the device with this [DeviceKey] was retired.
   public void addRetirement(byte[] key, long millis, long catalogVersion) {
-    addPlaceless(key, millis, millis);
+    addPlaceless(key, millis, ABSENT, millis);
     markLogged(millis, catalogVersion, ClusterEvent.RETIRED);
   }
 
   /// Adds a row that says when a device was reclassified.
   public void addReclassification(Reclassification event, long millis, long catalogVersion) {
-    addPlaceless(event.key(), event.untilMillis(), event.editMillis());
+    addPlaceless(event.key(), event.untilMillis(), event.silentMillis(), event.editMillis());
     markLogged(millis, catalogVersion, ClusterEvent.RECLASSIFIED);
   }
 
-  private void addPlaceless(byte[] key, long timeMillis, long receivedAtMillis) {
-    add(key, 0, ABSENT, ABSENT, timeMillis, 0, 0, UNKNOWN, UNKNOWN, ABSENT, receivedAtMillis);
+  private void addPlaceless(byte[] key, long timeMillis, long floor, long receivedAtMillis) {
+    add(key, 0, ABSENT, ABSENT, timeMillis, 0, 0, UNKNOWN, UNKNOWN, floor, receivedAtMillis);
   }
 
   /// Copies the cursor's current row.

@@ -19,8 +19,8 @@ final class Arrival {
     return stamp / 1_000_000;
   }
 
-  /// The logged time is the time of arrival, but not before the last zone edit that the entry
-  /// knows of. So it orders rows among edits, and seldom takes any room.
+  /// The logged time is the time of arrival, but not before the last zone edit that the entry knows
+  /// of. So it orders rows among edits, and seldom takes any room.
   static long of(long stamp, long editMillis, boolean exact) {
     long arrival = of(stamp) | (exact ? (stamp / 1000 % 1000 + 1) << MILLI_SHIFT : 0);
     long millis = receivedMillis(arrival);
@@ -33,7 +33,8 @@ final class Arrival {
   }
 
   static long receivedMillis(long arrival) {
-    return (arrival & ((1L << SECOND_BITS) - 1)) * 1000 + Math.max(0, (arrival >>> MILLI_SHIFT) - 1);
+    return (arrival & ((1L << SECOND_BITS) - 1)) * 1000
+        + Math.max(0, (arrival >>> MILLI_SHIFT) - 1);
   }
 
   static long loggedMillis(long arrival) {

@@ -19,7 +19,8 @@ public record LastPresumed(String operator, String device, long millis) {
   private static final int MOST_RECORDS = 1_000_000;
 
   /// Among the alerts of the selection's devices that were logged in its period.
-  public static @Nullable LastPresumed in(AlertLog log, SlotRange slots, Selection selection) throws IOException {
+  public static @Nullable LastPresumed in(AlertLog log, SlotRange slots, Selection selection)
+      throws IOException {
     var search = new Search(slots, selection);
     var from = new AlertPlace(selection.fromMillis() * 1000, 0, 0);
     log.forEachPart(
@@ -33,7 +34,8 @@ public record LastPresumed(String operator, String device, long millis) {
 
   /// The other presumed alerts come from a wait for positions, which the end of a file ends too.
   private static boolean needsTime(Alert alert) {
-    return alert.has(Alert.PRESUMED) && (alert.has(Alert.ZONE_EDIT) || alert.type() == Alert.Type.LINGER);
+    return alert.has(Alert.PRESUMED)
+        && (alert.has(Alert.ZONE_EDIT) || alert.type() == Alert.Type.LINGER);
   }
 
   private static final class Search implements AlertRecords.Visitor {

@@ -1,7 +1,7 @@
 package dev.waypost.store;
 
-import dev.waypost.model.Hindrance;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -42,11 +42,11 @@ final class PositionHead implements Head {
   }
 
   /// Holds for the rows that are appended from now on.
-synchronized void setHindrances(Map<String, Hindrance> all) {
-log.setHindrances(all);
-}
+  synchronized void setHindrances(Map<String, Hindrance> all) {
+    log.setHindrances(all);
+  }
 
-/// For rows that hold their own times and version.
+  /// For rows that hold their own times and version.
   void append(PositionWriter rows) {
     if (rows.rows() > 0) {
       append(0, 0, new PositionBatch().decode(rows.array(), 0, rows.size()));

@@ -1,10 +1,10 @@
 package dev.waypost.store;
 
-import java.util.Map;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.LittleEndian;
 import dev.waypost.model.PositionBatch;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.IntConsumer;
 
 /// Rows of positions as they arrived, a batch at a time. One thread adds to it, under a lock that
@@ -34,7 +34,7 @@ final class RowLog {
 
   private final LongKeys longKeys = new LongKeys();
   private final HindranceLog hindrances = new HindranceLog();
-private byte[][] blocks = new byte[0][];
+  private byte[][] blocks = new byte[0][];
   private int[] batches = new int[16];
 
   /// The catalog version of each batch. In its header, it would change [#bytes].
@@ -52,11 +52,11 @@ private byte[][] blocks = new byte[0][];
   }
 
   /// Holds for the batches from the next on.
-void setHindrances(Map<String, Hindrance> all) {
-hindrances.add(batchCount, all);
-}
+  void setHindrances(Map<String, Hindrance> all) {
+    hindrances.add(batchCount, all);
+  }
 
-void add(long arrival, long version, PositionBatch arrived) {
+  void add(long arrival, long version, PositionBatch arrived) {
     int count = arrived.size();
     if (count == 0) {
       return;
@@ -124,7 +124,7 @@ void add(long arrival, long version, PositionBatch arrived) {
     private final byte[][] longKeys;
     private final int[] batches;
     private final long[] versions;
-final HindranceLog hindrances;
+    final HindranceLog hindrances;
     private final int batchCount;
     private final int rowCount;
 
@@ -132,13 +132,15 @@ final HindranceLog hindrances;
         byte[][] blocks,
         byte[][] longKeys,
         int[] batches,
-        long[] versions, HindranceLog hindrances, int batchCount,
+        long[] versions,
+        HindranceLog hindrances,
+        int batchCount,
         int rowCount) {
       this.blocks = blocks;
       this.longKeys = longKeys;
       this.batches = batches;
       this.versions = versions;
-this.hindrances = hindrances;
+      this.hindrances = hindrances;
       this.batchCount = batchCount;
       this.rowCount = rowCount;
     }

@@ -2,9 +2,8 @@ package dev.waypost.store;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.util.Map;
-import dev.waypost.model.Hindrance;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Reclassification;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -197,11 +197,16 @@ public final class ShardHistory {
   /// @param editMillis the time of that version
   /// @param reclassified before its rows
   /// @param retired the [DeviceKey]s of the devices that it retires
-  /// @param hindrances by operator, in a map that never changes. Null for an entry of release 0.3.0,
-  ///   whose rows are saved as that release saved them
+  /// @param hindrances by operator, in a map that never changes. Null for an entry of release
+  ///   0.3.0, whose rows are saved as that release saved them
   public record Context(
-      long version, long editMillis, List<Reclassification> reclassified, List<byte[]> retired, @Nullable Map<String, Hindrance> hindrances) {
-    public Context(long version, long editMillis, List<Reclassification> reclassified, List<byte[]> retired) {
+      long version,
+      long editMillis,
+      List<Reclassification> reclassified,
+      List<byte[]> retired,
+      @Nullable Map<String, Hindrance> hindrances) {
+    public Context(
+        long version, long editMillis, List<Reclassification> reclassified, List<byte[]> retired) {
       this(version, editMillis, reclassified, retired, null);
     }
 
@@ -221,7 +226,8 @@ public final class ShardHistory {
     if (context == null) {
       positionSeries.view().head().append(Arrival.of(stamp), 0, rows);
     } else {
-      appendWithEvents(Arrival.of(stamp, context.editMillis(), context.hindrances() != null), rows, context);
+      appendWithEvents(
+          Arrival.of(stamp, context.editMillis(), context.hindrances() != null), rows, context);
     }
     lastStamp = stamp;
     if (!alerted.isEmpty()) {
@@ -244,9 +250,9 @@ public final class ShardHistory {
     }
     head.append(events);
     if (context.hindrances() != null && rows.size() > 0) {
-head.setHindrances(context.hindrances());
-}
-head.append(arrival, context.version(), rows);
+      head.setHindrances(context.hindrances());
+    }
+    head.append(arrival, context.version(), rows);
     events.clear();
     context.retired().forEach(key -> events.addRetirement(key, logged, context.version()));
     head.append(events);

@@ -3,11 +3,11 @@ package dev.waypost.store;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
-import dev.waypost.model.Hindrance;
-import dev.waypost.model.Rules;
 import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Rules;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
@@ -44,16 +44,16 @@ final class TrackCodec {
   private static final int VERSION = 9;
   private static final int LOGGED = 10;
   private static final int STOOD = 11;
-private static final int TERMS = 12;
-private static final int COLUMNS = 13;
+  private static final int TERMS = 12;
+  private static final int COLUMNS = 13;
   private static final int OPTIONAL = 6;
   private static final int ALWAYS = 1 << LAG | 1 << LAT | 1 << LON;
   private static final int ORDERED = 1 << SEQ | 1 << TIME;
   private static final int MORE_BITS = 3 + ClusterEvent.BITS;
-private static final int EXACT_BITS = 2;
+  private static final int EXACT_BITS = 2;
 
-/// The columns that a run leaves out if all its rows have the usual value.
-private static final int SPARSE = 1 << LOGGED | 1 << STOOD | 1 << TERMS;
+  /// The columns that a run leaves out if all its rows have the usual value.
+  private static final int SPARSE = 1 << LOGGED | 1 << STOOD | 1 << TERMS;
 
   /// A run's fields have a bit for each column, and above these its event.
   private static final int EVENT_SHIFT = COLUMNS;
@@ -83,11 +83,12 @@ private static final int SPARSE = 1 << LOGGED | 1 << STOOD | 1 << TERMS;
     rows = 0;
   }
 
-  /// Adds a row to the track. Its entry's [Arrival], catalog version and hindrance give what it lacks.
-void add(PositionCursor row, long arrival, long version, Hindrance ofEntry) {
-Rules own = row.rules();
-boolean exact = own == null ? Arrival.isExact(arrival) : !own.isBeforeV4();
-Hindrance hindrance = own == null ? ofEntry : row.hindrance();
+  /// Adds a row to the track. Its entry's [Arrival], catalog version and hindrance give what it
+  /// lacks.
+  void add(PositionCursor row, long arrival, long version, Hindrance ofEntry) {
+    Rules own = row.rules();
+    boolean exact = own == null ? Arrival.isExact(arrival) : !own.isBeforeV4();
+    Hindrance hindrance = own == null ? ofEntry : row.hindrance();
     long received =
         row.receivedAtMillis() == ABSENT ? Arrival.receivedMillis(arrival) : row.receivedAtMillis();
     long logged =
@@ -108,8 +109,8 @@ Hindrance hindrance = own == null ? ofEntry : row.hindrance();
     fields = (rows == 0 ? 0 : fields) | has;
     fields |= logged == ABSENT || logged == received ? 0 : 1 << LOGGED;
     fields |= hindrance.stoodMillis() == 0 ? 0 : 1 << STOOD;
-fields |= hindrance.terms() == 0 ? 0 : 1 << TERMS;
-int at = rows++;
+    fields |= hindrance.terms() == 0 ? 0 : 1 << TERMS;
+    int at = rows++;
     columns[SEQ][at] = row.seq() - at;
     columns[TIME][at] = row.timeMillis();
     columns[EPOCH][at] = row.epoch();
@@ -120,8 +121,8 @@ int at = rows++;
     columns[VERSION][at] = row.loggedAtMillis() == ABSENT ? version : row.catalogVersion();
     columns[LOGGED][at] = logged - startMillis;
     columns[STOOD][at] = hindrance.stoodMillis();
-columns[TERMS][at] = hindrance.terms();
-columns[LAT][at] = row.latE7();
+    columns[TERMS][at] = hindrance.terms();
+    columns[LAT][at] = row.latE7();
     columns[LON][at] = row.lonE7();
   }
 
@@ -137,11 +138,12 @@ columns[LAT][at] = row.latE7();
     int shown = fields & ((1 << OPTIONAL) - 1) & ~(more ? ORDERED : 0);
     bits.put((last ? 1 : 0) | (rows - 1) << 1 | shown << RUN_BITS, RUN_BITS + OPTIONAL);
     if (more) {
-      bits.put((fields & ORDERED) | (has(LOGGED) ? 4 : 0) | (fields >>> EVENT_SHIFT) << 3, MORE_BITS);
-}
-if (isExact()) {
-bits.put(fields >>> STOOD & ((1 << EXACT_BITS) - 1), EXACT_BITS);
-}
+      bits.put(
+          (fields & ORDERED) | (has(LOGGED) ? 4 : 0) | (fields >>> EVENT_SHIFT) << 3, MORE_BITS);
+    }
+    if (isExact()) {
+      bits.put(fields >>> STOOD & ((1 << EXACT_BITS) - 1), EXACT_BITS);
+    }
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {
         long[] values = columns[column];
@@ -195,11 +197,11 @@ bits.put(fields >>> STOOD & ((1 << EXACT_BITS) - 1), EXACT_BITS);
         if (has(VERSION)) {
           long logged = has(LOGGED) ? startMillis + columns[LOGGED][i] : received;
           if (isExact()) {
-Hindrance hindrance = Hindrance.of(value(STOOD, i, 0), value(TERMS, i, 0));
-out.markLogged(logged, columns[VERSION][i], Rules.V4, hindrance);
-} else {
-out.markLogged(logged, columns[VERSION][i], ClusterEvent.of(fields >>> EVENT_SHIFT));
-}
+            Hindrance hindrance = Hindrance.of(value(STOOD, i, 0), value(TERMS, i, 0));
+            out.markLogged(logged, columns[VERSION][i], Rules.V4, hindrance);
+          } else {
+            out.markLogged(logged, columns[VERSION][i], ClusterEvent.of(fields >>> EVENT_SHIFT));
+          }
         }
       }
       if (!goOn.getAsBoolean()) {
@@ -214,9 +216,13 @@ out.markLogged(logged, columns[VERSION][i], ClusterEvent.of(fields >>> EVENT_SHI
     fields = (int) in.take(OPTIONAL) | ALWAYS;
     if ((fields & ORDERED) == 0) {
       int more = (int) in.take(MORE_BITS);
-      fields |= 1 << VERSION | (more & ORDERED) | (more >>> 2 & 1) << LOGGED | (more >>> 3) << EVENT_SHIFT;
-fields |= isExact() ? (int) in.take(EXACT_BITS) << STOOD : 0;
-}
+      fields |=
+          1 << VERSION
+              | (more & ORDERED)
+              | (more >>> 2 & 1) << LOGGED
+              | (more >>> 3) << EVENT_SHIFT;
+      fields |= isExact() ? (int) in.take(EXACT_BITS) << STOOD : 0;
+    }
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {
         long unit = in.take(1) != 0 ? ROUND_UNITS[column] : 1;
@@ -238,10 +244,10 @@ fields |= isExact() ? (int) in.take(EXACT_BITS) << STOOD : 0;
   }
 
   private boolean isExact() {
-return fields >>> EVENT_SHIFT == ClusterEvent.MORE;
-}
+    return fields >>> EVENT_SHIFT == ClusterEvent.MORE;
+  }
 
-private long lagOrigin(long timeMillis) {
-return timeMillis == ABSENT ? startMillis : isExact() ? timeMillis : timeMillis / 1000 * 1000;
-}
+  private long lagOrigin(long timeMillis) {
+    return timeMillis == ABSENT ? startMillis : isExact() ? timeMillis : timeMillis / 1000 * 1000;
+  }
 }

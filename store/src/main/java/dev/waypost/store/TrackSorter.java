@@ -1,8 +1,7 @@
 package dev.waypost.store;
 
-import dev.waypost.model.Hindrance;
-import java.util.function.IntFunction;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /// Sorts the rows of a [RowLog] by device, and codes each device's as a [CodedTrack]. The rows stay
 /// where they are: it sorts keys of a rank and an address, first into bins whose rows fit the
@@ -182,7 +182,7 @@ final class TrackSorter {
   /// Gives the codec these rows. Returns false, part way, if one is not of the device with `key`.
   private boolean code(long[] sorted, int from, int to, byte[] key) {
     codec.begin();
-IntFunction<Hindrance> hindrances = rows.hindrances.of(key);
+    IntFunction<Hindrance> hindrances = rows.hindrances.of(key);
     for (int i = from; i < to; i++) {
       int number = (int) sorted[i];
       byte[] block = rows.block(addresses[number]);
@@ -194,7 +194,7 @@ IntFunction<Hindrance> hindrances = rows.hindrances.of(key);
         return false;
       }
       int batch = batches[number];
-codec.add(row, rows.arrival(batch), rows.version(batch), hindrances.apply(batch));
+      codec.add(row, rows.arrival(batch), rows.version(batch), hindrances.apply(batch));
     }
     return true;
   }

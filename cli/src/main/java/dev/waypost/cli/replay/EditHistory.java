@@ -1,6 +1,5 @@
 package dev.waypost.cli.replay;
 
-import dev.waypost.model.Rules;
 import dev.waypost.engine.Replay;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.EditRules;
@@ -8,6 +7,7 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.model.Rules;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -36,7 +36,7 @@ public final class EditHistory {
   private final Set<Long> redraws = new HashSet<>();
 
   private long lastArrivalMillis;
-private long upgradeMillis = Long.MAX_VALUE;
+  private long upgradeMillis = Long.MAX_VALUE;
 
   public EditHistory(CatalogWriter catalog) {
     this.catalog = catalog;
@@ -96,13 +96,13 @@ private long upgradeMillis = Long.MAX_VALUE;
       arrivals[i] = arrivalMillis(held.read(places[i]));
     }
     LongArrays.radixSort(arrivals, places);
-for (long place : places) {
-replay.waits().note(held.read(place));
-}
+    for (long place : places) {
+      replay.waits().note(held.read(place));
+    }
     for (int from = 0, to = 0; from < places.length; from = to) {
       while (nextMillis() <= arrivals[from]) {
-makeNext(replay, out);
-}
+        makeNext(replay, out);
+      }
       for (long until = nextMillis(); to < places.length && arrivals[to] < until; ) {
         to++;
       }
@@ -116,8 +116,8 @@ makeNext(replay, out);
           });
     }
     while (!edits.isEmpty()) {
-makeNext(replay, out);
-}
+      makeNext(replay, out);
+    }
   }
 
   /// Has the rules of release 0.2.0 begin at a time.

@@ -44,7 +44,9 @@ class DeviceOrderTest {
         life("a clock set back and no counter", i -> row(ABSENT, i, i > 130 ? -HOUR - 7_000 : 0)),
         life("a rollover for a while", i -> row(ABSENT, i, i / 50 == 2 ? -ROLLOVER : 0)),
         life("a reboot that sets the clock back", i -> row(i % 130, i, i >= 130 ? -9 * HOUR : 0)),
-        life("a clock set back in an outage", i -> row(i < 130 ? i : i + 9, i, i < 130 ? 0 : -9 * HOUR)));
+        life(
+            "a clock set back in an outage",
+            i -> row(i < 130 ? i : i + 9, i, i < 130 ? 0 : -9 * HOUR)));
   }
 
   @ParameterizedTest

@@ -30,7 +30,8 @@ public final class Presumptions {
         turns,
         Selection::operator,
         (shard, selection) ->
-            new Found(LastPresumed.in(shard.history().alerts(), shard.history().slots(), selection)));
+            new Found(
+                LastPresumed.in(shard.history().alerts(), shard.history().slots(), selection)));
   }
 
   /// The selection's period is one of logging.
@@ -42,7 +43,10 @@ public final class Presumptions {
     List<Found> answers =
         device == null
             ? scatter.all(METHOD, selection)
-            : List.of(scatter.at(DeviceKey.slot(selection.operator(), device), METHOD, selection).value());
+            : List.of(
+                scatter
+                    .at(DeviceKey.slot(selection.operator(), device), METHOD, selection)
+                    .value());
     return answers.stream().map(Found::last).filter(Objects::nonNull).max(LastPresumed.ORDER);
   }
 }

@@ -68,7 +68,7 @@ public final class Queries {
 
   private final Scatter scatter;
   private final Completeness completeness;
-private final Presumptions presumptions;
+  private final Presumptions presumptions;
 
   /// There is one on each node, since it also answers the others.
   public Queries(Shards shards, Shares shares, Control control) {
@@ -76,7 +76,7 @@ private final Presumptions presumptions;
     completeness = new Completeness(scatter, () -> !Level.isBeforeV4(control.view()));
     ReadTurns turns = shares.turns();
     presumptions = new Presumptions(scatter, turns, () -> !Level.isBeforeV4(control.view()));
-var visits = new VisitSteps(shares.memory());
+    var visits = new VisitSteps(shares.memory());
     Function<Walk.Question, String> walker = question -> question.selection().operator();
     scatter.serve(PositionSteps.METHOD, turns, walker, PositionSteps::answer);
     scatter.serve(VisitSteps.ALL, turns, walker, visits::all);
@@ -131,10 +131,10 @@ var visits = new VisitSteps(shares.memory());
   }
 
   public Presumptions presumptions() {
-return presumptions;
-}
+    return presumptions;
+  }
 
-public Completeness completeness() {
+  public Completeness completeness() {
     return completeness;
   }
 

@@ -42,7 +42,8 @@ final class Hindrances {
   /// Takes in an entry, and returns how each operator stands at it.
   ///
   /// @param behind the operators whose work the engine had put off, which stops their waits too
-  Map<String, Hindrance> follow(long lastStamp, long stamp, WaitTime waits, Collection<String> behind) {
+  Map<String, Hindrance> follow(
+      long lastStamp, long stamp, WaitTime waits, Collection<String> behind) {
     long nowMillis = stamp / 1000;
     long lostMillis = lastStamp == 0 ? 0 : nowMillis - lastStamp / 1000 - waits.elapsedMillis();
     if (lostMillis <= ROUNDING_MILLIS
@@ -59,7 +60,11 @@ final class Hindrances {
     }
     stand(EVERYONE, lostMillis > ROUNDING_MILLIS ? lostMillis : 0);
     behind.forEach(operator -> stand(operator, waits.elapsedMillis()));
-    waits.delays().forEach((operator, delay) -> stand(operator, behind.contains(operator) ? 0 : delay.stoodMillis()));
+    waits
+        .delays()
+        .forEach(
+            (operator, delay) ->
+                stand(operator, behind.contains(operator) ? 0 : delay.stoodMillis()));
     lastMillis = nowMillis;
     var note = new ByteWriter().varint(lastMillis);
     stoodMillis.forEach((operator, millis) -> note.text(operator).varint(millis));
@@ -67,8 +72,14 @@ final class Hindrances {
     inCalm = sums();
 
     Map<String, Hindrance> all = sums();
-    waits.delays().forEach((operator, delay) -> all.merge(operator, new Hindrance(0, delay.leadMillis(), false), Hindrance::and));
-    waits.backlogPaused().forEach(operator -> all.merge(operator, new Hindrance(0, 0, true), Hindrance::and));
+    waits
+        .delays()
+        .forEach(
+            (operator, delay) ->
+                all.merge(operator, new Hindrance(0, delay.leadMillis(), false), Hindrance::and));
+    waits
+        .backlogPaused()
+        .forEach(operator -> all.merge(operator, new Hindrance(0, 0, true), Hindrance::and));
     return all;
   }
 

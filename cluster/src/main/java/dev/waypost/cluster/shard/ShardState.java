@@ -1,6 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.model.Hindrance;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.storage.Spill;
@@ -11,6 +10,7 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
@@ -80,7 +80,7 @@ public final class ShardState {
   private final ShardHistory history;
   private final NavigableMap<String, byte[]> notes;
   private final Hindrances hindrances;
-private final PositionBatch positions = new PositionBatch();
+  private final PositionBatch positions = new PositionBatch();
   private final AlertWriter alerts = new AlertWriter();
   private volatile @Nullable ShardEngine engine;
   private volatile Ledger ledger;
@@ -92,7 +92,7 @@ private final PositionBatch positions = new PositionBatch();
     this.history = history;
     ledger = preamble.ledger();
     notes = new ConcurrentSkipListMap<>(preamble.notes());
-hindrances = new Hindrances(notes);
+    hindrances = new Hindrances(notes);
     history.alerts().setDropped(operator -> DroppedAlerts.newest(notes, operator));
   }
 
@@ -135,8 +135,11 @@ hindrances = new Hindrances(notes);
     for (Command command : entry.commands()) {
       tick = command instanceof Command.Meter meter ? tick.within(meter.allowance()) : tick;
     }
-    Map<String, Hindrance> hindered = entry.rules().isBeforeV4() ? null : hindrances.follow(ledger.stamp(), stamp, entry.waits(), engine.operatorsBehind());
-engine.apply(tick, positions, alerts);
+    Map<String, Hindrance> hindered =
+        entry.rules().isBeforeV4()
+            ? null
+            : hindrances.follow(ledger.stamp(), stamp, entry.waits(), engine.operatorsBehind());
+    engine.apply(tick, positions, alerts);
     for (RuntimeException fault : engine.takeFaults()) {
       LOG.error("Shard {} failed to judge a position", ledger.slots(), fault);
     }
@@ -181,7 +184,8 @@ engine.apply(tick, positions, alerts);
     return next;
   }
 
-  private ShardHistory.@Nullable Context contextOf(Entry entry, @Nullable Map<String, Hindrance> hindered, List<Reclassification> reclassified) {
+  private ShardHistory.@Nullable Context contextOf(
+      Entry entry, @Nullable Map<String, Hindrance> hindered, List<Reclassification> reclassified) {
     if (entry.rules().isBeforeV3()) {
       return null;
     }
@@ -192,7 +196,8 @@ engine.apply(tick, positions, alerts);
       }
     }
     long version = entry.catalogVersion();
-    return new ShardHistory.Context(version, zones.editTimeMillis(version), reclassified, retired, hindered);
+    return new ShardHistory.Context(
+        version, zones.editTimeMillis(version), reclassified, retired, hindered);
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.

@@ -26,6 +26,7 @@ import dev.waypost.store.PositionArchive;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -47,6 +48,7 @@ class ReplayedWaitsTest {
 
   @TempDir Path folder;
   private final CatalogWriter zones = CatalogWriter.inMemory();
+  private final AlertWriter replayed = new AlertWriter();
   private ShardState shard;
   private long nowMillis = 1_800_000_000_900L;
   private long nextSeq = 1;
@@ -124,6 +126,26 @@ class ReplayedWaitsTest {
   }
 
   @Test
+  @KnownBug("replay-does-not-know-when-an-edit-arrived")
+  void soIsWhatAnEditBringsASilentDeviceWhoseClockIsBehind() throws IOException {
+    for (int seq = 1; seq < 6; seq++) {
+      pass(5_000);
+      arrive(List.of(Position.of(OPERATOR, "slow", seq, nowMillis - 3_600_000, 51, 10)));
+    }
+    pass(3_700_000);
+    long editMillis = nowMillis;
+    Replay replay = replayOfSaved();
+    replay.advanceTo(editMillis, replayed);
+    zones.edit(editMillis, List.of(Zone.of(OPERATOR, "B", Shape.circle(10, 51, 100))));
+    pass(40);
+    replay.advanceTo(editMillis, replayed);
+    pass(4_000_000);
+    replay.advanceTo(nowMillis, replayed);
+
+    assertThat(replayed.cursor().drain()).isNotEmpty().isEqualTo(logged());
+  }
+
+  @Test
   void aCalmSpellLeavesNothingToSave() throws IOException {
     log(40_000, calm(0), List.of());
     arrive(take(OUT, 1));
@@ -178,7 +200,17 @@ class ReplayedWaitsTest {
     var rows = new PositionWriter();
     positions.forEach(rows::add);
     long version = zones.catalog().version();
-    var entry = new Entry(1, 0, SlotRange.ALL, nowMillis * 1000, version, waits, Tick.Portion.UNMETERED, List.of(), Rules.CURRENT);
+    var entry =
+        new Entry(
+            1,
+            0,
+            SlotRange.ALL,
+            nowMillis * 1000,
+            version,
+            waits,
+            Tick.Portion.UNMETERED,
+            List.of(),
+            Rules.CURRENT);
     var _ = shard.apply(entry, new ByteReader(rows.toByteArray()));
   }
 
@@ -188,7 +220,8 @@ class ReplayedWaitsTest {
     var in = new ByteArrayInputStream(bytes.toByteArray());
     Preamble preamble = Preamble.readFrom(in);
     ShardHistory history =
-        ShardHistory.open(new SegmentFolder(folder), SlotRange.ALL, preamble.manifest(), Runnable::run);
+        ShardHistory.open(
+            new SegmentFolder(folder), SlotRange.ALL, preamble.manifest(), Runnable::run);
     shard = new ShardState(preamble, history, zones.catalog(), Spill.HEAP);
     shard.loadEngine(in);
   }
@@ -199,22 +232,35 @@ class ReplayedWaitsTest {
   }
 
   private List<Alert> logged() throws IOException {
-    return AlertCursor.over(shard.history().alerts().read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100).groups()).drain();
+    return AlertCursor.over(
+            shard
+                .history()
+                .alerts()
+                .read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100)
+                .groups())
+        .drain();
   }
 
   private byte[] saved() throws IOException {
-    return shard.history().positions().read(Selection.of(OPERATOR), SlotRange.ALL, PositionArchive.Place.START, 1_000).rows();
+    return shard
+        .history()
+        .positions()
+        .read(Selection.of(OPERATOR), SlotRange.ALL, PositionArchive.Place.START, 1_000)
+        .rows();
   }
 
-  private List<Alert> replayed() throws IOException {
+  private Replay replayOfSaved() throws IOException {
     byte[] rows = saved();
     Replay replay = new Replay(zones.catalog());
     for (var row = PositionCursor.over(rows); row.next(); ) {
       replay.waits().note(row);
     }
-    AlertWriter out = new AlertWriter();
-    replay.add(rows, 0, rows.length, out);
-    replay.finish(out);
-    return out.cursor().drain();
+    replay.add(rows, 0, rows.length, replayed);
+    return replay;
+  }
+
+  private List<Alert> replayed() throws IOException {
+    replayOfSaved().finish(replayed);
+    return replayed.cursor().drain();
   }
 }

@@ -17,6 +17,7 @@ import dev.waypost.geo.EditedOperator;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Position;
 import dev.waypost.model.Reclassification;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -358,16 +359,22 @@ public final class Sweep {
     if (device.isHeldUp()) {
       unfinished.merge(order.operator, order, Order::and);
     } else {
+      long silentMillis = Math.clamp(device.now() - device.heardAt(), 0, Limits.WILD_TIME_MILLIS);
       silence.reclassify(device, order.version, order.wallMillis);
       long editMillis = world.catalog.editTimeMillis(order.version);
-      world.reclassifications.add(new Reclassification(device.key(), editMillis, order.wallMillis));
+      world.reclassifications.add(
+          new Reclassification(device.key(), editMillis, order.wallMillis, silentMillis));
     }
   }
 
   /// Does what a forced order did to a device in another engine.
-  public void repeat(Device device, long version, long wallMillis) {
+  public void repeat(Device device, long version, Reclassification event) {
+    long wallMillis = event.untilMillis();
     Order order = new Order(device.operatorIndex(), 0, 0, 0, version, wallMillis, Reach.FORCED);
     if (isFor(device, order)) {
+      if (event.silentMillis() != Position.ABSENT) {
+        device.setHeardAt(device.now() - event.silentMillis());
+      }
       silence.reclassify(device, version, wallMillis);
       waits.attend(device);
     }

@@ -195,10 +195,10 @@ public final class Meter {
   }
 
   public Set<String> behind() {
-return behind;
-}
+    return behind;
+  }
 
-/// Whether an operator had work left at the end of the last tick. For any thread.
+  /// Whether an operator had work left at the end of the last tick. For any thread.
   public boolean isBehind(String operator) {
     return behind.contains(operator);
   }

@@ -5,8 +5,6 @@ import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.waypost.model.Hindrance;
-import dev.waypost.model.Rules;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.Hemispheres;
 import dev.waypost.formats.value.Numbers;
@@ -15,11 +13,13 @@ import dev.waypost.formats.value.TypedIds;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.Ids;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Reclassification;
+import dev.waypost.model.Rules;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -62,7 +62,7 @@ public final class PositionBuilder {
   private String operatorSource = "the field \"operator\"";
   private long untimedRows;
   private long presumedMillis = ABSENT;
-private boolean replaying;
+  private boolean replaying;
   private boolean exactId;
 
   /// A receiver's port that the row gives as its device. Any other name for the device outranks it.
@@ -186,18 +186,20 @@ private boolean replaying;
   }
 
   long presumedMillis() {
-return presumedMillis;
-}
+    return presumedMillis;
+  }
 
-/// See [PositionReader#forReplay].
+  /// See [PositionReader#forReplay].
   void forReplay() {
     replaying = true;
   }
 
   /// Whether the row is one that only `replay` has a use for, or that only gives [#presumedMillis].
   boolean isPassedOver() {
-    if (has(PositionField.CLUSTER_EVENT) && text(PositionField.CLUSTER_EVENT).isIgnoringCase(PositionCsvWriter.PRESUMED)) {
-      presumedMillis = replaying ? Math.max(presumedMillis, millis(PositionField.CLUSTER_TIME)) : ABSENT;
+    if (has(PositionField.CLUSTER_EVENT)
+        && text(PositionField.CLUSTER_EVENT).isIgnoringCase(PositionCsvWriter.PRESUMED)) {
+      presumedMillis =
+          replaying ? Math.max(presumedMillis, millis(PositionField.CLUSTER_TIME)) : ABSENT;
       return true;
     }
     return !replaying && event() != ClusterEvent.NONE;
@@ -221,21 +223,23 @@ return presumedMillis;
     writeKey();
     long loggedMillis = replaying ? millis(PositionField.CLUSTER_TIME) : ABSENT;
     ClusterEvent event = loggedMillis == ABSENT ? ClusterEvent.NONE : event();
-    
-if (event == ClusterEvent.RETIRED) {
+
+    if (event == ClusterEvent.RETIRED) {
       out.addRetirement(key.array(), loggedMillis, 0);
       return;
     }
     if (event == ClusterEvent.RECLASSIFIED) {
       long editMillis = millis(PositionField.RECEIVED_AT);
       out.addReclassification(
-          new Reclassification(key.array(), editMillis, timeMillis()), loggedMillis, 0);
+          new Reclassification(key.array(), editMillis, timeMillis(), count(PositionField.FLOOR)),
+          loggedMillis,
+          0);
       return;
     }
     long timeMillis = timeMillis();
     Rules rules = loggedMillis == ABSENT ? Rules.V3 : rules();
-Hindrance hindrance = loggedMillis == ABSENT ? Hindrance.NONE : hindrance();
-boolean invalid = isInvalid();
+    Hindrance hindrance = loggedMillis == ABSENT ? Hindrance.NONE : hindrance();
+    boolean invalid = isInvalid();
     // A receiver with no fix may leave its place out. The row still fills its place in the
     // sequence.
     boolean placeless = invalid && !hasValue(PositionField.LAT) && !hasValue(PositionField.LON);

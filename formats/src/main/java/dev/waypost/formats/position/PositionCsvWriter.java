@@ -3,35 +3,35 @@ package dev.waypost.formats.position;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
-import dev.waypost.model.Hindrance;
-import dev.waypost.model.Rules;
-import org.jspecify.annotations.Nullable;
 import dev.waypost.formats.text.CsvWriter;
 import dev.waypost.formats.value.Times;
 import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.model.Rules;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Writes positions as CSV that [PositionReader] reads back to the same rows. Flush it at the end.
 public final class PositionCsvWriter implements Flushable {
   private static final String HEADER =
       "operator,device,seq,time,epoch,lat,lon,accuracy_m,speed_mps,floor,received_at";
 
-  private static final String HISTORY_HEADER = ",cluster_time,cluster_event,cluster_rules,cluster_stood_ms,cluster_lead_ms,cluster_refusing";
+  private static final String HISTORY_HEADER =
+      ",cluster_time,cluster_event,cluster_rules,cluster_stood_ms,cluster_lead_ms,cluster_refusing";
 
-/// The `cluster_event` of the row that [#writePresumed] writes.
-static final String PRESUMED = "presumed";
+  /// The `cluster_event` of the row that [#writePresumed] writes.
+  static final String PRESUMED = "presumed";
 
-/// From `epoch` to `floor`.
-  private static final int COLUMNS_BETWEEN_TIMES = 6;
+  /// From `epoch` to `speed_mps`.
+  private static final int COLUMNS_OF_A_FIX = 5;
 
   private final CsvWriter csv;
   private final boolean history;
-
 
   /// Writes the header.
   public PositionCsvWriter(OutputStream out) throws IOException {
@@ -52,26 +52,33 @@ static final String PRESUMED = "presumed";
 
   /// Writes a row that says when an alert was presumed for a device.
   public void writePresumed(String operator, String device, long millis) throws IOException {
-    writePlaceless(operator, device, ABSENT, ABSENT);
+    writePlaceless(operator, device, ABSENT, ABSENT, ABSENT);
     endRow(millis, PRESUMED, null, Hindrance.NONE);
   }
 
-public void write(PositionCursor row, long clusterMillis) throws IOException {
+  public void write(PositionCursor row, long clusterMillis) throws IOException {
     if (row.event() == ClusterEvent.NONE) {
       writeFields(row.toPosition());
     } else {
       boolean timed = row.event() == ClusterEvent.RECLASSIFIED;
-      writePlaceless(row.operator(), row.device(), timed ? row.timeMillis() : ABSENT, timed ? row.receivedAtMillis() : ABSENT);
-}
+      writePlaceless(
+          row.operator(),
+          row.device(),
+          timed ? row.timeMillis() : ABSENT,
+          row.floor(),
+          timed ? row.receivedAtMillis() : ABSENT);
+    }
     endRow(clusterMillis, row.event().label(), row.rules(), row.hindrance());
   }
 
-  private void writePlaceless(String operator, String device, long timeMillis, long receivedAtMillis) {
+  private void writePlaceless(
+      String operator, String device, long timeMillis, long floor, long receivedAtMillis) {
     csv.text(operator).text(device).plain("");
     time(timeMillis);
-    for (int i = 0; i < COLUMNS_BETWEEN_TIMES; i++) {
+    for (int i = 0; i < COLUMNS_OF_A_FIX; i++) {
       csv.plain("");
     }
+    count(floor);
     time(receivedAtMillis);
   }
 
@@ -80,7 +87,8 @@ public void write(PositionCursor row, long clusterMillis) throws IOException {
     endRow(ABSENT, "", null, Hindrance.NONE);
   }
 
-  private void endRow(long loggedAtMillis, String event, @Nullable Rules rules, Hindrance hindrance) throws IOException {
+  private void endRow(long loggedAtMillis, String event, @Nullable Rules rules, Hindrance hindrance)
+      throws IOException {
     if (history) {
       time(loggedAtMillis);
       csv.plain(event);
@@ -88,7 +96,6 @@ public void write(PositionCursor row, long clusterMillis) throws IOException {
       count(hindrance.stoodMillis() == 0 ? ABSENT : hindrance.stoodMillis());
       count(hindrance.leadMillis() == 0 ? ABSENT : hindrance.leadMillis());
       csv.plain(hindrance.refusing() ? "true" : "");
-      
     }
     csv.endRow();
   }

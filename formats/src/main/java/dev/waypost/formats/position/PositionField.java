@@ -40,10 +40,10 @@ public enum PositionField implements FieldNames.Field {
   /// What a cluster's export tells `replay`.
   CLUSTER_TIME("clustertime"),
   CLUSTER_EVENT("clusterevent"),
-CLUSTER_RULES("clusterrules"),
-CLUSTER_STOOD_MS("clusterstoodms"),
-CLUSTER_LEAD_MS("clusterleadms"),
-CLUSTER_REFUSING("clusterrefusing");
+  CLUSTER_RULES("clusterrules"),
+  CLUSTER_STOOD_MS("clusterstoodms"),
+  CLUSTER_LEAD_MS("clusterleadms"),
+  CLUSTER_REFUSING("clusterrefusing");
 
   static final Set<String> VAGUE_DEVICE_NAMES =
       Set.of("unit", "tracker", "registration", "devicename", "vehiclename");

@@ -113,12 +113,13 @@ public final class PositionReader implements Closeable {
     return rows instanceof CsvRows csv && csv.hasClusterTimes();
   }
 
-  /// When the cluster last presumed an alert, if an export that was read [#forReplay] says so. Else absent.
-public long lastPresumedMillis() {
-return row.presumedMillis();
-}
+  /// When the cluster last presumed an alert, if an export that was read [#forReplay] says so. Else
+  /// absent.
+  public long lastPresumedMillis() {
+    return row.presumedMillis();
+  }
 
-/// Whether the input holds nothing at all, not even a header.
+  /// Whether the input holds nothing at all, not even a header.
   public boolean isEmpty() {
     return empty;
   }
@@ -158,9 +159,9 @@ return row.presumedMillis();
         return false;
       }
       try {
-if (row.isPassedOver()) {
-continue;
-}
+        if (row.isPassedOver()) {
+          continue;
+        }
         row.writeTo(out);
         return true;
       } catch (MalformedException e) {

@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 final class ClusterTimes {
   private final ZoneCatalog zones;
   private String operator = "";
-private long latestMillis = Position.ABSENT;
+  private long latestMillis = Position.ABSENT;
 
   /// For a version, the first later one that may have edited that operator's zones.
   private final Long2LongMap nextEdits = new Long2LongOpenHashMap();

@@ -4,7 +4,6 @@ import static dev.waypost.cluster.query.Queries.BYTES_PER_VISIT;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.query.Page;
@@ -26,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Saved positions, and visits past and open. JSON comes in pages. CSV comes whole unless a `limit`
@@ -76,7 +76,7 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
       }
       var csv = new PositionCsvWriter(pager.paced(call.export(CSV, stagingFolder)), history);
       long startMillis = System.currentTimeMillis();
-var times = new ClusterTimes(edits.catalog().zones());
+      var times = new ClusterTimes(edits.catalog().zones());
       writeAll(
           call,
           pager,
@@ -85,8 +85,13 @@ var times = new ClusterTimes(edits.catalog().zones());
               csv.write(row, times.millisOf(row));
             }
           });
-      if (history && times.hasLatest() && Stream.of("to", "limit", "cursor").allMatch(name -> call.param(name) == null)) {
-        var last = queries.presumptions().last(selection.between(times.latestMillis() + 1, startMillis + 1));
+      if (history
+          && times.hasLatest()
+          && Stream.of("to", "limit", "cursor").allMatch(name -> call.param(name) == null)) {
+        var last =
+            queries
+                .presumptions()
+                .last(selection.between(times.latestMillis() + 1, startMillis + 1));
         if (last.isPresent()) {
           csv.writePresumed(last.get().operator(), last.get().device(), last.get().millis());
         }
