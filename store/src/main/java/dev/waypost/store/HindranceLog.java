@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 /// Each operator's [Hindrance] at each batch of a [RowLog], kept as changes. One thread adds to it,
 /// and any may read what is there for the batches that have been added.
 final class HindranceLog {
-  private static final IntFunction<Hindrance> NEVER = _ -> Hindrance.NONE;
-
   private final Map<String, NavigableMap<Integer, Hindrance>> changes = new ConcurrentHashMap<>();
   private Map<String, Hindrance> last = Map.of();
 
@@ -41,7 +39,7 @@ final class HindranceLog {
   /// By batch, for the operator of the device with this key.
   IntFunction<Hindrance> of(byte[] key) {
     if (changes.isEmpty()) {
-      return NEVER;
+      return _ -> Hindrance.NONE;
     }
     var shared = changes.get(Hindrance.EVERYONE);
     var own = changes.get(DeviceKey.operator(key, 0));
