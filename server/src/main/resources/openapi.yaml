@@ -132,9 +132,10 @@ paths:
       parameters:
         - { name: format, in: query, required: true, schema: { type: string, enum: [geojson, ndjson] }, description: "Without it, `ndjson`: one Feature a line." }
         - $ref: "#/components/parameters/bbox"
+        - { name: contains, in: query, schema: { type: string }, description: "longitude,latitude in degrees. Only the zones in force that contain this point, with no margin." }
         - { name: search, in: query, schema: { type: string }, description: "Text in the id or name, whatever its case and accents." }
         - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1 } }
-        - { name: history, in: query, schema: { type: boolean }, description: "Every revision of every zone, with `edit` and `edited_at`." }
+        - { name: history, in: query, schema: { type: boolean }, description: "Every revision of every zone, with `edit`, `edited_at` and `edited_by`." }
       responses:
         "200":
           description: The zones.
@@ -1034,6 +1035,7 @@ components:
         revision: { type: integer, format: int64, description: The node counts these. }
         edit: { type: string, description: Only in an export with `history`. }
         edited_at: { $ref: "#/components/schemas/Time" }
+        edited_by: { $ref: "#/components/schemas/Editor" }
         pending:
           type: array
           description: The revisions that have yet to take effect, by date, each with `effective_at`.
@@ -1069,6 +1071,7 @@ components:
         revision: { type: integer, format: int64 }
         edit: { type: string }
         edited_at: { $ref: "#/components/schemas/Time" }
+        edited_by: { $ref: "#/components/schemas/Editor" }
         deletes: { type: boolean, description: Only if `brief`. }
         effective_at: { $ref: "#/components/schemas/Time", description: Only if `brief`. }
         type: { type: string, enum: [Feature] }
@@ -1076,6 +1079,11 @@ components:
         geometry:
           oneOf: [{ $ref: "#/components/schemas/Geometry" }, { type: "null" }]
         properties: { $ref: "#/components/schemas/ZoneProperties" }
+    Editor:
+      type: object
+      description: The key that saved a revision. Those from before release 0.4.0 have none.
+      required: [id]
+      properties: { id: { type: string }, label: { type: string } }
     RevisionList:
       type: object
       required: [revisions]

@@ -11,7 +11,7 @@ import { followMalformed } from "./malformed.js";
 import { MapView } from "./map.js";
 import { closePanel } from "./panel.js";
 import { amend, current, draft, dropOthersView, follow, go, mayLeave, openedAlert } from "./route.js";
-import { showMatches } from "./search.js";
+import { showMatches, showZonesAt } from "./search.js";
 import { forget, remember, storedKey, takeNotice } from "./tab.js";
 import { showVisit } from "./visit-panel.js";
 import { showVisits } from "./visits.js";
@@ -116,6 +116,7 @@ function fillPanel(view, route, alert) {
   if (route.episode) return showVisit(view, route);
   if (route.zone) return showZone(view, route.zone, route.revision);
   if (route.device) return showDevice(view, route.device);
+  if (route.point) return showZonesAt(view, route.point);
   if (route.find) return showMatches(route.find);
 }
 

@@ -32,6 +32,10 @@ export class MapView {
     this.map.attributionControl.setPrefix("Leaflet");
     L.control.scale({ imperial: false }).addTo(this.map);
     for (const layer of [background(settings), this.#zones, this.#devices]) layer.addTo(this.map);
+    this.map.on("contextmenu", ({ latlng }) => {
+      const { lat, lng } = latlng.wrap();
+      if (!this.drawing) go({ point: `${lng.toFixed(7)},${lat.toFixed(7)}` });
+    });
     this.map.on("moveend", () => {
       if (!this.#following || !this.#isShown()) return;
       const { lat, lng } = this.map.getCenter();

@@ -1,9 +1,10 @@
-// Zones and devices by a part of their id or name.
+// Zones and devices by a part of their id or name, and zones by a point in them.
 
 import { devicePath, isRefusal, json, someZones, zonePath } from "./api.js";
 import { element, quiet, refill, table } from "./dom.js";
 import { patiently } from "./live.js";
 import { link, openPanel } from "./panel.js";
+import { COLORS, SHOWN, zoneLayer } from "./shapes.js";
 import { number } from "./words.js";
 
 const MAX_MATCHES = 100;
@@ -25,6 +26,21 @@ export async function showMatches(text) {
     rows.length > 0 ? table(["Kind", "Id", "Name"], rows) : element("p", {}, "No zone or device matches."),
     (zones.more || devices.found.length > MAX_MATCHES) && quiet("There are more. Type more of the id or name."),
     devices.sampled && quiet(`Only ${number(SEARCHED_DEVICES)} devices were searched. A whole id finds any device.`),
+  );
+}
+
+/** @param {import("./map.js").MapView} view @param {string} point longitude and latitude, with a comma */
+export async function showZonesAt(view, point) {
+  const [lon, lat] = point.split(",").map(Number);
+  const { body, signal } = openPanel(`Zones at ${lat}, ${lon}`);
+  const { zones, more } = await patiently(signal, () => someZones({ contains: point }, MAX_MATCHES, signal));
+  const dot = L.circleMarker([lat, lon], { color: COLORS.track, radius: 5, interactive: false });
+  view.highlight(signal, ...zones.map((zone) => zoneLayer(zone, SHOWN)), dot);
+  const rows = zones.map(({ id, properties }) => [link(id, { zone: id }), properties.name]);
+  refill(
+    body,
+    rows.length > 0 ? table(["Id", "Name"], rows) : element("p", {}, "No zone in force contains this point."),
+    more && quiet("There are more. 'waypost zones export --contains' lists them all."),
   );
 }
 

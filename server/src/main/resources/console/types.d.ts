@@ -37,6 +37,7 @@ interface Revision {
   revision: number;
   edit: string;
   edited_at: string;
+  edited_by?: { id: string; label?: string };
 }
 
 interface Place {
@@ -108,6 +109,7 @@ type Route = Partial<
     | "page"
     | "map"
     | "find"
+    | "point"
     | "zone"
     | "revision"
     | "device"

@@ -1,7 +1,7 @@
 // One zone: what it is and was, who is in it, and how far its edits have got.
 
 import { isRefusal, json, pages, Refusal, revisionsOf, session, zoneAt, zonePath } from "./api.js";
-import { button, element, facts, refill, table } from "./dom.js";
+import { button, element, facts, quiet, refill, table } from "./dom.js";
 import { followEdits } from "./edit-progress.js";
 import { keepCurrent, patiently } from "./live.js";
 import { actions, link, openPanel } from "./panel.js";
@@ -100,9 +100,9 @@ function controls(view, id, editable) {
 function historyOf(id, revisions) {
   const rows = revisions
     .toReversed()
-    .map(({ revision, deletes, edited_at: saved }) => [
+    .map(({ revision, deletes, edited_at: saved, edited_by: key }) => [
       link(deletes ? `${revision}, deletes` : revision, { zone: id, revision: String(revision) }),
-      moment(saved),
+      element("div", {}, moment(saved), key && quiet(`by ${key.label ? `${key.label}, ` : ""}key ${key.id}`)),
     ]);
   const summary = element("summary", {}, count(revisions.length, "revision"));
   return element("details", {}, summary, table(["Revision", "Saved"], rows));

@@ -1,8 +1,13 @@
 package dev.waypost.catalog;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// Makes the records of the catalog's log, which [ZoneStore#append] takes.
@@ -12,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// commit     6  time:8  expected revision:4  staged count:4  staged versions:8 each  zones
 /// settings   3  time:8  strict:1  name
 /// clock      7  time:8
+/// signed     8  length:4  key id  label  a whole commit; the length is that of the id and label
 /// zone       as [dev.waypost.geo.zone.ZoneCodec] has it, or the complement of a revision's handle:4
 /// ```
 ///
@@ -25,7 +31,9 @@ public final class CatalogRecords {
   static final byte VERBATIM_COMMIT = 5;
   static final byte COMMIT = 6;
   static final byte CLOCK = 7;
+  static final byte SIGNED = 8;
   static final int UNCONDITIONAL = -1;
+  private static final int SIGNED_HEADER_BYTES = 1 + Integer.BYTES;
 
   private CatalogRecords() {}
 
@@ -51,6 +59,33 @@ public final class CatalogRecords {
       out.i64(version);
     }
     return out.raw(lastStage, 1, lastStage.length - 1).toByteArray();
+  }
+
+  /// A [#commit] with the key that made it. Release 0.3.0 cannot read it.
+  public static byte[] signed(Editor editor, byte[] commit) {
+    byte[] who = new ByteWriter().text(editor.id()).text(editor.label()).toByteArray();
+    ByteWriter out = new ByteWriter().u8(SIGNED).i32(who.length);
+    return out.raw(who, 0, who.length).raw(commit, 0, commit.length).toByteArray();
+  }
+
+  /// Where a record begins within its signature, which is 0 if it has none.
+  static int unsignedStart(MemorySegment record) {
+    return record.get(JAVA_BYTE, 0) == SIGNED
+        ? SIGNED_HEADER_BYTES + reader(record, 1, Integer.BYTES).i32()
+        : 0;
+  }
+
+  static Optional<Editor> editor(MemorySegment record) {
+    int end = unsignedStart(record);
+    if (end == 0) {
+      return Optional.empty();
+    }
+    ByteReader in = reader(record, SIGNED_HEADER_BYTES, end - SIGNED_HEADER_BYTES);
+    return Optional.of(new Editor(in.text(), in.text()));
+  }
+
+  static ByteReader reader(MemorySegment record, long offset, long length) {
+    return new ByteReader(record.asSlice(offset, length).toArray(JAVA_BYTE));
   }
 
   /// Takes up a version and changes nothing: a stage with no zones.

@@ -1,5 +1,6 @@
 package dev.waypost.catalog;
 
+import static dev.waypost.catalog.CatalogRecords.reader;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import dev.waypost.catalog.EditOutcome.Status;
@@ -35,14 +36,15 @@ final class RecordApplier {
 
   /// Skipping a record of a later format would make this node's catalog differ from the others'.
   static void checkKind(byte kind) {
-    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.CLOCK) {
+    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.SIGNED) {
       throw new IllegalArgumentException(
           "a catalog record of kind " + kind + " needs a newer node");
     }
   }
 
   void apply(long address) {
-    MemorySegment record = journal.record(address);
+    MemorySegment whole = journal.record(address);
+    MemorySegment record = whole.asSlice(CatalogRecords.unsignedStart(whole));
     byte kind = record.get(JAVA_BYTE, 0);
     checkKind(kind);
     table.add(
@@ -84,7 +86,8 @@ final class RecordApplier {
       }
       addZones(table.address(version), 1, timeMillis, zones);
     }
-    addZones(address, COMMIT_HEADER_BYTES + stagedBytes, timeMillis, zones);
+    long signatureBytes = journal.length(address) - record.byteSize();
+    addZones(address, signatureBytes + COMMIT_HEADER_BYTES + stagedBytes, timeMillis, zones);
     if (expected != CatalogRecords.UNCONDITIONAL && !zones.isEmpty()) {
       Zone zone = ZoneCodec.decode(journal.region().memory(), zones.getLong(0));
       // Overriding commits went by the last revision, whatever its date.
@@ -121,9 +124,5 @@ final class RecordApplier {
 
   private EditOutcome pass(Status status, int currentRevision) {
     return new EditOutcome(writer.pass(), status, 0, 0, currentRevision);
-  }
-
-  private static ByteReader reader(MemorySegment record, long offset, long length) {
-    return new ByteReader(record.asSlice(offset, length).toArray(JAVA_BYTE));
   }
 }

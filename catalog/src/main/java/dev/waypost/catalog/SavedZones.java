@@ -118,6 +118,16 @@ public final class SavedZones {
     return live(zonesInBoxes(operator, boxes, limit));
   }
 
+  /// The zones in force whose bounds hold a point, given as a box with no size.
+  public Stream<SavedZone> inForceAround(String operator, Bounds point) {
+    return inBoxes(operator, List.of(point), Integer.MAX_VALUE)
+        .filter(
+            zone -> {
+              Long from = zone.shown().zone().effectiveAtMillis();
+              return from == null || from <= timeMillis;
+            });
+  }
+
   /// As [#inBoxes], but reads only their ids.
   public Stream<String> idsInBox(String operator, Bounds box, int limit) {
     return zonesInBoxes(operator, List.of(box), limit).mapToObj(revisions::id);

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -291,6 +292,13 @@ public final class ZoneStore implements Closeable {
   /// For a version from 1 to [#version].
   public EditOutcome outcome(long version) {
     return table.outcome(version);
+  }
+
+  /// Who made a version, if its record says.
+  public Optional<Editor> editor(long version, JournalCheck check) {
+    long address = table.address(version);
+    check.require(address);
+    return CatalogRecords.editor(journal.record(address));
   }
 
   /// What the engine reads: all versions. It stays readable after [#close].

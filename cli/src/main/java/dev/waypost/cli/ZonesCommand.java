@@ -2,6 +2,7 @@ package dev.waypost.cli;
 
 import dev.waypost.client.HttpApi;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,12 +20,25 @@ final class ZonesCommand {
               description =
                   "Print every revision of every zone, deleted ones too, with the time of its edit. With these, 'replay' gives the cluster's alerts.")
           boolean history,
+      @Option(
+              names = "--contains",
+              paramLabel = "LON,LAT",
+              description =
+                  "Only the zones in force that contain this point. Longitude comes first.")
+          @Nullable String point,
       @Mixin OperatorOption operator,
       @Mixin ClusterOptions cluster)
       throws IOException {
     Answers.copy(
         cluster,
-        HttpApi.path("/v1/zones", "operator", operator.name(), "history", history ? "true" : null));
+        HttpApi.path(
+            "/v1/zones",
+            "operator",
+            operator.name(),
+            "history",
+            history ? "true" : null,
+            "contains",
+            point));
   }
 
   @Command(description = "Print every revision of one zone, oldest first, one Feature a line.")

@@ -515,6 +515,32 @@ class ConsoleIT {
   }
 
   @Test
+  void aPointLeadsToItsZonesAndAZoneToWhoChangedIt() throws Exception {
+    post(
+        "zones",
+        ZONES
+            + ZONES
+                .lines()
+                .findFirst()
+                .orElseThrow()
+                .replace("z-17", "town")
+                .replace("200", "900"));
+    JsonNode key = JSON.readTree(post("keys", "{\"label\": \"<b>Ola</b>\"}"));
+    open(key.get("key").asText(), "&map=52_21_15");
+    tab.see("in-view", "3 zones");
+    tab.onMap(0, 0).contextClick().perform();
+    tab.see("panel", "z-17");
+    assertThat(tab.text("panel")).contains("town").doesNotContain("gates");
+    tab.photograph("point");
+
+    tab.press("panel", "z-17");
+    edit("name", " east", "depot east");
+    tab.click(By.cssSelector("#panel summary"));
+    tab.see("panel", "by <b>Ola</b>, key " + key.get("id").asText());
+    tab.photograph("revisions");
+  }
+
+  @Test
   void aShapeThatWasNeverInForceIsNotShownAsTheZoneOfThen() throws Exception {
     String key = strictKey();
     String depot = ZONES.lines().findFirst().orElseThrow();

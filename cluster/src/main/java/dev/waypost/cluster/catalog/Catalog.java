@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.EditOutcome;
+import dev.waypost.catalog.Editor;
 import dev.waypost.catalog.JournalCheck;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
@@ -11,6 +12,7 @@ import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.peer.NodeId;
@@ -25,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -55,6 +58,10 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   /// outcome.
   public interface Asker {
     UUID id();
+
+    default Optional<Editor> editor() {
+      return Optional.empty();
+    }
 
     /// Called just before the edit is logged, and throws to call it off.
     void confirm();
@@ -271,7 +278,14 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     long[] staged =
         zones.earlierStages().stream().mapToLong(stage -> log(UUID.randomUUID(), stage)).toArray();
     byte[] record = CatalogRecords.commit(nowMillis(), staged, zones.lastStage(), ifMatch, rules);
-    return store().outcome(commit(asker, record));
+    Optional<Editor> editor = Level.isBeforeV4(control.view()) ? Optional.empty() : asker.editor();
+    return store()
+        .outcome(commit(asker, editor.map(by -> CatalogRecords.signed(by, record)).orElse(record)));
+  }
+
+  /// Who made an edit that this node has, if that was recorded.
+  public Optional<Editor> editor(long version) {
+    return store().editor(version, check);
   }
 
   /// Saves an operator's settings, and returns the version that holds them.

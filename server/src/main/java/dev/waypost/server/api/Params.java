@@ -55,17 +55,36 @@ final class Params {
     }
   }
 
+  /// A longitude and a latitude, as a box with no size, or null if the parameter is absent.
+  static @Nullable Bounds point(Call call, String name) {
+    String text = call.param(name);
+    if (text == null) {
+      return null;
+    }
+    double[] point = degrees(text);
+    if (point.length != 2 || Math.abs(point[0]) > 180 || Math.abs(point[1]) > 90) {
+      throw Problem.badRequest(name + " must be longitude,latitude in degrees");
+    }
+    int lonE7 = Degrees.toE7(point[0]);
+    int latE7 = Degrees.toE7(point[1]);
+    return new Bounds(lonE7, latE7, lonE7, latE7);
+  }
+
+  /// Up to four numbers with commas between, or none if the text is anything else.
+  private static double[] degrees(String text) {
+    return text.matches("%1$s(,%1$s){0,3}".formatted(DEGREES))
+        ? Arrays.stream(text.split(",")).mapToDouble(Double::parseDouble).toArray()
+        : new double[0];
+  }
+
   /// `bbox`, as two boxes if it crosses the antimeridian, or none if it is absent.
   static List<Bounds> boxes(Call call) {
     String text = call.param("bbox");
     if (text == null) {
       return List.of();
     }
-    double[] edges =
-        text.matches("%1$s,%1$s,%1$s,%1$s".formatted(DEGREES))
-            ? Arrays.stream(text.split(",")).mapToDouble(Double::parseDouble).toArray()
-            : new double[0];
-    if (edges.length == 0
+    double[] edges = degrees(text);
+    if (edges.length != 4
         || Math.max(Math.abs(edges[0]), Math.abs(edges[2])) > 180
         || edges[1] < -90
         || edges[1] > edges[3]

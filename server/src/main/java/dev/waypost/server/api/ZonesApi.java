@@ -3,6 +3,7 @@ package dev.waypost.server.api;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.waypost.catalog.Editor;
 import dev.waypost.catalog.SavedZone;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.limit.Readers;
@@ -19,6 +20,7 @@ import dev.waypost.server.problem.Problem;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// `/v1/zones`: reading zones and their revisions.
@@ -66,6 +68,15 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
       json.writeStartObject();
       json.writeStringField("edit", Long.toString(revision.version()));
       json.writeStringField("edited_at", Times.format(revision.editTimeMillis()));
+      Editor editor = edits.catalog().editor(revision.version()).orElse(null);
+      if (editor != null) {
+        json.writeObjectFieldStart("edited_by");
+        json.writeStringField("id", editor.id());
+        if (!editor.label().isEmpty()) {
+          json.writeStringField("label", editor.label());
+        }
+        json.writeEndObject();
+      }
       if (brief) {
         json.writeNumberField("revision", revision.number());
         json.writeBooleanField("deletes", revision.zone().deleted());
@@ -155,9 +166,10 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
 
   private void export(Call call) throws IOException {
     List<Bounds> boxes = Params.boxes(call);
+    Bounds point = Params.point(call, "contains");
     // The zones of a box lie all over the journal, which is too much to check for each view of a
     // map.
-    SavedZones saved = boxes.isEmpty() ? edits.catalog().checked() : edits.saved();
+    SavedZones saved = boxes.isEmpty() && point == null ? edits.catalog().checked() : edits.saved();
     String named = call.operatorOrAll();
     List<String> operators =
         named != null
@@ -165,10 +177,17 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
             : saved.operators().stream().map(OperatorSettings::name).toList();
     boolean history = Params.flag(call, "history");
     String search = call.param("search");
-    if ((history ? 1 : 0) + (boxes.isEmpty() ? 0 : 1) + (search == null ? 0 : 1) > 1) {
-      throw Problem.badRequest("give only one of history, bbox and search");
+    if (Stream.of(history, !boxes.isEmpty(), point != null, search != null)
+            .filter(given -> given)
+            .count()
+        > 1) {
+      throw Problem.badRequest("give only one of history, bbox, contains and search");
     }
     int left = call.intParam("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
+    Predicate<Zone> wanted =
+        point != null
+            ? zone -> contains(zone, point)
+            : search != null ? new ZoneSearch(search)::matches : null;
     boolean collection = wantsCollection(call);
     try (var answer = new Answer(call, collection ? GEO_JSON : LINES)) {
       JsonGenerator json = answer.json;
@@ -190,14 +209,15 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
           continue;
         }
         Stream<SavedZone> zones =
-            boxes.isEmpty() ? saved.export(operator) : saved.inBoxes(operator, boxes, left);
-        if (search != null) {
-          var wanted = new ZoneSearch(search);
+            point != null
+                ? saved.inForceAround(operator, point)
+                : boxes.isEmpty() ? saved.export(operator) : saved.inBoxes(operator, boxes, left);
+        if (wanted != null) {
           zones =
               zones
                   .takeWhile(_ -> call.isOpen())
                   .peek(zone -> answer.pace(zone.shown()))
-                  .filter(zone -> wanted.matches(zone.shown().zone()));
+                  .filter(zone -> wanted.test(zone.shown().zone()));
         }
         for (var each = zones.iterator(); left > 0 && each.hasNext(); left--) {
           answer.write(each.next());
@@ -210,6 +230,10 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
       }
       json.flush();
     }
+  }
+
+  private static boolean contains(Zone zone, Bounds point) {
+    return zone.shape() != null && zone.shape().contains(point.westE7(), point.southE7());
   }
 
   private static boolean wantsCollection(Call call) {

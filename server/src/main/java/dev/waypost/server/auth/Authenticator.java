@@ -18,6 +18,11 @@ public interface Authenticator {
     return CompletableFuture.supplyAsync(() -> authenticate(key), Thread::startVirtualThread);
   }
 
+  /// What the caller's key was called when it was made, or nothing.
+  default String labelOf(Caller caller) {
+    return "";
+  }
+
   /// Throws a 401 if the caller's key has been revoked since. Cheap, for long connections.
   void checkLive(Caller caller);
 

@@ -223,6 +223,11 @@ public final class Keys implements Authenticator {
   }
 
   @Override
+  public String labelOf(Caller caller) {
+    return control.view().get(TABLE, caller.keyId()).map(Stored::label).orElse("");
+  }
+
+  @Override
   public void checkLive(Caller caller) {
     pauses.awaitNews();
     Stored stored = find(caller.keyId());

@@ -3,6 +3,7 @@ package dev.waypost.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.catalog.Editor;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.model.AlertIds;
@@ -25,6 +26,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -148,6 +150,11 @@ public final class Call implements Request {
       @Override
       public UUID id() {
         return Call.this.id();
+      }
+
+      @Override
+      public Optional<Editor> editor() {
+        return Optional.of(new Editor(caller.keyId(), keys.labelOf(caller)));
       }
 
       @Override

@@ -49,6 +49,11 @@ public final class SignInWatch implements Authenticator {
   }
 
   @Override
+  public String labelOf(Caller caller) {
+    return keys.labelOf(caller);
+  }
+
+  @Override
   public void checkLive(Caller caller) {
     keys.checkLive(caller);
   }
