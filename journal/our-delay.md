@@ -1,6 +1,6 @@
 # One rule for our delay
 
-This replaces the rules in [cluster-wide-waits.md](cluster-wide-waits.md).
+This replaces the rules in [cluster-wide-waits.md](cluster-wide-waits.md). What happens when no report comes is in [evidence-for-waits.md](evidence-for-waits.md).
 
 ## Problem
 

@@ -73,6 +73,21 @@ class WaitsSimulationTest {
   }
 
   @Test
+  void wordOfADeathDoesNotEchoOverALinkThatStaysSlow() {
+    assertThat(longestAfterADeathBesideASlowLink(Design.CHOSEN)).isLessThan(4_000);
+    assertThat(longestAfterADeathBesideASlowLink(Design.UNTAGGED)).isGreaterThan(10_000);
+  }
+
+  private static long longestAfterADeathBesideASlowLink(Design design) {
+    var cluster = new WaitsSimulation(3, design, new Random(1));
+    cluster.network.latencyMillis[1] = 200;
+    cluster.run(CALM_MILLIS);
+    cluster.nodes.get(2).kill();
+    cluster.run(60_000);
+    return cluster.outcomes.stream().mapToLong(Outcome::lengthenedMillis).max().orElseThrow();
+  }
+
+  @Test
   void aHealthyClusterLengthensNothingAndFallsQuietOnceItIsIdle() {
     var cluster = new WaitsSimulation(12, Design.CHOSEN, new Random(1));
     cluster.run(60_000);

@@ -1,0 +1,83 @@
+# A wait runs down only on evidence
+
+This adds to [our-delay.md](our-delay.md), whose rule for a known delay stands.
+
+## Problem
+
+Each node reported its delays, and a shard that heard nothing let its waits run. Three rounds of testing each found another delay of which no word came: a
+node whose calls did not get out, a starved event loop, and then [word that queued behind the batches](bugs/slow-link-and-backlog-lose-visits.md) that
+it told of. Each fix added a reporter or a detour. The fault was the default, since the conditions that delay a position also delay the word of it.
+
+## The rule
+
+Each node asks its neighbours for all that they know to be held up, and times the answers itself.
+
+| What it finds | What it reports, to its own shards and onwards |
+|---|---|
+| A prompt answer | What the answer says, which is usually nothing |
+| An answer that took d, over 0.5 s | A delay of d for every sender that the shard has not just heard, and d more on every delay that it was told |
+| An answer that is 0.5 s overdue | An outage, for 15 s at most |
+| Three refused connections in a row | A death: 3 s for its senders to go elsewhere |
+| Its own requests have not been looked at for 0.6 s | An outage, for 15 s at most |
+
+Doubt is worked out from the clock whenever an owner asks, so no other thread has to run for it to be true. News is still told at once, because asking alone
+would cost 250 ms for each hop. This replaced three mechanisms: owners watching their followers' heartbeats, a watch over members with no replica, and the
+fall-back for mute nodes.
+
+## The designs
+
+`WaitsSimulation` runs the real `Credit`, `Gossip`, `Senders` and `WaitClock` of 3 to 12 nodes on one clock. Shards form a ring, so word takes up to three
+hops. A run is wrong if any wait of 3 s ended while a position sent up to 1 s after its own was unsaved. These are wrong runs of 300, from
+`mvn -pl server -am test -Dtest=WaitsSimulationTest -Dwaypost.designs -Dwaypost.long`. Each design adds to the one above it.
+
+| Design | Batches queue | Slow link | Link slows gradually | Starved | Report is late | Node is mute | Freeze, kill |
+|---|---|---|---|---|---|---|---|
+| Told, behind the batches | 235 | 80 | 261 | 0 | 191 | 197 | 0 |
+| On a connection of its own | 0 | 0 | 126 | 0 | 0 | 192 | 0 |
+| Also asked for | 0 | 0 | 126 | 0 | 0 | 0 | 0 |
+| A slow answer is a delay | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| **Reports have tags** | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+The first row is not quite 0.3.0. It already notices silence and its own late reports, and it lacks that release's fall-back for mute nodes.
+
+Being right costs little. This is how much the longest wait of a run was lengthened, in seconds, as a mean of the 300. Troubles last 7 s on average, and starving 13 s.
+
+| Design | Batches queue | Slow link | Link slows gradually | Starved | Report is late | Node is mute | Freeze | Kill |
+|---|---|---|---|---|---|---|---|---|
+| Told, behind the batches | 4.9 | 9.7 | 6.5 | 15.1 | 9.3 | 3.9 | 9.3 | 3.2 |
+| On a connection of its own | 6.0 | 9.0 | 8.0 | 15.1 | 10.0 | 3.7 | 9.3 | 3.2 |
+| Also asked for | 6.0 | 9.1 | 8.1 | 15.1 | 10.1 | 7.0 | 9.4 | 3.2 |
+| A slow answer is a delay | 6.1 | 9.6 | 8.6 | 15.1 | 10.0 | 7.0 | 9.3 | 3.2 |
+| **Reports have tags** | 6.0 | 8.9 | 8.6 | 15.1 | 10.1 | 7.0 | 9.4 | 3.2 |
+
+Those are for senders that do not name themselves. One that does, and is heard, is held by none of the doubts.
+
+Tags gain nothing in these runs, where the link heals with the trouble. They are for a link that stays slow. Word lasts from when it is heard, so its echo
+over such a link renewed it. With 200 ms each way to one node, another's death lengthened waits by 20.4 s without tags, and by 3.5 s with them. Release 0.3.0 passes word on in the same way, untagged.
+
+## Chatter
+
+Asking four times a second would add 33 calls a second to an idle node with 11 neighbours, which makes about 65. So a node asks once a second, as it did before,
+unless some shard has had rows in the last 12 s. Answers spread that fact. After that time only waits of a minute or more can be running, and
+they can spare the 0.75 s more that a silence then takes to show.
+
+These were ruled out on paper:
+
+| Option | Against |
+|---|---|
+| Every node reports to every owner, and silence holds | 5,000 messages a second for each of 1,000 nodes |
+| Carry the word in Raft's heartbeats | They go only from leaders to followers, and word can be 20 kB |
+| Treat silence as a delay that grows | A wait that begins late in a freeze would then be lengthened by the whole freeze again |
+| Treat a slow answer as an outage | A link that stays slow would stop waits for ever |
+
+## Wrong guesses
+
+| Guess | What showed it wrong |
+|---|---|
+| A sudden slow link needs slow answers to be counted | It does not: the first answer is overdue, and the node's own late requests then keep the clock behind. Only a link that slows gradually, with no request on it, tells the designs apart |
+| Waits are back to normal within 8 s of a trouble's end | That was the test's first bound. Delays that keep coming back are remembered for up to 30 s, in every design, and the worst run took 20 s |
+
+## What is left
+
+A node that is silent for over 15 s is taken to hold nothing, since its senders have gone elsewhere by then. One that waits longer for such a node, and never
+retries, can miss its wait. Holding on would let a machine that has vanished stop every HTTP operator's waits until somebody removes it.
