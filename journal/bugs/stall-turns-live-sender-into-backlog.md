@@ -5,4 +5,4 @@
 - **Fix:** Five places had the fault. A row is old only if it came after a much newer one, or nothing in its batch was live (`FlowKey.ofBatch`), which also serves old clients and a node's own lanes. The verdict sticks only after 128 KiB more backlog than live rows (`SenderKind`), since one real backlog in a stall did the same harm. A sender whose last batch was backlog counts as unheard in an outage. The client closes a batch after 5 s of rows. And a Kafka row's age counts from its record's timestamp, for up to 15 minutes.
 - **Wrong guesses:** Dating a batch by the lane's previous one. A new connection has none, and a stall is when senders reconnect.
 - **Cost:** A Kafka source that is under 15 minutes behind now lengthens its operators' live waits until it has caught up. Live rows behind a storm of their own sender's backlog still lengthen none, [by choice](../our-delay.md#wrong-guesses).
-- **Test:** `FlowKeyTest`, `BinaryProtocolTest.aLittleBacklogDoesNotExplainWhyALiveSenderIsLate`, `WaitClockTest.butAnOutageStopsThemThoughTheSendersLastBatchWasBacklog`, `LaneTest.butNoBatchSpansMoreThanAFewSecondsOfAStall` and `KafkaDelayTest.rowsThatAgedInTheTopicWhileWeStalledAreLive`.
+- **Test:** `FlowKeyTest`, `BinaryProtocolTest.aLittleBacklogDoesNotExplainWhyALiveSenderIsLate`, `WaitClockTest.butAnOutageStopsThemThoughTheSendersLastBatchWasBacklog`, `ShardLaneTest.butNoBatchSpansMoreThanAFewSecondsOfAStall` and `KafkaDelayTest.rowsThatAgedInTheTopicWhileWeStalledAreLive`.
