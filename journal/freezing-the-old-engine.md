@@ -30,6 +30,8 @@ The first four were ruled out on paper, and none was built.
 - **An empty shard starts in the frozen engine**, and its first entry hands over nothing. Choosing the engine by the cluster's level when a replica is
   founded looked cleaner, but a replica founded after the level rose can be sent a log that begins under the old rules.
 
+A shard of 333,000 devices takes 0.34 to 0.44 s of CPU to hand over in a cold JVM (`experiments/HandOverCost.java`). So the shards are not made to take turns.
+
 ## Evidence
 
 The record of 0.3.0 was made by that release's own jar (`experiments/RecordRelease.java`): 144 logs with 50,231 alerts. Its checkpoints hold 268 devices with

@@ -31,6 +31,12 @@ So exact replays cost a seventh more disk for positions. The way back to less is
 `replay` has one clock for each operator, which stands whenever any of its devices' shards stood. That is never shorter than a shard's own wait, which is what
 the promise needs. It can be longer: a position that just missed its wait on one shard, while another failed over, is in time in the replay.
 
+The first build counted every millisecond by which an entry's stamp outran its time for waits. The two are read a moment apart, so on a real cluster that
+added 1% of all time, and the sum was never constant. Now 25 ms of drift is let be, and `replay` starts each wait 50 ms later to make up for it.
+
+On three nodes, with one killed under 15,500 positions of the workload `rough`, the replay had all 1,053 alerts of the cluster, field for field. It had two more, from a
+restart that was still in doubt and that the end of the file decided.
+
 ## The end of an export
 
 The first build put the export's own time in its first row. Then no two exports were alike, and a user could no longer compare one with that of a restored

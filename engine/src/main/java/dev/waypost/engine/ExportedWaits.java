@@ -19,6 +19,9 @@ import java.util.TreeMap;
 /// clock for all of an operator's devices, which stands for as long as any of their shards' did. So
 /// it never gives up a wait before the cluster did.
 public final class ExportedWaits {
+  /// Each wait starts this much later, for what the rows do not show.
+  private static final long SLACK_MILLIS = 2 * Hindrance.PRECISION_MILLIS;
+
   /// A device's last row so far.
   private static final class Last {
     long millis;
@@ -98,10 +101,11 @@ public final class ExportedWaits {
       standing.addAll(starts.pollFirstEntry().getValue());
     }
     Map<String, Hindrance> now = terms.getOrDefault(wallMillis, Map.of());
-    if (standing.isEmpty() && now.isEmpty()) {
+    if (lasts.isEmpty()) {
       return Tick.of(wallMillis, elapsedMillis, catalogVersion);
     }
     Map<String, Delay> delays = new HashMap<>();
+    delays.put(Tick.EVERYONE, new Delay(0, 0, SLACK_MILLIS));
     Set<String> refused = new HashSet<>();
     Set<String> concerned = new HashSet<>(standing);
     concerned.addAll(now.keySet());
@@ -109,7 +113,9 @@ public final class ExportedWaits {
       NavigableMap<Long, Long> own = spells.getOrDefault(operator, new TreeMap<>());
       Hindrance hindrance = now.getOrDefault(operator, Hindrance.NONE);
       long stoodMillis = stoodWithin(own, wallMillis - elapsedMillis, wallMillis);
-      delays.put(operator, new Delay(stoodMillis, hindrance.leadMillis(), hindrance.leadMillis()));
+      delays.put(
+          operator,
+          new Delay(stoodMillis, hindrance.leadMillis(), hindrance.leadMillis() + SLACK_MILLIS));
       if (hindrance.refusing()) {
         refused.add(operator);
       }

@@ -10,6 +10,9 @@ package dev.waypost.model;
 public record Hindrance(long stoodMillis, long leadMillis, boolean refusing) {
   public static final Hindrance NONE = new Hindrance(0, 0, false);
 
+  /// The sum of the time that waits stood is true to within this, either way.
+  public static final long PRECISION_MILLIS = 25;
+
   /// Stands for every operator, where hindrances are listed by name.
   public static final String EVERYONE = "";
 

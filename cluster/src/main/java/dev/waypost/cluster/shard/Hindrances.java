@@ -1,6 +1,7 @@
 package dev.waypost.cluster.shard;
 
 import static dev.waypost.model.Hindrance.EVERYONE;
+import static dev.waypost.model.Hindrance.PRECISION_MILLIS;
 
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
@@ -21,8 +22,7 @@ import java.util.TreeMap;
 final class Hindrances {
   private static final String NOTE = "hindrances";
 
-  /// The stamps and the waits' clock are rounded apart.
-  private static final long ROUNDING_MILLIS = 1;
+  private static final String DRIFT_NOTE = "drift";
 
   private final Map<String, byte[]> notes;
   private final SortedMap<String, Long> stoodMillis = new TreeMap<>();
@@ -45,8 +45,9 @@ final class Hindrances {
   Map<String, Hindrance> follow(
       long lastStamp, long stamp, WaitTime waits, Collection<String> behind) {
     long nowMillis = stamp / 1000;
-    long lostMillis = lastStamp == 0 ? 0 : nowMillis - lastStamp / 1000 - waits.elapsedMillis();
-    if (lostMillis <= ROUNDING_MILLIS
+    long lostMillis =
+        lastStamp == 0 ? 0 : beyondDrift(nowMillis - lastStamp / 1000 - waits.elapsedMillis());
+    if (lostMillis == 0
         && waits.delays().isEmpty()
         && waits.backlogPaused().isEmpty()
         && behind.isEmpty()) {
@@ -58,7 +59,7 @@ final class Hindrances {
       }
       return inCalm;
     }
-    stand(EVERYONE, lostMillis > ROUNDING_MILLIS ? lostMillis : 0);
+    stand(EVERYONE, lostMillis);
     behind.forEach(operator -> stand(operator, waits.elapsedMillis()));
     waits
         .delays()
@@ -81,6 +82,18 @@ final class Hindrances {
         .backlogPaused()
         .forEach(operator -> all.merge(operator, new Hindrance(0, 0, true), Hindrance::and));
     return all;
+  }
+
+  /// An entry's stamp and its time for waits are read a moment apart, so the two clocks drift to
+  /// and fro. Returns what waits have lost beyond that, and keeps the rest in a note.
+  private long beyondDrift(long lostMillis) {
+    long drift =
+        new ByteReader(notes.getOrDefault(DRIFT_NOTE, new byte[] {0})).signed() + lostMillis;
+    long beyond = drift > PRECISION_MILLIS ? drift : 0;
+    long kept = Math.max(drift - beyond, -PRECISION_MILLIS);
+    notes.compute(
+        DRIFT_NOTE, (_, _) -> kept == 0 ? null : new ByteWriter(2).signed(kept).toByteArray());
+    return beyond;
   }
 
   private void stand(String operator, long millis) {

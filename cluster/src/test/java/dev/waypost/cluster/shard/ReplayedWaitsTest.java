@@ -70,10 +70,24 @@ class ReplayedWaitsTest {
   }
 
   @Test
+  void evenIfTheClocksDriftMeanwhile() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      log(50, calm(i % 2 == 0 ? 30 : 70), List.of());
+    }
+    List<Position> overtaken = overtake(1);
+    log(3_010, calm(2_990), overtaken);
+
+    assertReplayedAlike(2);
+    for (var row = PositionCursor.over(saved()); row.next(); ) {
+      assertThat(row.hindrance()).isEqualTo(Hindrance.NONE);
+    }
+  }
+
+  @Test
   void andOneThatJustIsNot() throws IOException {
     nowMillis += 150;
     List<Position> overtaken = overtake(1);
-    pass(3_010);
+    pass(3_060);
     arrive(overtaken);
     assertThat(replayed()).isEqualTo(logged()).allMatch(alert -> alert.has(Alert.LATE));
   }
