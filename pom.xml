@@ -23,6 +23,7 @@
     <module>engine</module>
     <module>engine-legacy</module>
     <module>store</module>
+    <module>record</module>
     <module>client</module>
     <module>formats</module>
     <module>cluster</module>
@@ -110,6 +111,11 @@
       <dependency>
         <groupId>dev.waypost</groupId>
         <artifactId>waypost-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.waypost</groupId>
+        <artifactId>waypost-record</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>dev.waypost</groupId>
-      <artifactId>waypost-store</artifactId>
+      <artifactId>waypost-record</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>

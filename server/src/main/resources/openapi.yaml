@@ -312,6 +312,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/operator"
         - { name: zone, in: query, schema: { type: string } }
+        - { name: episode, in: query, schema: { type: string }, description: Only this visit. It is found much sooner with its device or zone. }
         - { name: tag, in: query, schema: { type: array, items: { type: string } }, description: Only zones that had one of these when the stay ended. }
         - { name: min_dwell_s, in: query, schema: { type: integer, format: int64, minimum: 0 } }
         - { name: exited_from, in: query, schema: { type: string }, description: "Only stays that ended at this time or date, or later." }
@@ -330,6 +331,26 @@ paths:
             Next-Cursor: { $ref: "#/components/headers/NextCursor" }
             Complete-From: { $ref: "#/components/headers/CompleteFrom" }
           content: { application/json: { schema: { $ref: "#/components/schemas/VisitPage" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/visits/changes:
+    get:
+      operationId: listVisitChanges
+      tags: [visits]
+      summary: Each visit when it closes, and whenever it changes afterwards
+      description: Each episode and version comes once. The admin key with no operator reads all. A cursor that retention has passed gets 410.
+      security: [key: [read]]
+      parameters:
+        - $ref: "#/components/parameters/operator"
+        - name: cursor
+          in: query
+          schema: { type: string, default: start }
+          description: From an earlier answer of this feed; or `start`, `now`, or a time in ISO 8601.
+        - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 30000, default: 1000 } }
+        - { name: wait, in: query, schema: { type: integer, format: int64, minimum: 0, maximum: 60, default: 0 }, description: Seconds to wait for a first change. }
+      responses:
+        "200":
+          description: A page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/VisitChangePage" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/settled:
     get:
@@ -1208,10 +1229,20 @@ components:
         last_inside_at: { $ref: "#/components/schemas/Time" }
         dwell_s: { type: number, format: double }
         unobserved_s: { type: number, format: double }
-        amended: { type: boolean, description: A late backlog gave it truer times than its alerts have. }
+        amended: { type: boolean, description: Late positions have made it other than its alerts say. }
         late: { type: boolean }
         presumed: { type: boolean }
         crossed: { type: boolean }
+        version: { type: integer, format: int64, description: "Counts from 1, and rises with each change after the visit has closed." }
+        exit_cause: { type: string, enum: [movement, zone_edit, retired], description: Absent while the device is inside. }
+        removed: { type: boolean, description: "Only in the feed of changes, and only when true: the visit is gone." }
+    VisitChangePage:
+      type: object
+      required: [visits, cursor, caught_up]
+      properties:
+        visits: { type: array, items: { $ref: "#/components/schemas/Visit" } }
+        cursor: { type: string }
+        caught_up: { type: boolean }
     OccupantPage:
       type: object
       required: [devices]

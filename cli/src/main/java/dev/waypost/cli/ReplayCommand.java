@@ -81,6 +81,11 @@ final class ReplayCommand implements Callable<Integer> {
           "For a cluster's export: when it was upgraded from release 0.1.0, whose rules judge the rows before.")
   private @Nullable String leftFirstRelease;
 
+  @Option(
+      names = "--visits",
+      description = "Print the final visits as CSV, corrected by late positions, and no alerts.")
+  private boolean visits;
+
   @Mixin private OperatorOption operator;
   @Mixin private PositionFlags positionFlags;
   @Mixin private ZoneFlags zoneFlags;
@@ -104,9 +109,21 @@ final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     InputFile.read(zones, this::load);
     Replay replay = new Replay(catalog.catalog());
-    long refused = InputFile.read(positions, file -> judge(file, replay));
+    long refused =
+        visits
+            ? printVisits(replay)
+            : InputFile.read(positions, file -> judge(file, replay, output));
     report(replay, refused);
     return refused == 0 ? 0 : 1;
+  }
+
+  private long printVisits(Replay replay) throws IOException, InterruptedException {
+    try (var kept = new ReplayedVisits(catalog.catalog(), replay)) {
+      long refused =
+          InputFile.read(positions, file -> judge(file, replay, OutputStream.nullOutputStream()));
+      kept.print(output);
+      return refused;
+    }
   }
 
   private long load(InputFile file) throws IOException {
@@ -140,13 +157,13 @@ final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private long judge(InputFile file, Replay replay) throws IOException {
+  private long judge(InputFile file, Replay replay, OutputStream sink) throws IOException {
     var options = PositionOptions.actingFor(operator.name()).asFile((_, _) -> false);
     AlertWriter alerts = new AlertWriter();
     try (PositionReader reader = positionFlags.open(file, options, times.times());
         ReadAhead batches = readAhead(reader, replay);
         HeldRows held = new HeldRows();
-        AlertPrinter out = new AlertPrinter(output)) {
+        AlertPrinter out = new AlertPrinter(sink)) {
       IORunnable drain =
           () -> {
             out.print(alerts.cursor());

@@ -13,13 +13,19 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "visits", description = "Print stays in zones, with their dwell, as CSV.")
+@Command(
+    name = "visits",
+    description = "Print stays in zones, with their dwell, as CSV.",
+    subcommands = VisitChangesCommand.class)
 final class VisitsCommand implements Callable<Integer> {
   @Option(names = "--zone", paramLabel = "ID", description = "Only in this zone.")
   private @Nullable String zone;
 
   @Option(names = "--device", paramLabel = "ID", description = "Only this device's.")
   private @Nullable String device;
+
+  @Option(names = "--episode", paramLabel = "ID", description = "Only the visit with this episode.")
+  private @Nullable String episode;
 
   @Option(
       names = "--tag",
@@ -65,6 +71,8 @@ final class VisitsCommand implements Callable<Integer> {
             zone,
             "device",
             device,
+            "episode",
+            episode,
             "from",
             period.from(),
             "to",

@@ -17,6 +17,7 @@ import dev.waypost.cluster.query.Queries;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.cluster.usage.UsageWatch;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -58,7 +59,10 @@ public final class Node implements AutoCloseable {
                 shares.verdicts(),
                 registry()));
     feed = new Feed(shards, shares.turns(), catalog::clockCorrectionMillis);
-    queries = new Queries(shards, shares, control());
+    var corrector =
+        new Corrector(
+            shards::local, shares.turns(), () -> System.nanoTime() / 1_000_000, registry());
+    queries = new Queries(shards, shares, control(), parts.add(corrector.start()));
     usage = parts.add(new UsageWatch(shards, peers(), shares, registry()));
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
     shards.start();

@@ -33,9 +33,10 @@ class ArchitectureTest {
     "engine, model geo",
     "legacy, model geo engine",
     "store, model",
+    "record, model geo engine store",
     "client, model",
     "formats, model geo",
-    "cluster, model geo catalog engine legacy store",
+    "cluster, model geo catalog engine legacy store record",
     "server, model geo catalog engine store cluster formats client",
     "fleet, chaos model geo catalog engine legacy formats client",
   })

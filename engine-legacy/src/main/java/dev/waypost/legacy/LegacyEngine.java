@@ -12,6 +12,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.legacy.handover.HandOver;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.LateStretch;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
@@ -138,6 +139,11 @@ public final class LegacyEngine implements ShardEngine {
   @Override
   public List<Amendment> takeAmendments() {
     return frozen.takeAmendments();
+  }
+
+  @Override
+  public List<LateStretch> takeLate() {
+    return List.of();
   }
 
   @Override

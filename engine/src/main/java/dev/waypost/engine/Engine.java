@@ -17,6 +17,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.LateStretch;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
@@ -160,6 +161,11 @@ public final class Engine implements ShardEngine {
   @Override
   public List<Amendment> takeAmendments() {
     return take(world.amendments);
+  }
+
+  @Override
+  public List<LateStretch> takeLate() {
+    return world.late.take();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ClusterEvent;
@@ -19,6 +20,17 @@ import java.util.List;
 
 /// Runs an [Engine] over a file's rows, by the [FileClock].
 public final class Replay {
+  /// Is told all that a shard would save.
+  public interface Listener {
+    /// The alerts of these rows are those of `out` from the offset `from` on.
+    default void judged(
+        Tick tick, boolean hasTrueClock, PositionBatch rows, AlertWriter out, int from) {}
+
+    default void retired(byte[] key) {}
+
+    default void reclassified(Reclassification event) {}
+  }
+
   private final ZoneCatalog catalog;
 
   private final PositionCursor cursor = new PositionCursor();
@@ -32,6 +44,7 @@ public final class Replay {
   private long tickedMillis = ABSENT;
   private boolean hasArrivalTimes;
   private ShardEngine engine;
+  private Listener listener = new Listener() {};
 
   public Replay(ZoneCatalog catalog) {
     this.catalog = catalog;
@@ -55,6 +68,10 @@ public final class Replay {
   /// For the caller to fill in before any row, if the rows are a cluster's history.
   public ExportedWaits waits() {
     return waits;
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
   }
 
   /// Takes the next rows, and appends their alerts to `out`. Throws if a device cannot be judged.
@@ -96,13 +113,17 @@ public final class Replay {
   private void carryOut(PositionCursor event, AlertWriter out) {
     long millis = Math.max(event.loggedAtMillis(), event.timeMillis());
     advanceTo(millis, out);
+    byte[] key = DeviceKey.of(event.operator(), event.device());
     if (event.event() == ClusterEvent.RETIRED) {
       engine.retire(event.operator(), event.device());
+      listener.retired(key);
     } else {
-      byte[] key = DeviceKey.of(event.operator(), event.device());
-      engine.repeat(
-          new Reclassification(key, event.receivedAtMillis(), event.timeMillis(), event.floor()),
-          out);
+      var reclassification =
+          new Reclassification(key, event.receivedAtMillis(), event.timeMillis(), event.floor());
+      int from = out.size();
+      engine.repeat(reclassification, out);
+      listener.reclassified(reclassification);
+      tellOfAlerts(out, from);
     }
     advanceTo(millis, out);
   }
@@ -139,19 +160,26 @@ public final class Replay {
     long elapsed = runs ? clockMillis - tickedMillis : 0;
     tickedMillis = clockMillis;
     long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
-    engine.replay(
-        waits.tick(wallMillis, elapsed, catalog.version()),
-        hasArrivalTimes,
-        batch.decode(rows, offset, length),
-        out);
+    Tick tick = waits.tick(wallMillis, elapsed, catalog.version());
+    int from = out.size();
+    engine.replay(tick, hasArrivalTimes, batch.decode(rows, offset, length), out);
     throwFault();
+    listener.judged(tick, hasArrivalTimes, batch, out, from);
+  }
+
+  /// For alerts that no tick raised.
+  private void tellOfAlerts(AlertWriter out, int from) {
+    Tick tick = Tick.of(tickedMillis == ABSENT ? 0 : tickedMillis, 0, catalog.version());
+    listener.judged(tick, hasArrivalTimes, batch.decode(new byte[0], 0, 0), out, from);
   }
 
   /// Ends the file, and with it every wait.
   public void finish(AlertWriter out) {
     applyAhead(1, out);
+    int from = out.size();
     engine.finish(out);
     throwFault();
+    tellOfAlerts(out, from);
   }
 
   private void throwFault() {

@@ -5,6 +5,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.LateStretch;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
@@ -62,6 +63,9 @@ public interface ShardEngine {
 
   /// The amendments of visits since the last call.
   List<Amendment> takeAmendments();
+
+  /// The positions since the last call that were not judged in their place, and may be no copies.
+  List<LateStretch> takeLate();
 
   /// The devices that [#reclassify] has reached since the last call.
   List<Reclassification> takeReclassifications();

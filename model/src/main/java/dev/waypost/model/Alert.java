@@ -75,7 +75,12 @@ public record Alert(
   }
 
   public String cause() {
-    return has(RETIRED) ? "retired" : has(ZONE_EDIT) ? "zone_edit" : "movement";
+    return cause(flags);
+  }
+
+  /// The cause that these flags stand for.
+  public static String cause(int flags) {
+    return (flags & RETIRED) != 0 ? "retired" : (flags & ZONE_EDIT) != 0 ? "zone_edit" : "movement";
   }
 
   public long dwellMillis() {

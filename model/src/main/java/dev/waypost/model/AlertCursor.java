@@ -76,6 +76,18 @@ public final class AlertCursor {
     return items().count();
   }
 
+  /// Whether this group is from [AlertWriter#attach].
+  public boolean isAttachment() {
+    return count() == 0;
+  }
+
+  /// What is attached.
+  public ByteReader attachment() {
+    int header =
+        DeviceKey.length(in.array(), offset) + Integer.BYTES + AlertWriter.EMPTY_GROUP_BYTES;
+    return new ByteReader(in.array(), offset + header, length() - header);
+  }
+
   /// Writes a group that holds only `alerts().subList(from, to)`.
   public void slice(int from, int to, ByteWriter out) {
     record Item(int rank, String zone, int number) {}

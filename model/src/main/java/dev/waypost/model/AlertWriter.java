@@ -17,12 +17,18 @@ package dev.waypost.model;
 /// An item leaves out a kind or a rest that is the same as that of the item before. The first item
 /// has both, and so has the first enter a kind.
 ///
+/// A group with no items is an attachment: its other fields are 0, and bytes of another format
+/// follow. It keeps its place among the device's alerts, and readers of alerts see nothing in it.
+///
 /// Alerts may be added in any order. The reader sorts them, so that no replica has to. Counting
 /// them decodes no item, and a search for visits stops before the enters.
 public final class AlertWriter {
   static final int HAS_KIND = 1;
   static final int HAS_REST = 2;
   static final int LONG_ID = 63;
+
+  /// What the fields after a group's length take when all are 0.
+  static final int EMPTY_GROUP_BYTES = 15;
 
   /// The enters of the open group, or its other alerts.
   private static final class Items {
@@ -162,6 +168,12 @@ public final class AlertWriter {
       alerts += stays.count + enters.count;
       out.patchI32(lengthOffset, out.size() - lengthOffset - Integer.BYTES);
     }
+  }
+
+  /// Writes an attachment for the device with this [DeviceKey].
+  public static void attach(byte[] key, ByteWriter body, ByteWriter out) {
+    out.raw(key).i32(EMPTY_GROUP_BYTES + body.size());
+    out.raw(new byte[EMPTY_GROUP_BYTES]).raw(body.array(), 0, body.size());
   }
 
   /// Adds whole groups that hold `count` alerts.

@@ -116,6 +116,11 @@ public record Position(
         millis);
   }
 
+  /// False for what a receiver sends while it does not know where it is, and perhaps not when.
+  public static boolean hasFix(int latE7, int lonE7, int accuracyDm) {
+    return accuracyDm != NO_FIX_DM && (latE7 != 0 || lonE7 != 0);
+  }
+
   /// Converts a reported accuracy. Zero or less means unknown.
   public static int accuracyDm(double meters) {
     return meters > 0 ? (int) Math.max(1, Math.rint(meters * 10)) : UNKNOWN;

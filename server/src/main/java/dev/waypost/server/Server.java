@@ -19,6 +19,7 @@ import dev.waypost.server.api.LimitsApi;
 import dev.waypost.server.api.OperatorsApi;
 import dev.waypost.server.api.StorageApi;
 import dev.waypost.server.api.UploadApi;
+import dev.waypost.server.api.VisitChangesApi;
 import dev.waypost.server.api.ZoneEditsApi;
 import dev.waypost.server.api.ZoneUploads;
 import dev.waypost.server.api.ZonesApi;
@@ -141,6 +142,7 @@ public final class Server implements AutoCloseable {
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
     new HistoryApi(node.queries(), edits, node.shares().readers(), node.stateFolder())
         .addTo(routes);
+    new VisitChangesApi(node.feed(), node.control(), node.shares().readers()).addTo(routes);
     new TrackerApi(ingest, node.stateFolder(), malformed, registry).addTo(routes);
     new MalformedApi(malformedCopies).addTo(routes);
     new SourcesApi(node.control(), sources).addTo(routes);

@@ -42,6 +42,7 @@ final class AlertHead implements Head {
   private final SequencedMap<String, Listing> byLastAlert = new LinkedHashMap<>();
 
   private final AlertCursor cursor = new AlertCursor();
+  private final AlertCursor added = new AlertCursor();
   private int records;
 
   AlertHead(long afterStamp, SegmentSizes sizes) {
@@ -95,6 +96,9 @@ final class AlertHead implements Head {
     if (group > 0 && list.lastStamp != stamp) {
       list.lastStamp = stamp;
       byLastAlert.putLast(name, list);
+    }
+    if (group > 0 && added.wrap(bytes, offset, length).next() && added.isAttachment()) {
+      listing(AlertRecords.correctionsOf(name)).offsets.add(start);
     }
     list.weight += body.size() - start;
     if (records++ % RECORDS_PER_SAMPLE == 0) {
@@ -196,7 +200,23 @@ final class AlertHead implements Head {
 
     @Override
     public IntList list(String name, @Nullable Selection selection) {
-      return head.offsets(name, size);
+      IntList all = head.offsets(name, size);
+      if (selection == null || selection.device() == null || !name.equals(selection.operator())) {
+        return all;
+      }
+      byte[] key = DeviceKey.of(name, selection.device());
+      var own = new IntArrayList();
+      var in = new ByteReader(bytes, 0, size);
+      for (int i = 0; i < all.size(); i++) {
+        in.position(all.getInt(i));
+        in.varint();
+        in.varint();
+        int length = Math.min(in.count(), key.length);
+        if (Arrays.equals(bytes, in.position(), in.position() + length, key, 0, key.length)) {
+          own.add(all.getInt(i));
+        }
+      }
+      return own;
     }
 
     @Override

@@ -36,11 +36,51 @@ public final class AlertLog {
     long newest(@Nullable String operator);
   }
 
+  /// Makes a page of some kind of item from the groups.
+  interface Gatherer {
+    int count(AlertCursor group);
+
+    /// Takes the group's items from `from` up to but not including `to`, which is greater.
+    void take(AlertCursor group, int from, int to);
+
+    boolean isFull();
+
+    byte[] groups();
+  }
+
+  private record Alerts(ByteWriter out) implements Gatherer {
+    @Override
+    public int count(AlertCursor group) {
+      return group.count();
+    }
+
+    @Override
+    public void take(AlertCursor group, int from, int to) {
+      if (to - from == group.count()) {
+        out.raw(group.array(), group.offset(), group.length());
+      } else {
+        group.slice(from, to, out);
+      }
+    }
+
+    @Override
+    public boolean isFull() {
+      return out.size() >= MAX_PAGE_BYTES;
+    }
+
+    @Override
+    public byte[] groups() {
+      return out.toByteArray();
+    }
+  }
+
   private final SegmentSeries<AlertHead> series;
   private final SegmentReads reads;
   private final LongSupplier lastStamp;
   private final LongSupplier newestDropped;
   private volatile Dropped dropped = _ -> Long.MAX_VALUE;
+  private volatile boolean searched;
+  private volatile boolean amended;
 
   /// `newestDropped` is a stamp after which no alert has been dropped.
   AlertLog(
@@ -63,6 +103,18 @@ public final class AlertLog {
   public Page read(
       @Nullable String operator, SlotRange slots, AlertPlace from, long throughStamp, int limit)
       throws IOException {
+    return read(operator, slots, from, throughStamp, limit, new Alerts(new ByteWriter()));
+  }
+
+  /// The same for any kind of item.
+  Page read(
+      @Nullable String operator,
+      SlotRange slots,
+      AlertPlace from,
+      long throughStamp,
+      int limit,
+      Gatherer items)
+      throws IOException {
     long through = Math.min(throughStamp, lastStamp.getAsLong());
     SegmentSeries.View<AlertHead> view = series.view();
     AlertPlace oldest = oldest(view, operator);
@@ -71,7 +123,7 @@ public final class AlertLog {
         && from.stamp() <= Math.min(newestDropped.getAsLong(), dropped.newest(operator))) {
       return new Page(new byte[0], 0, oldest, false, true);
     }
-    var scan = new Scan(slots, from.isBefore(oldest) ? oldest : from, through, limit);
+    var scan = new Scan(slots, from.isBefore(oldest) ? oldest : from, through, limit, items);
     AlertPlace start = scan.next;
     forEachPart(
         view,
@@ -82,7 +134,7 @@ public final class AlertLog {
                 : records.forEach(records.list(operator, null), start, scan));
     AlertPlace end = AlertPlace.after(through);
     AlertPlace next = scan.full || end.isBefore(start) ? scan.next : end;
-    return new Page(scan.groups.toByteArray(), scan.alerts, next, !scan.full, false);
+    return new Page(items.groups(), scan.alerts, next, !scan.full, false);
   }
 
   /// The oldest place from which none of this operator's alerts, or nobody's if null, are missing.
@@ -116,6 +168,28 @@ public final class AlertLog {
       }
     }
     return bytes;
+  }
+
+  /// Says that an amendment is about to be added.
+  void expectAmendment() {
+    amended = true;
+  }
+
+  /// False if there is none, as in every log that was begun after release 0.3.0. Only the first
+  /// call reads the segments.
+  boolean mayHoldAmendments() throws IOException {
+    if (!searched) {
+      forEachPart(
+          0,
+          records -> {
+            if (!records.amendedOperators().isEmpty()) {
+              amended = true;
+            }
+            return !amended;
+          });
+      searched = true;
+    }
+    return amended;
   }
 
   /// The amendments that a retention would drop.
@@ -228,12 +302,13 @@ public final class AlertLog {
     private final long throughStamp;
     private final int limit;
     private final AlertCursor group = new AlertCursor();
-    private final ByteWriter groups = new ByteWriter();
+    private final Gatherer items;
     private int alerts;
     private AlertPlace next;
     private boolean full;
 
-    Scan(SlotRange slots, AlertPlace from, long throughStamp, int limit) {
+    Scan(SlotRange slots, AlertPlace from, long throughStamp, int limit, Gatherer items) {
+      this.items = items;
       this.slots = slots;
       this.from = from;
       this.throughStamp = throughStamp;
@@ -251,16 +326,14 @@ public final class AlertLog {
           || !slots.contains(group.slot())) {
         return true;
       }
-      int count = group.count();
+      int count = items.count(group);
       int skip =
           record.stamp() == from.stamp() && record.group() == from.group()
               ? Math.min(from.alert(), count)
               : 0;
-      int take = groups.size() >= MAX_PAGE_BYTES ? 0 : Math.min(count - skip, limit - alerts);
-      if (take == count) {
-        groups.raw(record.bytes());
-      } else if (take > 0) {
-        group.slice(skip, skip + take, groups);
+      int take = items.isFull() ? 0 : Math.min(count - skip, limit - alerts);
+      if (take > 0) {
+        items.take(group, skip, skip + take);
       }
       alerts += take;
       full = skip + take < count;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 ///
 /// Groups are numbered from 1 in each entry. Each operator has a list of its groups, under its
-/// name, and a list of its amendments.
+/// name. It has a second list of those groups that are corrections, and a list of its amendments.
 interface AlertRecords {
   /// The list with every so many records of any operator, from which to read straight on.
   String SAMPLE = "";
@@ -40,6 +40,10 @@ interface AlertRecords {
     return "\n" + operator;
   }
 
+  static String correctionsOf(String operator) {
+    return "\n\n" + operator;
+  }
+
   static void write(
       ByteWriter body, long stampRise, int group, byte[] bytes, int offset, int length) {
     body.varint(stampRise).varint(group).blob(bytes, offset, length);
@@ -52,8 +56,8 @@ interface AlertRecords {
 
   byte[] read(int offset, int length) throws IOException;
 
-  /// Where a list's records start. With a selection, it may leave out any that hold no exit or
-  /// amendment that the selection picks.
+  /// Where a list's records start. With a selection, it may leave out any that hold no exit,
+  /// correction or amendment that the selection picks.
   IntList list(String name, @Nullable Selection selection) throws IOException;
 
   /// The names of the lists.
@@ -68,7 +72,7 @@ interface AlertRecords {
   default List<String> amendedOperators() throws IOException {
     String prefix = amendmentsOf("");
     return names().stream()
-        .filter(name -> name.startsWith(prefix))
+        .filter(name -> name.startsWith(prefix) && !name.startsWith(correctionsOf("")))
         .map(name -> name.substring(prefix.length()))
         .toList();
   }

@@ -41,14 +41,42 @@ public final class PositionArchive {
   /// Up to `limit` of the positions that the selection picks among `slots`. A position with no time
   /// counts as taken when it was received. The selection's zone plays no part.
   public Page read(Selection selection, SlotRange slots, Place from, int limit) throws IOException {
+    return read(selection, slots, from, 0, limit);
+  }
+
+  /// The first page, passing over the segments that end before a stamp.
+  public Page readSince(Selection selection, long stamp, int limit) throws IOException {
+    return read(selection, SlotRange.ALL, Place.START, stamp, limit);
+  }
+
+  /// Every position after this stamp is kept.
+  public long oldestStamp() {
+    SegmentSeries.View<PositionHead> view = series.view();
+    return view.segments().isEmpty()
+        ? view.headAfterStamp()
+        : view.segments().getFirst().id().afterStamp();
+  }
+
+  /// Whether no whole segment lies before a stamp.
+  public boolean isInOldestSegment(long stamp) {
+    List<Segment<PositionHead>> segments = series.view().segments();
+    return segments.isEmpty() || stamp <= segments.getFirst().id().lastStamp();
+  }
+
+  private Page read(Selection selection, SlotRange slots, Place from, long sinceStamp, int limit)
+      throws IOException {
     SegmentSeries.View<PositionHead> view = series.view();
     var scan = new Scan(selection, slots, from, limit);
     for (Segment<PositionHead> segment : view.segments()) {
       if (segment.id().lastStamp() > from.afterStamp()
+          && segment.id().lastStamp() >= sinceStamp
           && !reads.forEach(
               segment,
               head -> !scan.enter(segment.id().afterStamp()) || scan.head(head),
-              part -> !scan.enter(part.afterStamp()) || scan.file(part.pages()))) {
+              part ->
+                  part.lastStamp() < sinceStamp
+                      || !scan.enter(part.afterStamp())
+                      || scan.file(part.pages()))) {
         return scan.page(scan.place(from.last()));
       }
     }

@@ -1,9 +1,13 @@
 package dev.waypost.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.HashMap;
@@ -28,6 +32,11 @@ final class PositionHead implements Head {
   /// Only readers need each operator's [TrackSorter#keyOf] rows, so they fill this in, under its
   /// own lock.
   private final Map<String, LongArrayList> byOperator = new HashMap<>();
+
+  private record Listing(byte[] operator, LongArrayList keys) {}
+
+  /// Some of those, by a hash of the operator's name.
+  private final Int2ObjectMap<Listing> recent = new Int2ObjectOpenHashMap<>(0);
 
   private int indexedBatches;
 
@@ -101,7 +110,10 @@ final class PositionHead implements Head {
     var sorter = new TrackSorter(afterStamp, rows);
     var picked = new LongArrayList();
     // Ranks are even within a shard, but a reader may ask for more than it has.
-    long step = Math.max(1, TrackSorter.rankSpan(keys, count) / (1 + count / ROWS_PER_READ));
+    long step =
+        toRank - fromRank == 1
+            ? 1
+            : Math.max(1, TrackSorter.rankSpan(keys, count) / (1 + count / ROWS_PER_READ));
     for (long from = fromRank, next; from < toRank; from = next) {
       long to = Math.min(from + step, toRank);
       next = toRank;
@@ -126,13 +138,29 @@ final class PositionHead implements Head {
     rows.forEach(
         indexedBatches,
         address ->
-            byOperator
-                .computeIfAbsent(
-                    DeviceKey.operator(rows.keyBytes(address), rows.keyOffset(address)),
-                    _ -> new LongArrayList())
+            keysOf(rows.keyBytes(address), rows.keyOffset(address))
                 .add(TrackSorter.keyOf(rows, address)));
     indexedBatches = rows.batchCount();
     return rows;
+  }
+
+  /// The list for the operator of a [DeviceKey], mostly without making a string of its name.
+  private LongArrayList keysOf(byte[] bytes, int offset) {
+    int hash = 0;
+    for (int i = offset + DeviceKey.HEADER_BYTES, end = DeviceKey.deviceOffset(bytes, offset);
+        i < end;
+        i++) {
+      hash = 31 * hash + bytes[i];
+    }
+    Listing listing = recent.get(hash);
+    if (listing == null || !DeviceKey.hasOperator(bytes, offset, listing.operator)) {
+      String name = DeviceKey.operator(bytes, offset);
+      listing =
+          new Listing(
+              name.getBytes(UTF_8), byOperator.computeIfAbsent(name, _ -> new LongArrayList()));
+      recent.put(hash, listing);
+    }
+    return listing.keys;
   }
 
   @Override

@@ -168,11 +168,10 @@ final class RowLog {
 
     /// The batch that holds a row, which is `earliest` or a later one.
     int batchOf(int address, int earliest) {
-      int batch = earliest;
-      while (batch + 1 < batchCount && batches[batch + 1] < address) {
-        batch++;
+      if (earliest + 1 == batchCount || batches[earliest + 1] >= address) {
+        return earliest;
       }
-      return batch;
+      return ~Arrays.binarySearch(batches, earliest + 1, batchCount, address) - 1;
     }
 
     long arrival(int batch) {

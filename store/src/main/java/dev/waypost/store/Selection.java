@@ -6,36 +6,42 @@ import org.jspecify.annotations.Nullable;
 /// `fromMillis` up to but not including `toMillis`.
 ///
 /// @param events whether a read of positions also gives the rows that are no positions
+/// @param episode the one visit that is wanted, if given
 public record Selection(
     String operator,
     @Nullable String device,
     @Nullable String zone,
     long fromMillis,
     long toMillis,
-    boolean events) {
+    boolean events,
+    @Nullable String episode) {
 
   /// As the operator, when reading positions: every operator, one after another.
   public static final String ALL_OPERATORS = "";
 
   /// All of the operator's.
   public static Selection of(String operator) {
-    return new Selection(operator, null, null, Long.MIN_VALUE, Long.MAX_VALUE, false);
+    return new Selection(operator, null, null, Long.MIN_VALUE, Long.MAX_VALUE, false, null);
   }
 
   public Selection withDevice(@Nullable String id) {
-    return new Selection(operator, id, zone, fromMillis, toMillis, events);
+    return new Selection(operator, id, zone, fromMillis, toMillis, events, episode);
   }
 
   public Selection withZone(@Nullable String id) {
-    return new Selection(operator, device, id, fromMillis, toMillis, events);
+    return new Selection(operator, device, id, fromMillis, toMillis, events, episode);
   }
 
   public Selection between(long newFromMillis, long newToMillis) {
-    return new Selection(operator, device, zone, newFromMillis, newToMillis, events);
+    return new Selection(operator, device, zone, newFromMillis, newToMillis, events, episode);
   }
 
   public Selection withEvents(boolean wanted) {
-    return new Selection(operator, device, zone, fromMillis, toMillis, wanted);
+    return new Selection(operator, device, zone, fromMillis, toMillis, wanted, episode);
+  }
+
+  public Selection withEpisode(@Nullable String id) {
+    return new Selection(operator, device, zone, fromMillis, toMillis, events, id);
   }
 
   /// Whether any of the time from `firstMillis` to `lastMillis` is in the period.
@@ -43,7 +49,14 @@ public record Selection(
     return firstMillis < toMillis && lastMillis >= fromMillis;
   }
 
-  boolean picks(String deviceId, String zoneId) {
-    return (device == null || device.equals(deviceId)) && (zone == null || zone.equals(zoneId));
+  /// Whether a visit is wanted, whatever its times.
+  public boolean picks(Visit visit) {
+    return picks(visit.device(), visit.zone(), visit.episode());
+  }
+
+  boolean picks(String deviceId, String zoneId, String episodeId) {
+    return (device == null || device.equals(deviceId))
+        && (zone == null || zone.equals(zoneId))
+        && (episode == null || episode.equals(episodeId));
   }
 }

@@ -273,6 +273,7 @@ public final class ShardHistory {
   public void amend(long stamp, Amendment amendment) {
     requireNew(stamp);
     newestAlertStamp = stamp;
+    alerts.expectAmendment();
     alertSeries.view().head().amend(stamp, amendment);
   }
 

@@ -2,6 +2,8 @@ package dev.waypost.store;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param exitedAtMillis null while the device is still inside
 /// @param flags the exit's, as in [Alert#flags]
-/// @param amended whether a late backlog gave it truer times than its alerts have
+/// @param amended whether late positions made it other than its alerts say
+/// @param version counts from 1, and rises with each change after the visit has closed
 public record Visit(
     String device,
     String zone,
@@ -20,9 +23,15 @@ public record Visit(
     long lastInsideAtMillis,
     long unobservedMillis,
     int flags,
-    boolean amended) {
+    boolean amended,
+    int version) {
 
-  static Visit endedBy(Alert exit) {
+  /// A node of release 0.3.0 answers with no version.
+  public Visit {
+    version = Math.max(version, 1);
+  }
+
+  public static Visit endedBy(Alert exit) {
     return new Visit(
         exit.device(),
         exit.zone(),
@@ -33,10 +42,11 @@ public record Visit(
         exit.lastInsideAtMillis(),
         exit.unobservedMillis(),
         exit.flags(),
-        false);
+        false,
+        1);
   }
 
-  Visit with(Amendment amendment) {
+  public Visit with(Amendment amendment) {
     long entered =
         amendment.enteredAtMillis() == Position.ABSENT
             ? enteredAtMillis
@@ -55,7 +65,38 @@ public record Visit(
       unobserved = Math.min(unobserved, Math.max(0, exited - entered));
     }
     return new Visit(
-        device, zone, revision, episode, entered, exited, lastInside, unobserved, flags, true);
+        device,
+        zone,
+        revision,
+        episode,
+        entered,
+        exited,
+        lastInside,
+        unobserved,
+        flags,
+        true,
+        version);
+  }
+
+  /// The same stay under another name.
+  public Visit named(String newEpisode, int newVersion) {
+    return new Visit(
+        device,
+        zone,
+        revision,
+        newEpisode,
+        enteredAtMillis,
+        exitedAtMillis,
+        lastInsideAtMillis,
+        unobservedMillis,
+        flags,
+        amended,
+        newVersion);
+  }
+
+  /// When it ended, or `Long.MAX_VALUE` while the device is inside.
+  public long endMillis() {
+    return exitedAtMillis == null ? Long.MAX_VALUE : exitedAtMillis;
   }
 
   /// Until the exit or, while the device is still inside, until it was last seen there.
@@ -64,8 +105,33 @@ public record Visit(
         0, (exitedAtMillis == null ? lastInsideAtMillis : exitedAtMillis) - enteredAtMillis);
   }
 
-  boolean overlaps(Selection selection) {
-    return selection.overlaps(
-        enteredAtMillis, exitedAtMillis == null ? Long.MAX_VALUE : exitedAtMillis);
+  public boolean overlaps(Selection selection) {
+    return selection.overlaps(enteredAtMillis, endMillis());
+  }
+
+  /// Writes all but the device.
+  public void writeTo(ByteWriter out) {
+    out.text(zone).varint(revision).text(episode).signed(enteredAtMillis);
+    out.bool(exitedAtMillis != null);
+    if (exitedAtMillis != null) {
+      out.signed(exitedAtMillis);
+    }
+    out.signed(lastInsideAtMillis).varint(unobservedMillis).varint(flags);
+    out.bool(amended).varint(version);
+  }
+
+  public static Visit readFrom(String device, ByteReader in) {
+    return new Visit(
+        device,
+        in.text(),
+        in.count(),
+        in.text(),
+        in.signed(),
+        in.bool() ? in.signed() : null,
+        in.signed(),
+        in.varint(),
+        in.count(),
+        in.bool(),
+        in.count());
   }
 }

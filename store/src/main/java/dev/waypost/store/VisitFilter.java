@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
@@ -23,8 +24,8 @@ import java.util.stream.Stream;
 /// filter = zigzag earliest enter | zigzag latest exit - earliest enter | varint word count | words
 /// ```
 ///
-/// The words are a Bloom filter of the zones and devices of the exits. Each id sets five bits of
-/// one word, so a test is one load.
+/// The words are a Bloom filter of the zones and devices of the exits and corrections. Each id sets
+/// five bits of one word, so a test is one load.
 final class VisitFilter {
   /// With four ids in a word, about one test in 200 is wrong.
   private static final int IDS_PER_WORD = 4;
@@ -83,13 +84,20 @@ final class VisitFilter {
 
   static final class Builder {
     private final LongArrayList hashes = new LongArrayList();
-    private final AlertItems items = new AlertItems();
+    private final AlertCursor group = new AlertCursor();
     private long first = Long.MAX_VALUE;
     private long last = Long.MIN_VALUE;
 
     void addGroup(byte[] bytes, int offset, int length) {
       int before = hashes.size();
-      for (items.wrap(bytes, offset, length); items.nextStay(); ) {
+      group.wrap(bytes, offset, length).next();
+      if (group.isAttachment()) {
+        Correction correction = Correction.at(group);
+        hashes.add(hash(correction.visit().zone()));
+        first = Math.min(first, correction.firstMillis());
+        last = Math.max(last, correction.lastMillis());
+      }
+      for (AlertItems items = group.items(); items.nextStay(); ) {
         if (items.type() == Alert.Type.EXIT) {
           hashes.add(HASH.hashBytesToLong(bytes, items.zoneOffset(), items.zoneLength()));
           first = Math.min(first, items.enteredAtMillis());

@@ -1,6 +1,6 @@
 package dev.waypost.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.model.Alert;
@@ -8,22 +8,22 @@ import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
-import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Reads visits from the alert log. An exit holds the whole of its visit, so there is no second
-/// copy to keep in step, and an [Amendment] is applied on reading.
+/// copy to keep in step, and each [Amendment] and [Correction] is applied on reading.
 public final class VisitLog {
   /// `next` is null once there are no more. Its `alert` counts a group's alerts in stored order.
   public record Page(List<Visit> visits, @Nullable AlertPlace next) {}
@@ -86,158 +86,116 @@ public final class VisitLog {
   }
 
   /// Up to `limit` of the finished visits that the selection picks among `slots`, in the order that
-  /// their exits were logged, up to and including the entry at `throughStamp`.
+  /// they were first closed, up to and including the entry at `throughStamp`.
   public Page read(
       Selection selection, SlotRange slots, AlertPlace from, long throughStamp, int limit)
       throws IOException {
-    Map<String, List<Amendment>> amendments = amendments(selection);
-    Selection logged = widened(selection, amendments);
-    var scan = new Scan(selection, logged, slots, from, throughStamp, limit, amendments);
+    List<Visit> visits = new ArrayList<>();
+    List<AlertPlace> next = new ArrayList<>(1);
+    scan(
+        selection,
+        slots,
+        from,
+        throughStamp,
+        (newest, place) -> {
+          if (newest.kind() == Correction.Kind.STANDS && newest.visit().overlaps(selection)) {
+            if (visits.size() == limit) {
+              next.add(place);
+            } else {
+              visits.add(newest.visit());
+            }
+          }
+          return next.isEmpty();
+        });
+    return new Page(visits, next.isEmpty() ? null : next.getFirst());
+  }
+
+  /// The newest versions, which may be removals, of up to `limit` visits that were first closed
+  /// between two stamps. They are all that have ever overlapped the selection's period, and a few
+  /// more.
+  public List<Correction> newestVersions(
+      Selection selection, long fromStamp, long throughStamp, int limit) throws IOException {
+    List<Correction> versions = new ArrayList<>();
+    scan(
+        selection,
+        SlotRange.ALL,
+        new AlertPlace(fromStamp, 0, 0),
+        throughStamp,
+        (newest, _) -> versions.add(newest) && versions.size() < limit);
+    return versions;
+  }
+
+  private void scan(
+      Selection selection,
+      SlotRange slots,
+      AlertPlace from,
+      long throughStamp,
+      VisitScan.Taker taker)
+      throws IOException {
+    Overlay overlay = overlay(selection, from.stamp(), Long.MAX_VALUE);
+    Selection logged = overlay.widen(selection);
+    var scan = new VisitScan(logged, slots, from, throughStamp, overlay, taker);
     log.forEachPart(
         from.stamp(),
         records -> records.forEach(records.list(selection.operator(), logged), from, scan));
-    return new Page(scan.visits, scan.next);
   }
 
-  /// Those of the given unfinished visits that overlap the selection's period, amended.
+  /// As [AlertLog#read], for every version of every closed visit. Each group is a [Correction].
+  public AlertLog.Page changes(
+      @Nullable String operator, SlotRange slots, AlertPlace from, long throughStamp, int limit)
+      throws IOException {
+    var changes = new ChangePage();
+    AlertLog.Page page = log.read(operator, slots, from, throughStamp, limit, changes);
+    int count = changes.settle(period -> overlay(period, from.stamp(), page.next().stamp()));
+    return new AlertLog.Page(changes.groups(), count, page.next(), page.complete(), page.expired());
+  }
+
+  /// Unfinished visits of the selection's operator, with their amendments.
   public List<Visit> amendOpen(Selection selection, List<Visit> open) throws IOException {
-    Map<String, List<Amendment>> amendments = open.isEmpty() ? Map.of() : amendments(selection);
-    return open.stream()
-        .map(visit -> amended(visit, amendments))
-        .filter(visit -> visit.overlaps(selection))
-        .toList();
+    var overlay = new Overlay(open.isEmpty() ? Map.of() : amendments(selection));
+    return open.stream().map(visit -> Objects.requireNonNull(overlay.firstVersion(visit))).toList();
+  }
+
+  /// The selection's amendments, and its corrections between two stamps.
+  private Overlay overlay(Selection selection, long fromStamp, long throughStamp)
+      throws IOException {
+    var overlay = new Overlay(amendments(selection));
+    Selection period = overlay.widen(selection);
+    String list = AlertRecords.correctionsOf(selection.operator());
+    AlertRecords.Visitor adder =
+        record -> {
+          Correction correction = Correction.in(record);
+          if (selection.picks(correction.visit())) {
+            overlay.add(correction);
+          }
+          return record.stamp() <= throughStamp;
+        };
+    log.forEachPart(
+        fromStamp,
+        records ->
+            records.afterStamp() < throughStamp
+                && records.forEach(
+                    records.list(list, period), new AlertPlace(fromStamp, 0, 0), adder));
+    return overlay;
   }
 
   /// By episode, oldest first.
   private Map<String, List<Amendment>> amendments(Selection selection) throws IOException {
-    Map<String, List<Amendment>> byEpisode = new HashMap<>();
+    List<Amendment> logged = new ArrayList<>();
     String list = AlertRecords.amendmentsOf(selection.operator());
     Selection anyTime = selection.between(Long.MIN_VALUE, Long.MAX_VALUE);
-    log.forEachPart(
-        0,
-        records ->
-            records.forEach(
-                records.list(list, anyTime),
-                AlertPlace.START,
-                record -> {
-                  Amendment amendment = Amendment.readFrom(new ByteReader(record.bytes()));
-                  if (selection.picks(amendment.device(), amendment.zone())) {
-                    byEpisode
-                        .computeIfAbsent(amendment.episode(), _ -> new ArrayList<>())
-                        .add(amendment);
-                  }
-                  return true;
-                }));
+    if (log.mayHoldAmendments()) {
+      log.forEachPart(
+          0,
+          records ->
+              records.forEach(
+                  records.list(list, anyTime),
+                  AlertPlace.START,
+                  record -> logged.add(Amendment.readFrom(new ByteReader(record.bytes())))));
+    }
     // An amendment is put aside before it leaves the log, so in this order none is missed.
-    for (Amendment amendment : keptAside.apply(selection)) {
-      if (selection.picks(amendment.device(), amendment.zone())) {
-        byEpisode.computeIfAbsent(amendment.episode(), _ -> new ArrayList<>()).addFirst(amendment);
-      }
-    }
-    return byEpisode;
-  }
-
-  /// The period in which to look for logged times: an amendment may move a visit into the real one.
-  private static Selection widened(Selection selection, Map<String, List<Amendment>> amendments) {
-    long from = selection.fromMillis();
-    long to = selection.toMillis();
-    for (Amendment amendment : amendments.values().stream().flatMap(List::stream).toList()) {
-      if (amendment.enteredAtMillis() != Position.ABSENT
-          && amendment.enteredAtMillis() < selection.toMillis()) {
-        to = Math.max(to, amendment.loggedEnteredAtMillis() + 1);
-      }
-      if (amendment.exitedAtMillis() != Position.ABSENT
-          && amendment.exitedAtMillis() >= selection.fromMillis()) {
-        from = Math.min(from, amendment.loggedEnteredAtMillis());
-      }
-    }
-    return selection.between(from, to);
-  }
-
-  private static Visit amended(Visit visit, Map<String, List<Amendment>> amendments) {
-    Visit result = visit;
-    for (Amendment amendment : amendments.getOrDefault(visit.episode(), List.of())) {
-      result = result.with(amendment);
-    }
-    return result;
-  }
-
-  private static final class Scan implements AlertRecords.Visitor {
-    private final Selection selection;
-    private final Selection logged;
-    private final byte @Nullable [] zone;
-    private final byte @Nullable [] key;
-    private final SlotRange slots;
-    private final AlertPlace from;
-    private final long throughStamp;
-    private final int limit;
-    private final Map<String, List<Amendment>> amendments;
-    private final AlertCursor group = new AlertCursor();
-    private final List<Visit> visits = new ArrayList<>();
-    private @Nullable AlertPlace next;
-
-    Scan(
-        Selection selection,
-        Selection logged,
-        SlotRange slots,
-        AlertPlace from,
-        long throughStamp,
-        int limit,
-        Map<String, List<Amendment>> amendments) {
-      this.selection = selection;
-      this.logged = logged;
-      zone = selection.zone() == null ? null : selection.zone().getBytes(UTF_8);
-      key =
-          selection.device() == null
-              ? null
-              : DeviceKey.of(selection.operator(), selection.device());
-      this.slots = slots;
-      this.from = from;
-      this.throughStamp = throughStamp;
-      this.limit = limit;
-      this.amendments = amendments;
-    }
-
-    /// The tests that need no id to be hashed.
-    private boolean isCandidate(AlertItems item, byte[] bytes) {
-      return item.type() == Alert.Type.EXIT
-          && logged.overlaps(item.enteredAtMillis(), item.timeMillis())
-          && (zone == null
-              || Arrays.equals(
-                  zone,
-                  0,
-                  zone.length,
-                  bytes,
-                  item.zoneOffset(),
-                  item.zoneOffset() + item.zoneLength()));
-    }
-
-    @Override
-    public boolean visit(AlertRecords.Stored record) {
-      if (record.stamp() > throughStamp) {
-        return false;
-      }
-      group.wrap(record.bytes(), 0, record.bytes().length).next();
-      if (key != null && Arrays.mismatch(key, record.bytes()) < key.length) {
-        return true;
-      }
-      int skip =
-          record.stamp() == from.stamp() && record.group() == from.group() ? from.alert() : 0;
-      AlertItems item = group.items();
-      for (int number = 0; item.nextStay(); number++) {
-        if (number >= skip && isCandidate(item, record.bytes()) && slots.contains(group.slot())) {
-          Visit visit = amended(Visit.endedBy(item.toAlert()), amendments);
-          if (!visit.overlaps(selection)) {
-            continue;
-          }
-          if (visits.size() == limit) {
-            next = new AlertPlace(record.stamp(), record.group(), number);
-            return false;
-          }
-          visits.add(visit);
-        }
-      }
-      return true;
-    }
+    return Stream.concat(keptAside.apply(selection).stream(), logged.stream())
+        .filter(each -> selection.picks(each.device(), each.zone(), each.episode()))
+        .collect(groupingBy(Amendment::episode));
   }
 }

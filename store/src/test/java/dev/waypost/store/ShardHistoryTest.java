@@ -416,7 +416,7 @@ class ShardHistoryTest {
                   .filter(
                       alert ->
                           alert.type() == Alert.Type.EXIT
-                              && selection.picks(alert.device(), alert.zone()))
+                              && selection.picks(alert.device(), alert.zone(), ""))
                   .filter(exit -> selection.overlaps(exit.enteredAtMillis(), exit.timeMillis()))
                   .map(Alert::episode)
                   .toList());

@@ -94,6 +94,11 @@ final class Detours implements ShardPort {
   }
 
   @Override
+  public void serveVisits(String name, VisitsHandler handler) {
+    direct.serveVisits(name, handler);
+  }
+
+  @Override
   public CompletableFuture<?> tick(int slot, Duration timeout) {
     return direct.tick(slot, timeout);
   }

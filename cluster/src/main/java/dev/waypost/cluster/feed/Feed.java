@@ -105,14 +105,31 @@ public final class Feed {
   public FeedPage read(
       @Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait)
       throws InterruptedException {
+    return read(Subject.ALERTS, operator, slots, from, limit, wait);
+  }
+
+  /// The same, for either subject.
+  public FeedPage read(
+      Subject subject,
+      @Nullable String operator,
+      SlotRange slots,
+      FeedCursor from,
+      int limit,
+      Duration wait)
+      throws InterruptedException {
     long begunStamp = nowStamp() + correctionMillis.getAsLong() * 1000;
-    FeedPage page = awaitPage(operator, slots, from, limit, wait);
+    FeedPage page = awaitPage(subject, operator, slots, from, limit, wait);
     return new FeedPage(
         page.groups(), page.alerts(), page.cursor().begunBy(begunStamp, slots), page.caughtUp());
   }
 
   private FeedPage awaitPage(
-      @Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait)
+      Subject subject,
+      @Nullable String operator,
+      SlotRange slots,
+      FeedCursor from,
+      int limit,
+      Duration wait)
       throws InterruptedException {
     boolean confirmed = wait.isZero();
     long began = System.nanoTime();
@@ -131,7 +148,7 @@ public final class Feed {
       if (mode == Mode.POLLED) {
         shards.branches().follow(slots);
       }
-      var terms = new Pass.Terms(operator, nowStamp(), mode, patience);
+      var terms = new Pass.Terms(subject, operator, nowStamp(), mode, patience);
       Reading reading =
           large
               ? readInRounds(ranges, terms, cursor, limit)
@@ -156,7 +173,7 @@ public final class Feed {
         if (confirmed || failure != null || isVouchedFor(operator, cursor, ranges, began)) {
           return page;
         }
-        var last = new Pass.Terms(operator, nowStamp(), Mode.CONFIRMED, FIRST_PATIENCE);
+        var last = new Pass.Terms(subject, operator, nowStamp(), Mode.CONFIRMED, FIRST_PATIENCE);
         return (large
                 ? readInRounds(ranges, last, cursor, limit)
                 : readAll(ranges, last, cursor, limit))
@@ -190,7 +207,7 @@ public final class Feed {
     }
     // Close a round for a short cursor, and pass over what it brings: all of that was logged before
     // this returns. This node's clock has no say, and a shard that falls short keeps its place.
-    var terms = new Pass.Terms(null, nowStamp(), Mode.CONFIRMED, FULL_PATIENCE);
+    var terms = new Pass.Terms(Subject.ALERTS, null, nowStamp(), Mode.CONFIRMED, FULL_PATIENCE);
     long round =
         end.runs(slots).stream()
             .mapToLong(run -> run.place().stamp() - 1)

@@ -39,7 +39,12 @@ final class Pass {
 
   /// @param nowStamp this node's clock when the pass began
   /// @param patience how long to wait for a wave
-  record Terms(@Nullable String operator, long nowStamp, ShardFeeds.Mode mode, Duration patience) {
+  record Terms(
+      Subject subject,
+      @Nullable String operator,
+      long nowStamp,
+      ShardFeeds.Mode mode,
+      Duration patience) {
     /// Stamps beyond this come from a wrong clock, and are not waited for.
     long horizonStamp() {
       return FeedCursor.stampOf(Instant.now()) + 2_000_000;
@@ -141,7 +146,7 @@ final class Pass {
         new ShardFeeds.Request(
             terms.operator(), run.slots(), run.place(), throughStamp, terms.horizonStamp(), share);
     Supplier<CompletableFuture<Reply>> read =
-        () -> shards.read(task.shard(), request, terms.mode(), terms.patience());
+        () -> shards.read(task.shard(), terms.subject(), request, terms.mode(), terms.patience());
     if (task.tick() == 0) {
       return read.get();
     }

@@ -14,6 +14,7 @@ import dev.waypost.store.AlertLog;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.AlertSignals;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.store.VisitLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 /// What any replica has applied is committed, so even a deposed owner can never give a wrong alert,
 /// only too few. Only a reader that must know that it has everything pays for a confirmation.
 final class ShardFeeds {
-  private static final String READ = "feed.read/1";
-
   /// How a reader wants the shards read.
   enum Mode {
     /// With everything that was logged before the call.
@@ -84,13 +83,16 @@ final class ShardFeeds {
   ShardFeeds(ShardPort shards, AlertSignals signals, ReadTurns turns) {
     this.shards = shards;
     this.signals = signals;
-    shards.serve(
-        READ,
-        (history, bytes) -> {
-          Request request = Request.fromBytes(bytes);
-          String reader = Objects.requireNonNullElse(request.operator(), MemoryBudget.NO_OPERATOR);
-          return turns.runBrief(reader, () -> answer(history, request));
-        });
+    for (Subject subject : Subject.values()) {
+      shards.serveVisits(
+          subject.question,
+          (history, visits, bytes) -> {
+            Request request = Request.fromBytes(bytes);
+            String reader =
+                Objects.requireNonNullElse(request.operator(), MemoryBudget.NO_OPERATOR);
+            return turns.runBrief(reader, () -> answer(subject, history, visits, request));
+          });
+    }
     ShardWatch.serve(shards);
     Branches.serve(
         shards,
@@ -116,7 +118,8 @@ final class ShardFeeds {
   }
 
   /// `shard` is a slot of the shard that is thought to have the request's slots.
-  CompletableFuture<Reply> read(int shard, Request request, Mode mode, Duration timeout) {
+  CompletableFuture<Reply> read(
+      int shard, Subject subject, Request request, Mode mode, Duration timeout) {
     ShardWatch watch = mode == Mode.WATCHED ? watch(shard) : null;
     String failure = watch == null ? null : watch.use();
     if (failure != null) {
@@ -137,7 +140,7 @@ final class ShardFeeds {
     }
     Freshness freshness = mode == Mode.CONFIRMED ? Freshness.CURRENT : Freshness.COMMITTED;
     return shards
-        .ask(request.slots().from(), READ, freshness, request.toBytes(), timeout)
+        .ask(request.slots().from(), subject.question, freshness, request.toBytes(), timeout)
         .thenApply(answer -> reply(request, answer));
   }
 
@@ -157,12 +160,20 @@ final class ShardFeeds {
     return shards.tick(slot, timeout);
   }
 
-  private static byte[] answer(ShardHistory history, Request request) throws IOException {
+  private static byte[] answer(
+      Subject subject, ShardHistory history, VisitLog visits, Request request) throws IOException {
     long last = history.lastStamp();
     long through = last > request.horizonStamp() ? last : Math.min(last, request.throughStamp());
     SlotRange slots = request.slots().endingBy(history.slots().to());
     AlertLog.Page page =
-        history.alerts().read(request.operator(), slots, request.from(), through, request.limit());
+        switch (subject) {
+          case ALERTS ->
+              history
+                  .alerts()
+                  .read(request.operator(), slots, request.from(), through, request.limit());
+          case VISITS ->
+              visits.changes(request.operator(), slots, request.from(), through, request.limit());
+        };
     var out =
         new ByteWriter(page.groups().length + 64)
             .varint(last)

@@ -3,8 +3,10 @@ package dev.waypost.cluster.feed;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.route.Shards.Freshness;
+import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.store.VisitLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,10 +18,20 @@ interface ShardPort {
     byte[] answer(ShardHistory history, byte[] question) throws Exception;
   }
 
+  @FunctionalInterface
+  interface VisitsHandler {
+    byte[] answer(ShardHistory history, VisitLog visits, byte[] question) throws Exception;
+  }
+
   List<SlotRange> ranges();
 
   /// Has this node's owners answer a question, at whichever freshness it is asked.
   void serve(String name, Handler handler);
+
+  /// The same, for a question about visits, of which a shard may know more than its history does.
+  default void serveVisits(String name, VisitsHandler handler) {
+    serve(name, (history, question) -> handler.answer(history, history.visits(), question));
+  }
 
   CompletableFuture<Shards.Answer> ask(
       int slot, String name, Freshness freshness, byte[] question, Duration timeout);
@@ -44,11 +56,17 @@ interface ShardPort {
 
       @Override
       public void serve(String name, Handler handler) {
+        serveVisits(name, (history, _, question) -> handler.answer(history, question));
+      }
+
+      @Override
+      public void serveVisits(String name, VisitsHandler handler) {
         for (Freshness freshness : Freshness.values()) {
           shards.serve(
               name + "." + freshness,
               freshness,
-              (shard, question) -> handler.answer(shard.history(), question));
+              (shard, question) ->
+                  handler.answer(shard.history(), KeptAmendments.visitsOf(shard), question));
         }
       }
 

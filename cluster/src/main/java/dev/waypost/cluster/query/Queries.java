@@ -9,6 +9,7 @@ import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.EditStatus;
@@ -71,7 +72,7 @@ public final class Queries {
   private final Presumptions presumptions;
 
   /// There is one on each node, since it also answers the others.
-  public Queries(Shards shards, Shares shares, Control control) {
+  public Queries(Shards shards, Shares shares, Control control, Corrector corrector) {
     scatter = new Scatter(shards, Duration.ofSeconds(10));
     completeness = new Completeness(scatter, () -> !Level.isBeforeV4(control.view()));
     ReadTurns turns = shares.turns();
@@ -106,7 +107,11 @@ public final class Queries {
         (shard, q) ->
             Peers.await(shard.reclassify(q.operator(), q.version()).thenApply(_ -> true)));
     scatter.serve(
-        WAITING, (shard, q) -> shard.withEngine(engine -> engine.queries().waiting(q.operator())));
+        WAITING,
+        (shard, q) -> {
+          int waiting = shard.withEngine(engine -> engine.queries().waiting(q.operator()));
+          return waiting > 0 ? waiting : corrector.unsettled(shard, q.operator());
+        });
   }
 
   private static EditStatus editStatus(Shard shard, @Nullable String operator, long version) {
@@ -214,7 +219,8 @@ public final class Queries {
     scatter.all(RECLASSIFY, new OperatorQuestion(operator, version));
   }
 
-  /// How many devices, of one operator or all, have positions that are saved but not yet judged.
+  /// How many devices, of one operator or all, have positions that are saved but not yet judged, or
+  /// whose visits are yet to be corrected.
   public long waiting(@Nullable String operator) {
     return scatter.all(WAITING, new OperatorQuestion(operator, 0)).stream()
         .mapToLong(Integer::longValue)

@@ -10,13 +10,16 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
+import dev.waypost.record.OpenVisits;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import dev.waypost.store.VisitLog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +81,6 @@ record VisitSteps(MemoryBudget memory) {
   /// The open visits of some devices, as of the entry with `stamp`.
   private record Open(List<Visit> visits, long stamp, Walk.@Nullable Leg rest) {}
 
-  private record Copies(List<List<OpenEpisode>> byDevice, long stamp) {}
-
   Visits all(Shard shard, Walk.Question question) throws IOException {
     Left left = Left.of(shard, question);
     SlotRange slots = left.devices.slots();
@@ -94,7 +95,7 @@ record VisitSteps(MemoryBudget memory) {
           left.among(finished.visits()),
           left.leg(next == null ? AlertPlace.after(stamp) : next, left.devices.afterHash()));
     }
-    Open open = open(shard, left, selection, limit - finished.visits().size());
+    Open open = open(shard, left, selection, limit - finished.visits().size(), true);
     VisitLog.Page meanwhile =
         open.stamp == stamp
             ? new VisitLog.Page(List.of(), null)
@@ -113,12 +114,15 @@ record VisitSteps(MemoryBudget memory) {
 
   Visits open(Shard shard, Walk.Question question) throws IOException {
     int room = Math.min(question.limit(), MAX_VISITS);
-    Open open = open(shard, Left.of(shard, question), question.selection(), room);
+    Open open = open(shard, Left.of(shard, question), question.selection(), room, false);
     return new Visits(open.visits, open.rest);
   }
 
   /// The open visits of as many devices as fit in `room`, and of one at least.
-  private Open open(Shard shard, Left left, Selection selection, int room) throws IOException {
+  ///
+  /// @param byRecord false for the zones that the devices are in by their alerts
+  private Open open(Shard shard, Left left, Selection selection, int room, boolean byRecord)
+      throws IOException {
     List<String> devices = new ArrayList<>();
     Long lastHash = null;
     if (selection.device() != null) {
@@ -127,8 +131,9 @@ record VisitSteps(MemoryBudget memory) {
       var scan =
           shard.withEngine(
               engine -> engine.queries().scanInside(left.devices, selection.zone(), room + 1));
+      List<DeviceScan.Found> inside = Scans.inSlices(shard, scan::advance);
       long items = 0;
-      for (DeviceScan.Found found : Scans.inSlices(shard, scan::advance)) {
+      for (DeviceScan.Found found : byRecord ? withAdded(inside, shard, left, selection) : inside) {
         items += found.items();
         if (items <= room || devices.isEmpty()) {
           devices.add(found.device());
@@ -137,25 +142,42 @@ record VisitSteps(MemoryBudget memory) {
       }
       lastHash = items > room ? lastHash : null;
     }
-    Copies copies =
+    var open = new OpenVisits(selection);
+    long stamp =
         shard.withEngine(
-            engine ->
-                new Copies(
-                    devices.stream()
-                        .map(
-                            name ->
-                                engine
-                                    .queries()
-                                    .openEpisodes(selection.operator(), name, selection.zone()))
-                        .toList(),
-                    shard.history().lastStamp()));
-    requireRoom(selection.operator(), copies.byDevice.stream().mapToLong(List::size).sum());
-    List<Visit> visits =
-        copies.byDevice.stream().flatMap(List::stream).map(VisitSteps::visit).toList();
+            engine -> {
+              for (String name : devices) {
+                List<OpenEpisode> episodes =
+                    engine.queries().openEpisodes(selection.operator(), name, selection.zone());
+                if (byRecord) {
+                  open.add(shard.dossiers(), name, episodes);
+                } else {
+                  open.addAsJudged(shard.dossiers(), name, episodes);
+                }
+              }
+              return shard.history().lastStamp();
+            });
+    requireRoom(selection.operator(), open.episodeCount());
     return new Open(
-        KeptAmendments.visitsOf(shard).amendOpen(selection, visits),
-        copies.stamp,
-        lastHash == null ? null : left.leg(AlertPlace.after(copies.stamp), lastHash));
+        open.read(KeptAmendments.visitsOf(shard)),
+        stamp,
+        lastHash == null ? null : left.leg(AlertPlace.after(stamp), lastHash));
+  }
+
+  /// Merges in the devices that are in a zone by the record alone.
+  private static List<DeviceScan.Found> withAdded(
+      List<DeviceScan.Found> inside, Shard shard, Left left, Selection selection) {
+    Map<String, DeviceScan.Found> all = new HashMap<>();
+    for (String device : OpenVisits.devicesWithAddedStays(shard.dossiers(), selection)) {
+      long hash = DeviceKey.hash(DeviceKey.of(selection.operator(), device), 0);
+      if (left.devices.contains(hash)) {
+        all.put(device, new DeviceScan.Found(device, hash, 1));
+      }
+    }
+    inside.forEach(found -> all.put(found.device(), found));
+    return all.values().stream()
+        .sorted((a, b) -> Long.compareUnsigned(a.hash(), b.hash()))
+        .toList();
   }
 
   /// Refuses to list one device's episodes if they alone would not fit in the operator's memory.
@@ -164,19 +186,5 @@ record VisitSteps(MemoryBudget memory) {
     long bytes = episodes > MAX_VISITS ? episodes * Queries.BYTES_PER_VISIT : 0;
     memory.reserve(operator, MemoryBudget.Use.ANSWERS, bytes);
     memory.release(operator, MemoryBudget.Use.ANSWERS, bytes);
-  }
-
-  private static Visit visit(OpenEpisode open) {
-    return new Visit(
-        open.device(),
-        open.zone(),
-        open.revision(),
-        open.episode(),
-        open.enteredAtMillis(),
-        null,
-        open.lastInsideAtMillis(),
-        open.unobservedMillis(),
-        0,
-        false);
   }
 }

@@ -5,8 +5,10 @@ import dev.waypost.engine.tick.Allowance;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
+import dev.waypost.record.Verdict;
 import dev.waypost.store.Retention;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What an [Entry] can order besides positions.
@@ -21,6 +23,9 @@ public sealed interface Command {
   record Reclassify(@Nullable String operator, long editVersion) implements Command {}
 
   record Retire(String operator, String device) implements Command {}
+
+  /// What reviews of saved tracks have found. Only rules 4 and later have it.
+  record Correct(List<Verdict> verdicts) implements Command {}
 
   /// Bounds the judging of its own entry, which without it has no bound.
   record Meter(Allowance allowance) implements Command {}
@@ -51,6 +56,10 @@ public sealed interface Command {
       case Checkpoint checkpoint -> out.u8(6).bool(checkpoint.cut).bool(checkpoint.audit);
       case Retire retire -> out.u8(7).text(retire.operator).text(retire.device);
       case Meter meter -> meter.allowance.writeTo(out.u8(8));
+      case Correct correct -> {
+        out.u8(9).varint(correct.verdicts.size());
+        correct.verdicts.forEach(verdict -> verdict.writeTo(out));
+      }
       case Split split -> Voter.writeAll(out.u8(5).varint(split.at), split.founders);
     }
   }
@@ -69,6 +78,7 @@ public sealed interface Command {
       case 6 -> new Checkpoint(in.bool(), in.bool());
       case 7 -> new Retire(in.text(), in.text());
       case 8 -> new Meter(Allowance.readFrom(in));
+      case 9 -> new Correct(Stream.generate(() -> Verdict.readFrom(in)).limit(in.count()).toList());
       default -> throw new MalformedException("a shard's log holds a command of a later release");
     };
   }

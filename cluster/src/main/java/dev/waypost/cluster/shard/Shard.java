@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.SlotRange;
+import dev.waypost.record.Dossiers;
 import dev.waypost.store.Retention;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
@@ -61,6 +63,15 @@ public final class Shard {
 
   public ShardHistory history() {
     return state.history();
+  }
+
+  public Dossiers dossiers() {
+    return state.dossiers();
+  }
+
+  /// The catalog by which it judges.
+  public ZoneCatalog zones() {
+    return state.zones();
   }
 
   /// Runs a query between two entries. The shard waits meanwhile. It must not change the engine.

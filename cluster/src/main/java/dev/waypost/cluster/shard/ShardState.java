@@ -7,7 +7,6 @@ import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.AlertWriter;
-import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Hindrance;
@@ -15,6 +14,8 @@ import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
+import dev.waypost.record.Dossiers;
+import dev.waypost.record.Verdict;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.ShardHistory;
@@ -84,6 +85,7 @@ public final class ShardState {
   private final AlertWriter alerts = new AlertWriter();
   private volatile @Nullable ShardEngine engine;
   private volatile Ledger ledger;
+  private volatile Dossiers dossiers;
 
   /// It has no engine until [#loadEngine].
   ShardState(Preamble preamble, ShardHistory history, ZoneCatalog zones, Spill spill) {
@@ -93,6 +95,7 @@ public final class ShardState {
     ledger = preamble.ledger();
     notes = new ConcurrentSkipListMap<>(preamble.notes());
     hindrances = new Hindrances(notes);
+    dossiers = new Dossiers(notes, ledger.slots());
     history.alerts().setDropped(operator -> DroppedAlerts.newest(notes, operator));
   }
 
@@ -132,7 +135,11 @@ public final class ShardState {
     positions.decode(rows.array(), rows.position(), rows.remaining());
     alerts.clear();
     Tick tick = entry.tick();
+    List<Verdict> verdicts = new ArrayList<>(0);
     for (Command command : entry.commands()) {
+      if (command instanceof Command.Correct correct) {
+        verdicts.addAll(correct.verdicts());
+      }
       tick = command instanceof Command.Meter meter ? tick.within(meter.allowance()) : tick;
     }
     Map<String, Hindrance> hindered =
@@ -143,9 +150,7 @@ public final class ShardState {
     for (RuntimeException fault : engine.takeFaults()) {
       LOG.error("Shard {} failed to judge a position", ledger.slots(), fault);
     }
-    for (Amendment amendment : engine.takeAmendments()) {
-      history.amend(stamp, amendment);
-    }
+    dossiers.follow(stamp, engine, alerts, verdicts, history);
     history.append(
         stamp,
         positions,
@@ -169,7 +174,7 @@ public final class ShardState {
           }
           needsCheckpoint = true;
         }
-        case Command.Nothing _, Command.Meter _, Command.Split _ -> {}
+        case Command.Nothing _, Command.Meter _, Command.Correct _, Command.Split _ -> {}
       }
     }
     ledger =
@@ -204,6 +209,7 @@ public final class ShardState {
   void narrow(SlotRange part, InputStream engineState) throws IOException {
     ShardEngine narrowed = LegacyEngine.restoreAny(zones, spill, engineState, part);
     history.narrow(part);
+    dossiers = new Dossiers(notes, part);
     ledger = ledger.narrowedTo(part);
     engine = narrowed;
   }
@@ -222,6 +228,14 @@ public final class ShardState {
       throw new NotLeaderException("this replica of shard " + ledger.slots() + " holds no engine");
     }
     return loaded;
+  }
+
+  Dossiers dossiers() {
+    return dossiers;
+  }
+
+  ZoneCatalog zones() {
+    return zones;
   }
 
   ShardHistory history() {

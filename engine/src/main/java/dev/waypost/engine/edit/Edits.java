@@ -369,7 +369,9 @@ public final class Edits {
     device.episodesChanged();
     if (device.has(Device.PINS) && !EarlyEdits.isSettled(device, fix)) {
       device.pins().entrySet().removeIf(p -> revisions.governing(p.getKey(), view) >= p.getValue());
-      if (!PairTimes.catchUp(device, fix.timeMillis) && device.pins().isEmpty()) {
+      if (PairTimes.catchUp(device, fix.timeMillis)) {
+        world.late.addAfterSilence(device, fix);
+      } else if (device.pins().isEmpty()) {
         device.drop(Device.PINS);
       }
     }

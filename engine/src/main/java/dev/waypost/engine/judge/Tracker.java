@@ -79,6 +79,9 @@ public final class Tracker {
       into.clearance = Clearance.NONE;
       return Verdict.BELIEVE;
     }
+    if (device.has(Device.TENTATIVE)) {
+      UnseenSilence.amidDoubt(world, device, fix, device.believedTimeMillis(), usualMillis(device));
+    }
     Verdict verdict =
         filter.review(
             device.row(),
@@ -109,6 +112,8 @@ public final class Tracker {
     }
     int count = loadSuspects(device);
     fix.timeMillis = Math.max(fix.timeMillis, suspects[count - 1].timeMillis);
+    UnseenSilence.amidDoubt(
+        world, device, fix, suspects[count - 1].timeMillis, usualMillis(device));
     suspects[count].set(fix);
     addToWindow(fix);
     Verdict verdict =

@@ -71,21 +71,25 @@ public final class Sequencer implements Counters.Ordering {
   public boolean takeOverrun(Device device, Fix fix, boolean onTime) {
     boolean taken = lateVisits.collectOverrun(device, fix, onTime);
     if (taken) {
-      countLate(device);
+      countLate(device, fix);
     }
     return taken;
   }
 
-  private void countLate(Device device) {
+  private void countLate(Device device, Fix fix) {
+    world.late.add(device, fix);
     device.countLate();
     world.count(Counter.LATE);
   }
 
   private void behind(Device device, Fix fix) {
     if (lateVisits.collect(device, fix) || Missed.take(device, fix)) {
-      countLate(device);
+      countLate(device, fix);
     } else {
       world.count(Counter.DUPLICATES);
+      if (!Missed.wouldRemember(device, fix)) {
+        world.late.add(device, fix);
+      }
     }
   }
 

@@ -163,8 +163,10 @@ public final class Sweep {
   /// Notes the edits after `oldVersion`, which come into force now.
   public void noteEdits(long oldVersion) {
     Set<Operator> edited = new LinkedHashSet<>();
-    for (long version = oldVersion + 1; version <= world.version; version++) {
-      for (EditedOperator edit : world.catalog.edited(version)) {
+    for (long version = world.edits.after(oldVersion);
+        version <= world.version;
+        version = world.edits.after(version)) {
+      for (EditedOperator edit : world.edits.at(version)) {
         Operator operator = world.operators.named(edit.zones().name());
         edited.add(operator);
         if (edit.undated()) {

@@ -1,30 +1,31 @@
 package dev.waypost.engine.state;
 
 import dev.waypost.geo.EditedOperator;
-import dev.waypost.geo.ZoneCatalog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /// The `effective_at` dates of each operator as of any catalog version. They follow from the
 /// catalog alone, so they are no part of the engine's state, and are read only as far as they are
 /// asked for.
 public final class LastDates {
-  private final ZoneCatalog catalog;
+  private final Supplier<EditLog> edits;
 
   /// By operator, the first version that had each date.
   private final Map<String, TreeMap<Long, Long>> dates = new HashMap<>();
 
   private long readVersion;
 
-  LastDates(ZoneCatalog catalog) {
-    this.catalog = catalog;
+  LastDates(Supplier<EditLog> edits) {
+    this.edits = edits;
   }
 
   /// The latest up to `millis`, or `Long.MIN_VALUE` if the operator had none by that version.
   long of(Operator operator, long version, long millis) {
-    while (operator.lastDatedVersion > 0 && readVersion < version) {
-      catalog.edited(++readVersion).forEach(this::note);
+    while (operator.lastDatedVersion > 0 && edits.get().after(readVersion) <= version) {
+      readVersion = edits.get().after(readVersion);
+      edits.get().at(readVersion).forEach(this::note);
     }
     TreeMap<Long, Long> own = dates.get(operator.name);
     Map.Entry<Long, Long> last = own == null ? null : own.floorEntry(millis);

@@ -34,6 +34,16 @@ public final class Missed {
     return word << (missing + 1) | ((1L << missing) - 1);
   }
 
+  /// Whether the word reaches back to a position, which is then a copy unless [#take] takes it.
+  public static boolean wouldRemember(Device device, Fix fix) {
+    if (!device.has(Device.PLACED)) {
+      return false;
+    }
+    return fix.byTime
+        ? fix.seq >= device.missed() >> LENGTH_BITS
+        : fix.epoch == device.epoch() && device.seq() - fix.seq <= Long.SIZE;
+  }
+
   /// Whether a position behind the last one judged was given up on. It is so only once.
   public static boolean take(Device device, Fix fix) {
     long word = device.missed();

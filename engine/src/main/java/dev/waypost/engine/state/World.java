@@ -39,6 +39,8 @@ public final class World {
   public final long[] counts = new long[Counter.values().length];
   public final List<Amendment> amendments = new ArrayList<>();
   public final List<Reclassification> reclassifications = new ArrayList<>();
+  public final LatePositions late;
+  public EditLog edits;
   public AlertWriter alerts = new AlertWriter();
 
   /// Milliseconds in which waits have run, in all.
@@ -77,7 +79,9 @@ public final class World {
     this.spill = spill;
     rows = new Rows(new EpisodeRows(spill, !aside));
     meter = new Meter(this);
-    lastDates = real == null ? new LastDates(catalog) : real.lastDates;
+    late = new LatePositions(!aside);
+    edits = EditLog.of(catalog);
+    lastDates = real == null ? new LastDates(() -> edits) : real.lastDates;
   }
 
   /// A world with the same zones and operators and room for one device, whose alerts go nowhere.

@@ -13,6 +13,7 @@ import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// Asks the catalog about places, for one thread. It keeps nothing about a device.
 ///
@@ -28,7 +29,11 @@ public final class ZoneProbe {
   private final PointSearch points;
   private final CrossingSearch crossings;
   private final EditSearch edits;
-  private final Lookahead lookahead;
+  private final TileCache cache;
+
+  /// It is large, and few probes need one.
+  private @Nullable Lookahead lookahead;
+
   private final MarginSearch margins = new MarginSearch();
   private final Cell cell = new Cell();
   private final ShapeCursor shape = new ShapeCursor();
@@ -41,7 +46,14 @@ public final class ZoneProbe {
     points = new PointSearch(revisions, grid, tiles);
     crossings = new CrossingSearch(revisions, grid, tiles);
     edits = new EditSearch(revisions, grid);
-    lookahead = new Lookahead(revisions, grid, cache);
+    this.cache = cache;
+  }
+
+  private Lookahead lookahead() {
+    if (lookahead == null) {
+      lookahead = new Lookahead(revisions, grid, cache);
+    }
+    return lookahead;
   }
 
   /// Announces a [#move], or with both ends the same a [#locate] or [#edits], and returns the
@@ -54,17 +66,17 @@ public final class ZoneProbe {
       int lonE7,
       int latE7,
       long coarseClearance) {
-    return lookahead.add(operator, fromLonE7, fromLatE7, lonE7, latE7, coarseClearance);
+    return lookahead().add(operator, fromLonE7, fromLatE7, lonE7, latE7, coarseClearance);
   }
 
   public void loadAnnounced() {
-    lookahead.load();
+    lookahead().load();
   }
 
   /// After [#loadAnnounced]: unless this is [Clearance#NONE], the step enters, leaves and crosses
   /// nothing in any view so far. This is then its end's [#clearance], and the coarse one stands.
   public long clearanceAfter(int step) {
-    return lookahead.clearanceAfter(step);
+    return lookahead().clearanceAfter(step);
   }
 
   /// Sets [#entered] to every zone that holds the point.

@@ -1,5 +1,8 @@
 package dev.waypost.server.api;
 
+import static dev.waypost.server.api.FeedPolls.KEEP_ALIVE_SECONDS;
+import static dev.waypost.server.api.FeedPolls.blocking;
+import static dev.waypost.server.api.FeedPolls.resolve;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -39,11 +42,6 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
   /// As stored, with ids of a usual length.
   private static final long BYTES_PER_ALERT = 64;
 
-  private static final int MAX_WAIT_SECONDS = 60;
-
-  /// How often a wait looks whether its reader is still there, and an event stream shows life.
-  private static final int KEEP_ALIVE_SECONDS = 5;
-
   public void addTo(Routes routes) {
     routes.add(
         GET,
@@ -69,21 +67,14 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
       @Nullable String operator, SlotRange slots, @Nullable String cursor, Duration wait) {
     int limit = readers.pageSize(operator, BINARY_PAGE, BYTES_PER_ALERT);
     try (var _ = readers.open(operator, limit * BYTES_PER_ALERT)) {
-      FeedPage page = read(operator, slots, resolve(cursor, slots), limit, wait);
+      FeedPage page = read(operator, slots, resolve(feed, cursor, slots), limit, wait);
       return new Message.Alerts(page.cursor().toString(), page.caughtUp(), page.groups());
     }
   }
 
   private void answerPage(Call call, Reader reader, int limit) throws IOException {
-    int waitSeconds = call.intParam("wait", 0, 0, MAX_WAIT_SECONDS);
-    FeedCursor from = resolve(call.param("cursor"), SlotRange.ALL);
-    FeedPage page;
-    do {
-      int seconds = Math.min(waitSeconds, KEEP_ALIVE_SECONDS);
-      waitSeconds -= seconds;
-      page = read(call, reader, from, limit, seconds);
-      from = page.cursor();
-    } while (call.isOpen() && page.alerts() == 0 && waitSeconds > 0);
+    FeedPage page =
+        FeedPolls.await(call, feed, (from, seconds) -> read(call, reader, from, limit, seconds));
     try (JsonGenerator json = AlertJson.generator(reader.paced(call.stream("application/json")))) {
       json.writeStartObject();
       json.writeArrayFieldStart("alerts");
@@ -107,7 +98,9 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
     String resumed = call.request().getHeader("Last-Event-ID");
     FeedCursor from =
         resolve(
-            resumed != null && !resumed.isEmpty() ? resumed : call.param("cursor"), SlotRange.ALL);
+            feed,
+            resumed != null && !resumed.isEmpty() ? resumed : call.param("cursor"),
+            SlotRange.ALL);
     FeedPage page = read(call, reader, from, limit, 0);
     ResponseStream out =
         call.header("Cache-Control", "no-store").header("X-Accel-Buffering", "no").stream(
@@ -151,23 +144,6 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
   private FeedPage read(
       @Nullable String operator, SlotRange slots, FeedCursor from, int limit, Duration wait) {
     return blocking(() -> feed.read(operator, slots, from, limit, wait));
-  }
-
-  private FeedCursor resolve(@Nullable String cursor, SlotRange slots) {
-    return blocking(() -> cursor == null ? FeedCursor.START : feed.resolve(cursor, slots));
-  }
-
-  private interface Blocking<T> {
-    T get() throws InterruptedException;
-  }
-
-  private static <T> T blocking(Blocking<T> step) {
-    try {
-      return step.get();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw Problem.unavailable("this node is stopping");
-    }
   }
 
   /// With `device`, reads on past other devices' alerts, for as long as the reader would wait. A

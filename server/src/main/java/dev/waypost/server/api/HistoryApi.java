@@ -132,7 +132,10 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
   private void visits(Call call) throws IOException {
     var filter = new VisitFilter(call, edits);
     Selection selection =
-        filter.narrow(select(call, call.operator()).withZone(Params.id(call, "zone")));
+        filter.narrow(
+            select(call, call.operator())
+                .withZone(Params.id(call, "zone"))
+                .withEpisode(Params.id(call, "episode")));
     var period =
         new WholePeriod(call, queries.completeness(), Kind.ALERTS, filter.fromFirstExit(selection));
     answerVisits(
@@ -141,7 +144,8 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
             (cursor, limit) -> {
               Page<List<Visit>> page = queries.visits(selection, cursor, limit);
               return new Page<>(
-                  page.items().stream().filter(filter::accepts).toList(), page.cursor());
+                  page.items().stream().filter(selection::picks).filter(filter::accepts).toList(),
+                  page.cursor());
             }),
         (visits, next) -> new Visits(visits, next, period.completeFrom()));
   }

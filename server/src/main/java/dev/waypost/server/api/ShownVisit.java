@@ -3,6 +3,7 @@ package dev.waypost.server.api;
 import dev.waypost.formats.text.CsvWriter;
 import dev.waypost.formats.value.Times;
 import dev.waypost.model.Alert;
+import dev.waypost.store.Correction;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -10,8 +11,9 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/// A visit in JSON and in CSV. `exitedAt` is absent while the device is inside.
-record ShownVisit(
+/// A visit in JSON and in CSV. `exitedAt` and `exitCause` are absent while the device is inside.
+/// `removed` is only in the feed of changes, and only when true.
+public record ShownVisit(
     String operator,
     String device,
     String zone,
@@ -25,13 +27,24 @@ record ShownVisit(
     boolean amended,
     boolean late,
     boolean presumed,
-    boolean crossed) {
+    boolean crossed,
+    int version,
+    @Nullable String exitCause,
+    @Nullable Boolean removed) {
 
   static List<ShownVisit> of(String operator, List<Visit> visits) {
     return visits.stream().map(visit -> of(operator, visit)).toList();
   }
 
-  private static ShownVisit of(String operator, Visit visit) {
+  static ShownVisit of(Correction change) {
+    return of(change.operator(), change.visit(), change.kind() == Correction.Kind.REMOVED);
+  }
+
+  public static ShownVisit of(String operator, Visit visit) {
+    return of(operator, visit, false);
+  }
+
+  private static ShownVisit of(String operator, Visit visit, boolean removed) {
     return new ShownVisit(
         operator,
         visit.device(),
@@ -46,10 +59,13 @@ record ShownVisit(
         visit.amended(),
         (visit.flags() & Alert.LATE) != 0,
         (visit.flags() & Alert.PRESUMED) != 0,
-        (visit.flags() & Alert.CROSSED) != 0);
+        (visit.flags() & Alert.CROSSED) != 0,
+        visit.version(),
+        visit.exitedAtMillis() == null ? null : Alert.cause(visit.flags()),
+        removed ? Boolean.TRUE : null);
   }
 
-  static void writeHeader(CsvWriter csv) throws IOException {
+  public static void writeHeader(CsvWriter csv) throws IOException {
     csv.row(
         "operator",
         "device",
@@ -64,14 +80,17 @@ record ShownVisit(
         "amended",
         "late",
         "presumed",
-        "crossed");
+        "crossed",
+        "version",
+        "exit_cause");
   }
 
-  void writeTo(CsvWriter csv) throws IOException {
+  public void writeTo(CsvWriter csv) throws IOException {
     csv.text(operator).text(device).text(zone).number(revision).plain(episode);
     csv.plain(enteredAt).plain(Objects.requireNonNullElse(exitedAt, "")).plain(lastInsideAt);
     csv.plain(dwellS.toPlainString()).plain(unobservedS.toPlainString());
     csv.plain(Boolean.toString(amended)).plain(Boolean.toString(late));
-    csv.plain(Boolean.toString(presumed)).plain(Boolean.toString(crossed)).endRow();
+    csv.plain(Boolean.toString(presumed)).plain(Boolean.toString(crossed));
+    csv.number(version).plain(Objects.requireNonNullElse(exitCause, "")).endRow();
   }
 }

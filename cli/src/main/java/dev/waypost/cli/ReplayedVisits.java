@@ -1,0 +1,48 @@
+package dev.waypost.cli;
+
+import dev.waypost.engine.Replay;
+import dev.waypost.formats.text.CsvWriter;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.record.LocalRecord;
+import dev.waypost.server.api.ShownVisit;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/// Keeps what a replay judges in a temporary folder, as a shard would, to correct and print its
+/// visits at the end.
+final class ReplayedVisits implements Closeable {
+  private final Path folder;
+  private final LocalRecord record;
+
+  ReplayedVisits(ZoneCatalog zones, Replay replay) throws IOException {
+    folder = Files.createTempDirectory("waypost-replay");
+    record = new LocalRecord(zones, replay::engine, folder);
+    replay.setListener(record);
+  }
+
+  /// Call it once the replay has finished.
+  void print(OutputStream output) throws IOException {
+    int givenUp = record.settle();
+    try (output) {
+      var csv = new CsvWriter(output);
+      ShownVisit.writeHeader(csv);
+      record.forEachVisit((operator, visit) -> ShownVisit.of(operator, visit).writeTo(csv));
+      csv.flush();
+    }
+    if (givenUp > 0) {
+      System.err.println(
+          "The late positions of "
+              + Words.count(givenUp, "device")
+              + " corrected no visits, because their times are unsound or their tracks too long.");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    DurableFiles.deleteTree(folder);
+  }
+}

@@ -1,0 +1,231 @@
+package dev.waypost.cluster.upkeep;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.limit.ReadTurns;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.shard.Command;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.engine.EditIndex;
+import dev.waypost.record.Archive;
+import dev.waypost.record.Dossiers;
+import dev.waypost.record.Reviewer;
+import dev.waypost.record.Rota;
+import dev.waypost.record.Verdict;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Reviews the visits that late positions may have changed in the shards that a node owns, and logs
+/// the verdicts. It has one thread, which operators share equally, and it pays for its time as one
+/// reader does, so it yields to positions.
+public final class Corrector implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Corrector.class);
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /// Verdicts are logged this often, since each lapses if its device raises an alert first.
+  private static final long SLICE_MILLIS = 50;
+
+  private static final int SLICES_PER_ROUND = 20;
+  private static final int CORRECTIONS_PER_ENTRY = 5_000;
+
+  /// While reviews take no more than this share of the thread, after a burst, none is left out.
+  private static final double THOROUGH_SHARE = 0.01;
+
+  private static final double MOST_SLACK_MILLIS = 5_000;
+
+  /// No operator has a line feed in its name.
+  private static final String ACCOUNT = "\ncorrections";
+
+  private record Job(Shard shard, Reviewer reviewer, Reviewer.Case device) {}
+
+  private final Supplier<? extends Collection<Shard>> local;
+  private final ReadTurns turns;
+  private final LongSupplier steadyMillis;
+  private final Map<Shard, Reviewer> reviewers = new ConcurrentHashMap<>();
+  private final Rota<Job> rota = new Rota<>();
+  private final Map<Reviewer.Outcome, Counter> reviews = new EnumMap<>(Reviewer.Outcome.class);
+  private final Counter corrections;
+  private final Counter seconds;
+  private @Nullable Chore chore;
+  private @Nullable EditIndex edits;
+  private double slackMillis = MOST_SLACK_MILLIS;
+  private long roundMillis;
+  private volatile int due;
+  private volatile boolean closed;
+
+  /// @param local gives the node's replicas
+  public Corrector(
+      Supplier<? extends Collection<Shard>> local,
+      ReadTurns turns,
+      LongSupplier steadyMillis,
+      MeterRegistry registry) {
+    this.local = local;
+    this.turns = turns;
+    this.steadyMillis = steadyMillis;
+    roundMillis = steadyMillis.getAsLong();
+    for (Reviewer.Outcome outcome : Reviewer.Outcome.values()) {
+      reviews.put(
+          outcome,
+          Counter.builder("waypost.visits.reviews")
+              .tag("outcome", outcome.name().toLowerCase(Locale.ROOT))
+              .description("Looks at a stretch of track that late positions had touched")
+              .register(registry));
+    }
+    corrections =
+        Counter.builder("waypost.visits.corrections")
+            .description("Versions of visits that reviews have proposed")
+            .register(registry);
+    seconds =
+        Counter.builder("waypost.visits.review.seconds")
+            .description("Time spent on reviews")
+            .register(registry);
+    Gauge.builder("waypost.visits.reviews.due", () -> due)
+        .description("Devices whose review is due")
+        .register(registry);
+  }
+
+  /// Has [#round] run again and again on a thread of its own.
+  public Corrector start() {
+    chore = new Chore("correct visits", PAUSE, this::catchUp);
+    return this;
+  }
+
+  private void catchUp() throws Exception {
+    boolean more = true;
+    while (more && !closed) {
+      more = round();
+    }
+  }
+
+  /// See [Reviewer#unsettled]. For any thread.
+  public int unsettled(Shard shard, @Nullable String operator) {
+    return reviewerOf(shard).unsettled(operator);
+  }
+
+  private Reviewer reviewerOf(Shard shard) {
+    return reviewers.computeIfAbsent(shard, _ -> new Reviewer(new Host(shard)));
+  }
+
+  /// Works for about a second at most, and returns whether anything is still due.
+  public boolean round() throws Exception {
+    List<Shard> owned = local.get().stream().filter(Shard::isOwner).toList();
+    reviewers.keySet().retainAll(owned);
+    List<Job> jobs = new ArrayList<>();
+    for (Shard shard : owned) {
+      Reviewer reviewer = reviewerOf(shard);
+      reviewer
+          .due(steadyMillis.getAsLong())
+          .forEach(device -> jobs.add(new Job(shard, reviewer, device)));
+    }
+    due = jobs.size();
+    long now = steadyMillis.getAsLong();
+    slackMillis = Math.min(MOST_SLACK_MILLIS, slackMillis + THOROUGH_SHARE * (now - roundMillis));
+    roundMillis = now;
+    rota.refill(jobs, job -> job.device.operator());
+    for (int slice = 0; slice < SLICES_PER_ROUND && !rota.isEmpty(); slice++) {
+      turns.run(ACCOUNT, this::slice).forEach(this::log);
+    }
+    return !rota.isEmpty();
+  }
+
+  private Map<Shard, List<Verdict>> slice() {
+    Map<Shard, List<Verdict>> verdicts = new HashMap<>();
+    long began = steadyMillis.getAsLong();
+    long now = began;
+    for (int found = 0;
+        !rota.isEmpty() && now - began < SLICE_MILLIS && found < CORRECTIONS_PER_ENTRY; ) {
+      Job job = rota.take();
+      Reviewer.Result result = review(job, now, slackMillis <= 0);
+      if (result != null) {
+        verdicts.computeIfAbsent(job.shard, _ -> new ArrayList<>()).add(result.verdict());
+        requireNonNull(reviews.get(result.outcome())).increment();
+        corrections.increment(result.verdict().corrections());
+        found += result.verdict().corrections();
+      }
+      long before = now;
+      now = steadyMillis.getAsLong();
+      rota.charge(job.device.operator(), now - before);
+      slackMillis = Math.max(-MOST_SLACK_MILLIS, slackMillis - (now - before));
+    }
+    seconds.increment((now - began) / 1000.0);
+    return verdicts;
+  }
+
+  /// One that fails is due again later.
+  private static Reviewer.@Nullable Result review(Job job, long nowMillis, boolean sparing) {
+    try {
+      return job.shard.isOwner()
+          ? job.reviewer.review(job.device, nowMillis, sparing).orElse(null)
+          : null;
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("The review of {} is put off: {}", job.device, Peers.messageOf(e));
+      return null;
+    }
+  }
+
+  /// Does not wait. A verdict that is lost leaves its dossier as it was, to be reviewed again.
+  private void log(Shard shard, List<Verdict> verdicts) {
+    var _ = shard.log(new Command.Correct(verdicts));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized EditIndex editsOf(Shard shard) {
+    if (edits == null || edits.catalog() != shard.zones()) {
+      edits = new EditIndex(shard.zones());
+    }
+    return edits;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (chore != null) {
+      chore.close();
+    }
+  }
+
+  private final class Host implements Reviewer.Host {
+    private final Shard shard;
+
+    Host(Shard shard) {
+      this.shard = shard;
+    }
+
+    @Override
+    public Archive archive() {
+      return new Archive(shard.history(), KeptAmendments.visitsOf(shard), editsOf(shard), true);
+    }
+
+    @Override
+    public Dossiers dossiers() {
+      return shard.dossiers();
+    }
+
+    @Override
+    public <T> T betweenEntries(Function<Reviewer.Moment, T> question) {
+      return shard.withEngine(
+          engine ->
+              question.apply(
+                  new Reviewer.Moment(
+                      engine.queries(), shard.ledger().stamp(), shard.catalogVersion(), false)));
+    }
+  }
+}

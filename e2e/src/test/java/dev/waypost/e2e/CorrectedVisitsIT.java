@@ -1,0 +1,224 @@
+package dev.waypost.e2e;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.local.LocalCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Late positions correct the visits of a cluster that loses a node and splits its shards
+/// meanwhile.
+@EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
+class CorrectedVisitsIT {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Instant START = Instant.parse("2026-03-01T08:00:00Z");
+  private static final String HEADER = "device,seq,time,lat,lon,floor\n";
+  private static final int TRUCKS = Integer.getInteger("waypost.trips", 300);
+  private static final int POSITIONS = 300;
+  private static final int ZONES = 4;
+  private static final int WAVES = 6;
+
+  @TempDir Path folder;
+
+  private final List<String> inOrder = new ArrayList<>();
+
+  /// The rows that come in time, and then those of each later wave.
+  private final List<List<String>> waves =
+      IntStream.rangeClosed(0, WAVES).<List<String>>mapToObj(_ -> new ArrayList<>()).toList();
+
+  private final List<JsonNode> followed = new CopyOnWriteArrayList<>();
+  private volatile boolean settled;
+
+  @Test
+  void visitsEndAsIfInTimeAndTheFeedAddsUpThroughAKillAndASplit() throws Exception {
+    var random = new Random(8);
+    IntStream.range(0, TRUCKS).forEach(truck -> drive("truck-" + truck, random));
+    Shell shell = new Shell(folder.resolve("shell"));
+    Path zones = Files.writeString(folder.resolve("zones.ndjson"), zones());
+    Path timely =
+        Files.writeString(folder.resolve("timely.csv"), HEADER + String.join("", inOrder));
+    List<String> expected =
+        times(shell.lines("waypost replay --visits --zones " + zones + " --positions " + timely));
+
+    try (var cluster =
+            LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 4)
+                .withNodeArguments(_ -> List.of("--initial-shards", "5"))
+                .start()
+                .awaitHealthy();
+        var client = WaypostClient.connect(cluster.clientOptions().withPatience(PATIENCE))) {
+      HttpApi http = client.http();
+      shell.use(cluster).lines("waypost zones import " + zones);
+      var follower = new FutureTask<>(() -> follow(http));
+      Thread.startVirtualThread(follower);
+      send(http, 0);
+      awaitSettled(http);
+      assertThat(times(shell.lines("waypost visits"))).isNotEqualTo(expected);
+
+      send(http, 1);
+      awaitSettled(http);
+      send(http, 2);
+      cluster.node(0).kill();
+      send(http, 3);
+      cluster.start(0).awaitHealthy();
+      send(http, 4);
+      // This one dies about when it logs its verdicts.
+      Thread.sleep(2_300);
+      cluster.node(1).kill();
+      cluster.growTo(4).start();
+      for (int wave = 0; cluster.status().path("shards").size() == 5; wave++) {
+        assertThat(wave).as("half seconds until a split").isLessThan(360);
+        List<String> rows = waves.get(5);
+        post(http, List.of(rows.get(wave % rows.size())));
+        Thread.sleep(500);
+      }
+      send(http, 5);
+      send(http, 6);
+      cluster.awaitSettled();
+      awaitSettled(http);
+      settled = true;
+      follower.get();
+
+      assertThat(times(shell.lines("waypost visits"))).isEqualTo(expected);
+      assertThat(lastVersions()).containsExactlyInAnyOrderElementsOf(closedVisits(http));
+      assertThat(shell.lines("waypost visits changes"))
+          .containsExactlyInAnyOrderElementsOf(followed.stream().map(JsonNode::toString).toList());
+      assertThat(followed).anyMatch(visit -> visit.path("version").asInt() > 1);
+      JsonNode last = lastVersions().getLast();
+      assertThat(
+              JSON.readTree(http.get("/v1/visits?episode=" + last.path("episode").asText()))
+                  .path("visits"))
+          .containsExactly(last);
+    }
+  }
+
+  private static String zones() {
+    return IntStream.range(0, ZONES)
+        .mapToObj(
+            zone ->
+                """
+                {"type": "Feature", "id": "stop-%d", "properties": {"radius_m": 150}, \
+                "geometry": {"type": "Point", "coordinates": [21, %s]}}
+                """
+                    .formatted(zone, latOf(1000.0 * zone)))
+        .collect(joining());
+  }
+
+  private static String latOf(double meters) {
+    return String.format(Locale.ROOT, "%.7f", 52 + meters / 111_200);
+  }
+
+  /// To and fro among the zones, with a few stretches of positions held back, and some repeated.
+  /// Each row has a `floor`, so that no gap is waited for.
+  private void drive(String truck, Random random) {
+    double at = 0;
+    double goal = 0;
+    int wave = 0;
+    for (int seq = 1; seq <= POSITIONS; seq++) {
+      goal = at == goal && random.nextInt(15) == 0 ? 1000.0 * random.nextInt(ZONES) : goal;
+      at += Math.clamp(goal - at, -110, 110);
+      if (random.nextInt(wave == 0 ? 80 : 25) == 0) {
+        wave = wave == 0 ? random.nextInt(1, WAVES + 1) : 0;
+      }
+      String row =
+          "%s,%d,%s,%s,21,%d\n"
+              .formatted(
+                  truck,
+                  seq,
+                  START.plusSeconds(10L * seq),
+                  latOf(at + random.nextGaussian(0, 2)),
+                  seq);
+      inOrder.add(row);
+      waves.get(seq == POSITIONS ? 0 : wave).add(row);
+      if (random.nextInt(50) == 0) {
+        waves.get(random.nextInt(1, WAVES + 1)).add(row);
+      }
+    }
+  }
+
+  private void send(HttpApi http, int wave) {
+    List<String> rows = new ArrayList<>(waves.get(wave));
+    if (wave % 2 == 1) {
+      Collections.shuffle(rows, new Random(wave));
+    }
+    post(http, rows);
+  }
+
+  private static void post(HttpApi http, List<String> rows) {
+    byte[] body = (HEADER + String.join("", rows)).getBytes(StandardCharsets.UTF_8);
+    http.send("POST", "/v1/positions", "text/csv", body);
+  }
+
+  private static void awaitSettled(HttpApi http) {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> JSON.readTree(http.get("/v1/settled")).required("settled").asBoolean());
+  }
+
+  private boolean follow(HttpApi http) throws IOException {
+    String cursor = "start";
+    for (boolean last = false, caughtUp = false; !(last && caughtUp); ) {
+      last = settled;
+      JsonNode page =
+          JSON.readTree(
+              http.get("/v1/visits/changes?limit=97&wait=" + (last ? 0 : 1) + "&cursor=" + cursor));
+      page.required("visits").forEach(followed::add);
+      cursor = page.required("cursor").asText();
+      caughtUp = page.required("caught_up").asBoolean();
+    }
+    return true;
+  }
+
+  /// Of the visits that stand. Each episode's versions must have come once, in order.
+  private List<JsonNode> lastVersions() {
+    Map<String, JsonNode> last = new HashMap<>();
+    for (JsonNode visit : followed) {
+      JsonNode before = last.put(visit.required("episode").asText(), visit);
+      assertThat(visit.required("version").asInt())
+          .isEqualTo(before == null ? 1 : before.required("version").asInt() + 1);
+    }
+    return last.values().stream().filter(visit -> !visit.has("removed")).toList();
+  }
+
+  private static List<JsonNode> closedVisits(HttpApi http) throws IOException {
+    List<JsonNode> visits = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page = JSON.readTree(http.get("/v1/visits?limit=500" + cursor));
+      page.required("visits").forEach(visits::add);
+      cursor = page.has("next") ? "&cursor=" + page.get("next").asText() : null;
+    }
+    return visits.stream().filter(visit -> visit.has("exit_cause")).toList();
+  }
+
+  /// The device, zone, times and dwell of each row of CSV.
+  private static List<String> times(List<String> csv) {
+    return csv.stream()
+        .map(row -> row.split(",", -1))
+        .map(cells -> String.join(" ", cells[1], cells[2], cells[5], cells[6], cells[8]))
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.waypost.engine;
+
+import dev.waypost.engine.state.EditLog;
+import dev.waypost.geo.EditedOperator;
+import dev.waypost.geo.ZoneCatalog;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// The versions of a catalog that edited each operator's zones, so that a [Rerun] need not read
+/// those of all the others. Safe for any thread.
+public final class EditIndex {
+  private final ZoneCatalog catalog;
+  private final Map<String, LongArrayList> versions = new HashMap<>();
+  private long readVersion;
+
+  public EditIndex(ZoneCatalog catalog) {
+    this.catalog = catalog;
+  }
+
+  public ZoneCatalog catalog() {
+    return catalog;
+  }
+
+  /// One operator's edits, up to the catalog's present version.
+  synchronized EditLog of(String operator) {
+    for (long newest = catalog.version(); readVersion < newest; readVersion++) {
+      for (EditedOperator edit : catalog.edited(readVersion + 1)) {
+        versions
+            .computeIfAbsent(edit.zones().name(), _ -> new LongArrayList(1))
+            .add(readVersion + 1);
+      }
+    }
+    LongArrayList own = versions.getOrDefault(operator, new LongArrayList(0));
+    long[] sorted = own.elements();
+    int count = own.size();
+    return new EditLog() {
+      @Override
+      public long after(long version) {
+        int found = Arrays.binarySearch(sorted, 0, count, version + 1);
+        int next = found < 0 ? ~found : found;
+        return next < count ? sorted[next] : Long.MAX_VALUE;
+      }
+
+      @Override
+      public List<EditedOperator> at(long version) {
+        return catalog.edited(version).stream()
+            .filter(edit -> edit.zones().name().equals(operator))
+            .toList();
+      }
+    };
+  }
+}

@@ -1,0 +1,94 @@
+package dev.waypost.engine;
+
+import static dev.waypost.model.Position.ABSENT;
+
+import dev.waypost.engine.pipeline.Pipeline;
+import dev.waypost.engine.state.EditLog;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionBatch;
+import dev.waypost.model.PositionWriter;
+
+/// An engine of its own for judging one operator's saved positions again, at moments and catalog
+/// versions of the caller's choosing. It throws if a device cannot be judged.
+public final class Rerun {
+  private final ZoneCatalog catalog;
+  private final EditLog edits;
+  private final boolean hasTrueClock;
+  private final Engine engine;
+  private final AlertWriter alerts = new AlertWriter();
+  private final PositionWriter row = new PositionWriter(128);
+  private final PositionBatch batch = new PositionBatch();
+  private long nowMillis = ABSENT;
+  private long version;
+
+  /// @param hasTrueClock see [ShardEngine#replay]
+  public Rerun(EditIndex index, String operator, boolean hasTrueClock) {
+    catalog = index.catalog();
+    edits = index.of(operator);
+    this.hasTrueClock = hasTrueClock;
+    var pipeline = new Pipeline(catalog, Spill.HEAP);
+    pipeline.world.edits = edits;
+    engine = new Engine(pipeline);
+  }
+
+  /// Whether the operator's zones were edited after one version, up to another.
+  public boolean hasEditsBetween(long afterVersion, long throughVersion) {
+    return edits.after(afterVersion) <= throughVersion;
+  }
+
+  /// Has a position arrive, and returns false if that made the engine doubt a time or an order.
+  public boolean add(Position position, long millis, long catalogVersion) {
+    long doubts = doubts();
+    passEdits(millis, catalogVersion);
+    row.add(position);
+    tick(millis, catalogVersion);
+    return doubts() == doubts;
+  }
+
+  private long doubts() {
+    return engine.count(Counter.DOUBTED_TIMES) + engine.count(Counter.LATE);
+  }
+
+  /// Lets time pass with no position. Neither the time nor the version ever goes back.
+  public void advanceTo(long millis, long catalogVersion) {
+    passEdits(millis, catalogVersion);
+    tick(millis, catalogVersion);
+  }
+
+  /// Makes each edit when it was made, since one may reach the device while it is silent.
+  private void passEdits(long millis, long catalogVersion) {
+    while (nowMillis != ABSENT && edits.after(version) <= catalogVersion) {
+      long next = edits.after(version);
+      tick(Math.min(millis, catalog.editTimeMillis(next)), next);
+    }
+  }
+
+  private void tick(long millis, long catalogVersion) {
+    long elapsed = nowMillis == ABSENT ? 0 : Math.max(0, millis - nowMillis);
+    nowMillis = Math.max(nowMillis, millis);
+    version = Math.max(version, catalogVersion);
+    engine.replay(
+        Tick.of(nowMillis, elapsed, version),
+        hasTrueClock,
+        batch.decode(row.array(), 0, row.size()),
+        alerts);
+    row.clear();
+    if (engine.count(Counter.FAULTS) > 0) {
+      throw engine.takeFaults().getFirst();
+    }
+  }
+
+  /// All that have been raised, to which the [#engine]'s other calls may add.
+  public AlertWriter alerts() {
+    return alerts;
+  }
+
+  public ShardEngine engine() {
+    return engine;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.waypost.engine.state;
+
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.LateStretch;
+import dev.waypost.model.Position;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/// The positions that were not judged in their place and may be no copies, for whoever corrects
+/// visits. They are a result, like alerts, and no part of the engine's state.
+public final class LatePositions {
+  private final Map<ByteBuffer, LateStretch> byDevice = new LinkedHashMap<>();
+  private final boolean wanted;
+
+  /// They are not wanted of a world that only tries things out.
+  LatePositions(boolean wanted) {
+    this.wanted = wanted;
+  }
+
+  /// `fix` has the time that it was sent with.
+  public void add(Device device, Fix fix) {
+    if (wanted && fix.ownTime && Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {
+      add(device.key(), 0, fix.timeMillis, fix.latE7, fix.lonE7);
+    }
+  }
+
+  /// The same for a position with a fix and a time, whose [DeviceKey] is at `offset`.
+  public void add(byte[] bytes, int offset, long timeMillis, int latE7, int lonE7) {
+    byte[] key = Arrays.copyOfRange(bytes, offset, offset + DeviceKey.length(bytes, offset));
+    add(key, timeMillis, List.of(new LateStretch.Spot(latE7, lonE7)));
+  }
+
+  /// For a position that is judged in its place, but after a silence that was judged otherwise than
+  /// if it had come in time.
+  public void addAfterSilence(Device device, Fix fix) {
+    if (wanted && fix.ownTime) {
+      add(device.key(), fix.timeMillis, List.of());
+    }
+  }
+
+  private void add(byte[] key, long millis, List<LateStretch.Spot> spots) {
+    byDevice.merge(
+        ByteBuffer.wrap(key), new LateStretch(key, millis, millis, spots), LateStretch::join);
+  }
+
+  /// One stretch for each device that has had any since the last call.
+  public List<LateStretch> take() {
+    if (byDevice.isEmpty()) {
+      return List.of();
+    }
+    List<LateStretch> taken = List.copyOf(byDevice.values());
+    byDevice.clear();
+    return taken;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.waypost.record;
+
+import static dev.waypost.engine.tick.Limits.MINUTE;
+import static dev.waypost.engine.tick.Limits.SECOND;
+
+import dev.waypost.record.Dossier.Need;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/// When an owner looks at each dossier. It goes by the owner's own clock and is not replicated: a
+/// new owner starts all these waits again. For one thread.
+final class Agenda {
+  /// Late positions come in runs, and each review of a half-filled gap publishes versions.
+  private static final long QUIET_MILLIS = 2 * SECOND;
+
+  private static final long LONGEST_RUN_MILLIS = MINUTE;
+  private static final long DEFERRAL_MILLIS = 30 * SECOND;
+  private static final long WATCH_MILLIS = 10 * MINUTE;
+
+  private static final class Item {
+    byte[] note;
+    Dossier dossier;
+    long dueMillis;
+
+    /// When it must be reviewed even if it goes on changing.
+    long latestMillis = Long.MAX_VALUE;
+
+    long pauseMillis = QUIET_MILLIS;
+
+    Item(byte[] note) {
+      this.note = note;
+      dossier = Dossier.fromBytes(note);
+    }
+  }
+
+  private Map<String, Item> items = new HashMap<>();
+
+  /// Takes up the notes as they are now, and returns the dossiers that are due, oldest first.
+  /// `hurried` operators have someone waiting, and for them all but a [Need#REVIEW] are due at
+  /// once.
+  @SuppressWarnings("ReferenceEquality") // A note that changes gets a new array.
+  List<Dossier> due(Map<String, byte[]> notes, long nowMillis, Predicate<String> hurried) {
+    Map<String, Item> present = HashMap.newHashMap(items.size());
+    List<Dossier> due = new ArrayList<>();
+    notes.forEach(
+        (key, note) -> {
+          Item item = items.get(key);
+          if (item == null) {
+            item = schedule(new Item(note), nowMillis);
+          } else if (item.note != note) {
+            item.note = note;
+            item.dossier = Dossier.fromBytes(note);
+            schedule(item, nowMillis);
+          }
+          present.put(key, item);
+          Need need = item.dossier.need();
+          if (item.dueMillis <= nowMillis
+              || (need != Need.REVIEW
+                  && need != Need.NOTHING
+                  && hurried.test(item.dossier.operator()))) {
+            due.add(item.dossier);
+          }
+        });
+    items = present;
+    due.sort(Comparator.comparingLong(Dossier::stamp));
+    return due;
+  }
+
+  /// Has a dossier that was due wait again, unless it changes first.
+  void putOff(Dossier dossier, long nowMillis) {
+    Item item = items.get(Dossiers.keyOf(dossier.operator(), dossier.device()));
+    if (item != null) {
+      item.latestMillis = Long.MAX_VALUE;
+      schedule(item, nowMillis);
+      item.pauseMillis =
+          dossier.need() == Need.REVIEW
+              ? QUIET_MILLIS
+              : Math.min(2 * item.pauseMillis, WATCH_MILLIS);
+    }
+  }
+
+  /// The same, for long enough that more of the device's track has come.
+  void defer(Dossier dossier, long nowMillis) {
+    Item item = items.get(Dossiers.keyOf(dossier.operator(), dossier.device()));
+    if (item != null) {
+      item.dueMillis = nowMillis + DEFERRAL_MILLIS;
+    }
+  }
+
+  private static Item schedule(Item item, long nowMillis) {
+    Need need = item.dossier.need();
+    item.latestMillis =
+        need == Need.REVIEW
+            ? Math.min(item.latestMillis, nowMillis + LONGEST_RUN_MILLIS)
+            : Long.MAX_VALUE;
+    item.dueMillis =
+        switch (need) {
+          case NOTHING -> Long.MAX_VALUE;
+          case WATCH -> nowMillis + WATCH_MILLIS;
+          case NEXT_POSITION, TIME -> nowMillis + item.pauseMillis;
+          case REVIEW -> Math.min(nowMillis + QUIET_MILLIS, item.latestMillis);
+        };
+    return item;
+  }
+}

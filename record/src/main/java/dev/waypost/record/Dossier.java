@@ -1,0 +1,214 @@
+package dev.waypost.record;
+
+import dev.waypost.engine.query.DeviceStatus;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.LateStretch;
+import dev.waypost.model.LateStretch.Spot;
+import dev.waypost.store.Visit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// What is left to do about one device's visits. Most devices have none.
+///
+/// @param stamp the entry that last changed it. A [Verdict] holds only for the stamp that it saw
+/// @param fromMillis by the device's clock, from when its visits may be wrong
+/// @param toMillis the time of the last position that came late
+/// @param lateStamp the first entry with late positions since the last review, or [#NONE]
+/// @param stragglers the places of the late positions, if they are few and nothing else is amiss
+/// @param progress how far the engine had judged the device at that review
+record Dossier(
+    String operator,
+    String device,
+    long stamp,
+    Need need,
+    long fromMillis,
+    long toMillis,
+    long lateStamp,
+    List<Spot> stragglers,
+    long progress,
+    List<OpenStay> stays) {
+  static final long NONE = Long.MAX_VALUE;
+
+  /// From the least urgent. The order is part of the format.
+  enum Need {
+    /// Only its [#stays] are left.
+    NOTHING,
+    /// The engine's filter still remembers a track that lacked positions, so it may yet decide
+    /// otherwise than it would have.
+    WATCH,
+    /// What the device sends next may change its visits without raising an alert.
+    NEXT_POSITION,
+    /// So may the end of a wait that the last review's own engine was in.
+    TIME,
+    REVIEW
+  }
+
+  private static final List<Need> NEEDS = List.of(Need.values());
+
+  static Dossier empty(String operator, String device) {
+    return new Dossier(operator, device, 0, Need.NOTHING, 0, 0, NONE, List.of(), NONE, List.of());
+  }
+
+  int slot() {
+    return DeviceKey.slot(operator, device);
+  }
+
+  boolean isEmpty() {
+    return need == Need.NOTHING && stays.isEmpty();
+  }
+
+  /// Whether the engine and the record disagree on which zones the device is in.
+  static boolean diverge(List<OpenStay> stays) {
+    return !stays.stream().allMatch(OpenStay.Adjusted.class::isInstance);
+  }
+
+  /// After an entry has brought late positions.
+  Dossier late(long entry, LateStretch late) {
+    List<Spot> spots =
+        need == Need.NOTHING ? late.stragglers() : LateStretch.join(stragglers, late.stragglers());
+    return widened(
+        entry,
+        Need.REVIEW,
+        late.fromMillis(),
+        late.toMillis(),
+        Math.min(lateStamp, entry),
+        spots,
+        progress);
+  }
+
+  /// After an entry has presumed an alert at `millis` from the silence after position `seq`.
+  Dossier presumed(long entry, long millis, long seq) {
+    return need == Need.NOTHING
+        ? widened(
+            entry,
+            Need.NEXT_POSITION,
+            millis,
+            millis,
+            lateStamp,
+            List.of(),
+            Present.progress(seq, true))
+        : widened(entry, Need.REVIEW, millis, millis, lateStamp, List.of(), progress);
+  }
+
+  /// After an entry has logged any other alert at `millis`.
+  Dossier alerted(long entry, long millis) {
+    return need == Need.NOTHING
+        ? this
+        : widened(entry, Need.REVIEW, millis, toMillis, lateStamp, stragglers, progress);
+  }
+
+  private Dossier widened(
+      long entry, Need now, long from, long to, long late, List<Spot> spots, long seq) {
+    boolean fresh = need == Need.NOTHING;
+    return new Dossier(
+        operator,
+        device,
+        entry,
+        now,
+        fresh ? from : Math.min(from, fromMillis),
+        fresh ? to : Math.max(to, toMillis),
+        late,
+        spots,
+        seq,
+        stays);
+  }
+
+  Dossier withStays(long entry, List<OpenStay> others) {
+    return new Dossier(
+        operator,
+        device,
+        entry,
+        need,
+        fromMillis,
+        toMillis,
+        lateStamp,
+        stragglers,
+        progress,
+        others);
+  }
+
+  /// After a review, which has found the visits before `from` to be right.
+  Dossier reviewed(Need left, long from, long seq, List<OpenStay> others) {
+    return new Dossier(operator, device, stamp, left, from, toMillis, NONE, List.of(), seq, others);
+  }
+
+  /// With nothing left to review.
+  Dossier done() {
+    return reviewed(Need.NOTHING, fromMillis, progress, stays);
+  }
+
+  /// Whether a row is among those that have come late since the last review.
+  boolean cameLate(SavedRow row) {
+    return row.arrivalMillis() / 1000 >= lateStamp / 1_000_000 && row.timeMillis() <= toMillis;
+  }
+
+  /// Whether the engine has done anything since the last review that another must look at.
+  boolean hasNews(@Nullable DeviceStatus status) {
+    return need == Need.REVIEW || (need != Need.NOTHING && progress != Present.progressOf(status));
+  }
+
+  Map<String, OpenStay> staysByEpisode() {
+    Map<String, OpenStay> all = new LinkedHashMap<>();
+    stays.forEach(stay -> all.put(stay.episode(), stay));
+    return all;
+  }
+
+  /// The record's open visits, given the engine's. `amend` gives the others their amendments.
+  List<Visit> openVisits(List<Visit> raw, UnaryOperator<Visit> amend) {
+    Map<String, OpenStay> byEpisode = staysByEpisode();
+    List<Visit> open = new ArrayList<>();
+    for (Visit visit : raw) {
+      OpenStay stay = byEpisode.get(visit.episode());
+      if (stay == null) {
+        open.add(amend.apply(visit));
+      } else if (stay instanceof OpenStay.Adjusted adjusted) {
+        open.add(adjusted.apply(visit));
+      }
+    }
+    open.addAll(added());
+    return open;
+  }
+
+  List<Visit> added() {
+    List<Visit> added = new ArrayList<>();
+    for (OpenStay stay : stays) {
+      if (stay instanceof OpenStay.Added(Visit visit)) {
+        added.add(visit);
+      }
+    }
+    return added;
+  }
+
+  byte[] toBytes() {
+    var out = new ByteWriter(64).text(operator).text(device).varint(stamp).u8(need.ordinal());
+    out.signed(fromMillis).signed(toMillis).varint(lateStamp).varint(stragglers.size());
+    stragglers.forEach(spot -> out.i32(spot.latE7()).i32(spot.lonE7()));
+    out.signed(progress).varint(stays.size());
+    stays.forEach(stay -> stay.writeTo(out));
+    return out.toByteArray();
+  }
+
+  static Dossier fromBytes(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    String operator = in.text();
+    String device = in.text();
+    return new Dossier(
+        operator,
+        device,
+        in.varint(),
+        NEEDS.get(in.u8()),
+        in.signed(),
+        in.signed(),
+        in.varint(),
+        Stream.generate(() -> new Spot(in.i32(), in.i32())).limit(in.count()).toList(),
+        in.signed(),
+        Stream.generate(() -> OpenStay.readFrom(device, in)).limit(in.count()).toList());
+  }
+}

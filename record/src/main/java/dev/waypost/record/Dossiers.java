@@ -1,0 +1,199 @@
+package dev.waypost.record;
+
+import dev.waypost.engine.ShardEngine;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertItems;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.LateStretch;
+import dev.waypost.model.Position;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.Correction;
+import dev.waypost.store.ShardHistory;
+import dev.waypost.store.Visit;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/// The [Dossier]s of a shard's devices. They follow from its log alone, and lie among its notes, so
+/// checkpoints, backups and splits carry them.
+///
+/// One thread at a time may change them. Reading is as safe as the notes are.
+public final class Dossiers {
+  private static final String PREFIX = "dossier/";
+
+  private final NavigableMap<String, byte[]> notes;
+
+  /// How many dossiers have each hash of a device's key. It spares most alerts a look at the notes.
+  private final Long2IntOpenHashMap hashes = new Long2IntOpenHashMap();
+
+  /// Drops the dossiers of devices that are not among `slots`, as after a split.
+  public Dossiers(NavigableMap<String, byte[]> notes, SlotRange slots) {
+    this.notes = notes;
+    for (byte[] note : List.copyOf(of(null).values())) {
+      Dossier dossier = Dossier.fromBytes(note);
+      if (slots.contains(dossier.slot())) {
+        hashes.addTo(hashOf(dossier), 1);
+      } else {
+        notes.remove(keyOf(dossier.operator(), dossier.device()));
+      }
+    }
+  }
+
+  /// Takes in what the engine made of the entry with `stamp`, and then the entry's verdicts. The
+  /// corrections of both are added to `alerts`, which have yet to be appended to `history`.
+  public void follow(
+      long stamp,
+      ShardEngine engine,
+      AlertWriter alerts,
+      List<Verdict> verdicts,
+      ShardHistory history) {
+    if (engine.rules().isBeforeV4()) {
+      engine.takeAmendments().forEach(amendment -> history.amend(stamp, amendment));
+    } else {
+      follow(stamp, alerts, engine.takeAmendments(), engine.takeLate(), verdicts);
+    }
+  }
+
+  private void follow(
+      long stamp,
+      AlertWriter alerts,
+      List<Amendment> amendments,
+      List<LateStretch> late,
+      List<Verdict> verdicts) {
+    if (alerts.size() == 0 && late.isEmpty() && verdicts.isEmpty()) {
+      return;
+    }
+    var corrections = new ByteWriter(0);
+    Map<String, List<Amendment>> amended = new HashMap<>();
+    amendments.forEach(
+        each -> amended.computeIfAbsent(each.episode(), _ -> new ArrayList<>()).add(each));
+    for (AlertCursor group = alerts.cursor(); group.next(); ) {
+      if (!amended.isEmpty()
+          || hashes.containsKey(DeviceKey.tableHash(group.array(), group.offset()))
+          || isPresumed(group)) {
+        put(afterAlerts(stamp, group, amended, corrections));
+      }
+    }
+    for (LateStretch stretch : late) {
+      put(
+          get(DeviceKey.operator(stretch.key(), 0), DeviceKey.device(stretch.key(), 0))
+              .late(stamp, stretch));
+    }
+    for (Verdict verdict : verdicts) {
+      Dossier found = verdict.dossier;
+      if (get(found.operator(), found.device()).stamp() == found.stamp()) {
+        corrections.raw(verdict.groups);
+        put(found.withStays(stamp, found.stays()));
+      }
+    }
+    if (corrections.size() > 0) {
+      alerts.append(corrections.toByteArray(), 0);
+    }
+  }
+
+  /// Whether silence decided these alerts. A group's alerts are all presumed or none is.
+  private static boolean isPresumed(AlertCursor group) {
+    AlertItems item = group.items();
+    return item.next() && isPresumed(item.flags());
+  }
+
+  private static boolean isPresumed(int flags) {
+    return (flags & (Alert.PRESUMED | Alert.ZONE_EDIT)) == Alert.PRESUMED;
+  }
+
+  private Dossier afterAlerts(
+      long stamp, AlertCursor group, Map<String, List<Amendment>> amended, ByteWriter out) {
+    Dossier dossier = get(group.operator(), group.device());
+    Map<String, OpenStay> stays = dossier.staysByEpisode();
+    for (Alert alert : group.alerts()) {
+      List<Amendment> amendments = amended.getOrDefault(alert.episode(), List.of());
+      if (alert.type() == Alert.Type.LINGER) {
+        continue;
+      }
+      if (alert.type() == Alert.Type.ENTER) {
+        adjustStart(alert, amendments, stays);
+      } else {
+        close(alert, amendments, stays.remove(alert.episode()), out);
+      }
+      dossier =
+          isPresumed(alert.flags())
+              ? dossier.presumed(stamp, alert.timeMillis(), alert.decidedSeq())
+              : dossier.alerted(stamp, alert.timeMillis());
+    }
+    List<OpenStay> left = List.copyOf(stays.values());
+    return left.equals(dossier.stays()) ? dossier : dossier.withStays(stamp, left);
+  }
+
+  private static void adjustStart(
+      Alert enter, List<Amendment> amendments, Map<String, OpenStay> stays) {
+    for (Amendment amendment : amendments) {
+      if (amendment.enteredAtMillis() != Position.ABSENT) {
+        long shift = amendment.enteredAtMillis() - enter.timeMillis();
+        stays.put(enter.episode(), new OpenStay.Adjusted(enter.episode(), shift, 0));
+      }
+    }
+  }
+
+  /// Voids an exit that does not give its visit's first version, and gives that version.
+  private static void close(
+      Alert exit, List<Amendment> amendments, @Nullable OpenStay stay, ByteWriter out) {
+    Visit logged = Visit.endedBy(exit);
+    Visit visit = logged;
+    for (Amendment amendment : amendments) {
+      if (amendment.exitedAtMillis() != Position.ABSENT) {
+        visit = visit.with(amendment);
+      }
+    }
+    if (stay instanceof OpenStay.Adjusted adjusted) {
+      visit = adjusted.apply(visit);
+    }
+    if (stay != null || visit.amended()) {
+      Correction.first(Correction.Kind.VOIDS_EXIT, exit.operator(), logged).writeTo(out);
+    }
+    if (visit.amended() && !(stay instanceof OpenStay.Hidden)) {
+      Correction.first(Correction.Kind.STANDS, exit.operator(), visit).writeTo(out);
+    }
+  }
+
+  Dossier get(String operator, String device) {
+    byte[] note = notes.get(keyOf(operator, device));
+    return note == null ? Dossier.empty(operator, device) : Dossier.fromBytes(note);
+  }
+
+  private void put(Dossier dossier) {
+    String key = keyOf(dossier.operator(), dossier.device());
+    long hash = hashOf(dossier);
+    if (!dossier.isEmpty()) {
+      if (notes.put(key, dossier.toBytes()) == null) {
+        hashes.addTo(hash, 1);
+      }
+    } else if (notes.remove(key) != null && hashes.addTo(hash, -1) == 1) {
+      hashes.remove(hash);
+    }
+  }
+
+  /// The notes that hold the dossiers of one operator, or of all.
+  SortedMap<String, byte[]> of(@Nullable String operator) {
+    String from = operator == null ? PREFIX : keyOf(operator, "");
+    int last = from.length() - 1;
+    return notes.subMap(from, from.substring(0, last) + (char) (from.charAt(last) + 1));
+  }
+
+  /// No operator has a line feed in its name.
+  static String keyOf(String operator, String device) {
+    return PREFIX + operator + "\n" + device;
+  }
+
+  private static long hashOf(Dossier dossier) {
+    return DeviceKey.tableHash(DeviceKey.of(dossier.operator(), dossier.device()), 0);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.waypost.record;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertIds;
+import dev.waypost.store.Correction;
+import dev.waypost.store.Correction.Kind;
+import dev.waypost.store.Visit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// Turns the differences between one device's published and true visits into corrections of those
+/// that are closed, and [OpenStay]s for the others.
+final class Findings {
+  /// Unobserved time is rounded at both ends of a stay.
+  private static final long ROUNDING_MILLIS = 200;
+
+  /// Keeps a verdict small enough for one entry. The next review finds the rest.
+  private static final int MOST_CORRECTIONS = 5_000;
+
+  private final String operator;
+  private final Map<String, Correction> closed = new HashMap<>();
+  private final Map<String, Visit> engines = new HashMap<>();
+  private final Map<String, OpenStay> stays;
+  private final Set<String> takenEpisodes = new HashSet<>();
+  private final List<Correction> corrections = new ArrayList<>();
+  private boolean moves;
+
+  /// `versions` are the newest of each visit that has closed, removed ones too.
+  Findings(Present present, List<Correction> versions) {
+    operator = present.dossier().operator();
+    stays = present.dossier().staysByEpisode();
+    versions.forEach(version -> closed.put(version.visit().episode(), version));
+    OpenVisits.of(present.status()).stream()
+        .filter(open -> !(stays.get(open.episode()) instanceof OpenStay.Hidden))
+        .forEach(open -> engines.put(open.episode(), open));
+    takenEpisodes.addAll(closed.keySet());
+    takenEpisodes.addAll(stays.keySet());
+  }
+
+  /// Has true visits to one zone take the place of published ones.
+  void replace(List<Visit> published, List<Visit> truth) {
+    for (var pair : Pairing.of(published, truth, visit -> engines.containsKey(visit.episode()))) {
+      Visit theirs = pair.published();
+      Visit ours = pair.truth();
+      if (isIncomplete()) {
+        return;
+      }
+      moves |= theirs == null || ours == null || !haveSameTimes(theirs, ours);
+      if (ours == null) {
+        close(Kind.REMOVED, requireNonNull(theirs), ended(theirs));
+      } else if (theirs == null) {
+        add(marked(ours, Alert.LATE).named(newEpisode(ours), 1));
+      } else if (differ(theirs, ours) || stays.get(theirs.episode()) instanceof OpenStay.Added) {
+        change(theirs, marked(ours, theirs.flags() & Alert.LATE).named(theirs.episode(), 1));
+      }
+    }
+  }
+
+  /// Ends the stays that only reviews could end, where the device was last known to be in them.
+  void closeAddedStays() {
+    for (OpenStay stay : List.copyOf(stays.values())) {
+      if (stay instanceof OpenStay.Added(Visit visit)) {
+        close(Kind.STANDS, visit, ended(visit));
+      }
+    }
+  }
+
+  private static boolean haveSameTimes(Visit a, Visit b) {
+    return a.enteredAtMillis() == b.enteredAtMillis() && a.endMillis() == b.endMillis();
+  }
+
+  private static boolean differ(Visit a, Visit b) {
+    return !haveSameTimes(a, b)
+        || (a.exitedAtMillis() != null && a.lastInsideAtMillis() != b.lastInsideAtMillis())
+        || Math.abs(a.unobservedMillis() - b.unobservedMillis()) > ROUNDING_MILLIS;
+  }
+
+  private void add(Visit visit) {
+    if (visit.exitedAtMillis() == null) {
+      stays.put(visit.episode(), new OpenStay.Added(visit));
+    } else {
+      corrections.add(Correction.first(Kind.STANDS, operator, visit));
+    }
+  }
+
+  private void change(Visit theirs, Visit ours) {
+    Visit raw = engines.get(theirs.episode());
+    if (ours.exitedAtMillis() != null) {
+      close(Kind.STANDS, theirs, ours);
+    } else if (raw == null) {
+      add(ours);
+    } else {
+      stays.put(
+          raw.episode(),
+          new OpenStay.Adjusted(
+              raw.episode(),
+              ours.enteredAtMillis() - raw.enteredAtMillis(),
+              ours.unobservedMillis() - raw.unobservedMillis()));
+    }
+  }
+
+  /// Publishes the next version of a visit, which is its first if it was open.
+  private void close(Kind kind, Visit theirs, Visit ours) {
+    String episode = theirs.episode();
+    if (theirs.exitedAtMillis() != null) {
+      corrections.add(requireNonNull(closed.get(episode)).next(kind, ours));
+      return;
+    }
+    corrections.add(Correction.first(kind, operator, ours));
+    if (engines.containsKey(episode)) {
+      stays.put(episode, new OpenStay.Hidden(episode));
+    } else {
+      stays.remove(episode);
+    }
+  }
+
+  /// No position has an epoch below 0, so no alert has this episode.
+  private String newEpisode(Visit visit) {
+    for (long epoch = -1; ; epoch--) {
+      String episode =
+          AlertIds.episode(
+              operator, visit.device(), visit.zone(), 0, epoch, visit.enteredAtMillis());
+      if (takenEpisodes.add(episode)) {
+        return episode;
+      }
+    }
+  }
+
+  private static Visit ended(Visit visit) {
+    return visit.exitedAtMillis() != null
+        ? visit
+        : with(visit, visit.lastInsideAtMillis(), visit.flags());
+  }
+
+  private static Visit marked(Visit visit, int flag) {
+    return with(visit, visit.exitedAtMillis(), (visit.flags() & ~Alert.LATE) | flag);
+  }
+
+  private static Visit with(Visit visit, @Nullable Long exitedAtMillis, int flags) {
+    return new Visit(
+        visit.device(),
+        visit.zone(),
+        visit.revision(),
+        visit.episode(),
+        visit.enteredAtMillis(),
+        exitedAtMillis,
+        visit.lastInsideAtMillis(),
+        visit.unobservedMillis(),
+        flags,
+        true,
+        visit.version());
+  }
+
+  /// Whether any is added or removed, or begins or ends at another time.
+  boolean movesAnyVisit() {
+    return moves;
+  }
+
+  boolean isIncomplete() {
+    return corrections.size() >= MOST_CORRECTIONS;
+  }
+
+  List<Correction> corrections() {
+    return corrections;
+  }
+
+  List<OpenStay> stays() {
+    return List.copyOf(stays.values());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.waypost.record;
+
+import dev.waypost.engine.query.DevicePlace;
+import dev.waypost.engine.query.DeviceStatus;
+import org.jspecify.annotations.Nullable;
+
+/// One device as of one entry.
+///
+/// @param status null if it has been retired
+/// @param isEnd whether the entry was the end of a file
+record Present(
+    Dossier dossier,
+    @Nullable DeviceStatus status,
+    long stamp,
+    long catalogVersion,
+    boolean isEnd) {
+  private static final long NO_PLACE = -1;
+  private static final long LONGEST_DEFERRAL_MILLIS = 90_000;
+
+  long nowMillis() {
+    return stamp / 1000;
+  }
+
+  @Nullable DevicePlace place() {
+    return status == null ? null : status.place();
+  }
+
+  /// Whether the engine has yet to look at positions that are saved, or may yet log late alerts.
+  boolean isBusy() {
+    return status != null
+        && !isEnd
+        && status.waits().stream()
+            .map(DeviceStatus.Wait::reason)
+            .anyMatch(reason -> reason.equals("turn") || reason.equals("late_backlog"));
+  }
+
+  /// Whether so few positions have followed the stretch that a review now would need another soon.
+  boolean isEarly() {
+    return status != null
+        && status.place() != null
+        && judgedMillis(status) - dossier.toMillis()
+            <= (Review.DATED_BACK_POSITIONS + 2) * status.usualIntervalMillis()
+        && nowMillis() - dossier.stamp() / 1000 < LONGEST_DEFERRAL_MILLIS;
+  }
+
+  /// A number that changes when a device has been judged further.
+  static long progressOf(@Nullable DeviceStatus status) {
+    DevicePlace place = status == null ? null : status.place();
+    return progress(place == null ? NO_PLACE : place.seq(), isDecided(status));
+  }
+
+  static long progress(long believedSeq, boolean isDecided) {
+    return 2 * believedSeq + (isDecided ? 1 : 0);
+  }
+
+  /// Up to when an engine has believed a device's positions.
+  static long judgedMillis(@Nullable DeviceStatus status) {
+    DevicePlace place = status == null ? null : status.place();
+    return status == null ? Long.MAX_VALUE : place == null ? Long.MIN_VALUE : place.timeMillis();
+  }
+
+  /// Whether an engine has made up its mind about every position of a device.
+  static boolean isDecided(@Nullable DeviceStatus status) {
+    return status == null
+        || status.waits().stream().allMatch(wait -> wait.reason().equals("zone_edit"));
+  }
+}

@@ -1,0 +1,278 @@
+package dev.waypost.record;
+
+import static dev.waypost.engine.tick.Limits.HOUR;
+import static dev.waypost.engine.tick.Limits.MINUTE;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.waypost.engine.query.DeviceStatus;
+import dev.waypost.record.Dossier.Need;
+import dev.waypost.record.TimelyRun.Ending;
+import dev.waypost.store.Correction;
+import dev.waypost.store.Selection;
+import dev.waypost.store.Visit;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/// One attempt to judge a dossier's stretch again, within a [Window] round it.
+///
+/// The filter has memory, so the run begins well before the stretch and its first positions only
+/// warm it up. Late positions can change what was decided just before them, so the comparison
+/// begins a little before the stretch. It goes on until the filter has forgotten the stretch.
+/// `journal/correcting-visits.md` has the measurements behind these numbers.
+final class Review {
+  private static final long LEAST_REACH_MILLIS = 15 * MINUTE;
+  private static final int REACH_GROWTH = 8;
+
+  /// The run goes no further back than this only to find more positions to warm up on.
+  private static final long WARM_UP_MILLIS = 4 * HOUR;
+
+  private static final int WARM_UP_POSITIONS = 128;
+
+  /// An alert can be dated back by five minutes among bays, and by a few positions anywhere.
+  private static final long DATED_BACK_MILLIS = 6 * MINUTE;
+
+  static final int DATED_BACK_POSITIONS = 8;
+  private static final int MEMORY_POSITIONS = 128;
+  private static final int MOST_VISITS = 50_000;
+
+  private final Archive archive;
+  private final Present present;
+  private final Dossier dossier;
+  private final Window window;
+  private final boolean mayStayCold;
+  private final long liveMillis;
+  private final SavedTrack track;
+  private final Ending ending;
+
+  /// Whether positions may have come since the present was taken.
+  private final boolean isOvertaken;
+
+  private @Nullable Map<String, List<Visit>> uncorrected;
+
+  /// Widens the window until the stretch can be spliced in.
+  ///
+  /// @param thorough whether to confirm a change over a longer window, and to keep the device under
+  ///   review while its filter remembers the stretch
+  static Verdict of(Archive archive, Present present, boolean thorough)
+      throws IOException, UnreviewableException {
+    Dossier dossier = present.dossier();
+    DeviceStatus status = present.status();
+    if (status != null && status.episodes().size() > MOST_VISITS) {
+      throw new UnreviewableException("it is in too many zones");
+    }
+    long liveMillis = Present.judgedMillis(status);
+    long lastMillis = Math.max(dossier.fromMillis(), dossier.toMillis());
+    long leadMillis = present.place() == null ? 0 : liveMillis - present.nowMillis();
+    for (long reach = firstReachMillis(status);
+        ;
+        reach = reach < WARM_UP_MILLIS ? WARM_UP_MILLIS : reach * REACH_GROWTH) {
+      boolean toPresent =
+          status == null
+              || Dossier.diverge(dossier.stays())
+              || lastMillis + 2 * reach >= liveMillis;
+      Selection period =
+          Selection.of(dossier.operator())
+              .withDevice(dossier.device())
+              .between(
+                  dossier.fromMillis() - reach, toPresent ? Long.MAX_VALUE : lastMillis + reach);
+      Window window = Window.read(archive, period, leadMillis);
+      Verdict verdict =
+          new Review(archive, present, window, reach >= WARM_UP_MILLIS).verdict(thorough);
+      if (verdict != null) {
+        return verdict;
+      }
+    }
+  }
+
+  private static long firstReachMillis(@Nullable DeviceStatus status) {
+    long usualMillis = status == null ? 0 : status.usualIntervalMillis();
+    return Math.clamp(
+        DATED_BACK_MILLIS + (WARM_UP_POSITIONS + 2 * DATED_BACK_POSITIONS) * usualMillis,
+        LEAST_REACH_MILLIS,
+        WARM_UP_MILLIS);
+  }
+
+  private Review(Archive archive, Present present, Window window, boolean mayStayCold)
+      throws UnreviewableException {
+    this.archive = archive;
+    this.present = present;
+    this.window = window;
+    this.mayStayCold = mayStayCold;
+    dossier = present.dossier();
+    liveMillis = Present.judgedMillis(present.status());
+    SavedTrack saved = SavedTrack.of(window.rows());
+    isOvertaken =
+        archive.history().lastStamp() > present.stamp()
+            && saved.rows().stream().anyMatch(this::mayBeNewer);
+    boolean isAllJudged =
+        window.isToPresent()
+            && (present.isEnd() || (Present.isDecided(present.status()) && !isOvertaken));
+    if (isAllJudged && saved.wentBackTo(liveMillis)) {
+      throw new UnreviewableException("its clock was set back");
+    }
+    track = isAllJudged ? saved : saved.only(row -> row.timeMillis() <= liveMillis);
+    ending = !isAllJudged ? Ending.CUT : present.isEnd() ? Ending.END_OF_FILE : Ending.SILENCE;
+  }
+
+  /// Release 0.3.0 noted arrivals only to the second.
+  private boolean mayBeNewer(SavedRow row) {
+    return row.timeMillis() > liveMillis && row.arrivalMillis() + 1000 > present.nowMillis();
+  }
+
+  /// Null if a wider window is needed.
+  private @Nullable Verdict verdict(boolean thorough) throws IOException, UnreviewableException {
+    List<SavedRow> rows = track.rows();
+    boolean isSound = track.soundFromMillis() == Long.MIN_VALUE;
+    boolean canGoBack = isSound && !window.isLongest();
+    if (track.soundFromMillis() >= dossier.fromMillis() || (rows.isEmpty() && !canGoBack)) {
+      throw new UnreviewableException("its times are unsound, or its track is no longer kept");
+    }
+    long after = firstCompared();
+    boolean isWarm = track.countBefore(after) > WARM_UP_POSITIONS;
+    int since = rows.size() - track.countBefore(dossier.toMillis() + 1);
+    if (rows.isEmpty()
+        || (canGoBack && !isWarm && !mayStayCold)
+        || (!window.isToPresent() && since < MEMORY_POSITIONS + DATED_BACK_POSITIONS)) {
+      return null;
+    }
+    TimelyRun run = TimelyRun.of(track, archive, present, ending);
+    if (run.lastDoubtMillis() > after) {
+      throw new UnreviewableException("its times are unsound");
+    }
+    long until = lastCompared(run);
+    List<Correction> versions =
+        archive
+            .visits()
+            .newestVersions(window.period(), window.fromStamp(), present.stamp(), MOST_VISITS);
+    if (versions.size() == MOST_VISITS) {
+      throw new UnreviewableException("it has too many visits");
+    }
+    Map<String, List<Visit>> published = published(versions);
+    Map<String, List<Visit>> truth = byZone(run.visits());
+    var zones = new TreeSet<>(published.keySet());
+    zones.addAll(truth.keySet());
+    var findings = new Findings(present, versions);
+    long rightUntil = until;
+    for (String zone : zones) {
+      List<Visit> theirs = published.getOrDefault(zone, List.of());
+      long earliest =
+          isWarm && !(isSound && window.isFromFirstPosition())
+              ? rows.get(WARM_UP_POSITIONS).timeMillis()
+              : earliestWhenCold(theirs, isSound);
+      long first = Math.max(after, earliest);
+      Splice splice =
+          Splice.of(theirs, truth.getOrDefault(zone, List.of()), earliest, first, until);
+      if ((canGoBack && splice.afterMillis() > after)
+          || (!window.isToPresent() && splice.untilMillis() < until)) {
+        return null;
+      }
+      rightUntil = Math.min(rightUntil, splice.untilMillis());
+      findings.replace(splice.replaced(), splice.replacements(at -> uncorrectedAt(zone, at)));
+    }
+    if (thorough && canGoBack && !mayStayCold && findings.movesAnyVisit()) {
+      return null; // Few reviews get here, so these can afford to be surer of the filter's state.
+    }
+    return conclude(findings, since, until, rightUntil, thorough);
+  }
+
+  private long firstCompared() {
+    long millis = dossier.fromMillis() - DATED_BACK_MILLIS;
+    int number = Math.max(0, track.countBefore(dossier.fromMillis()) - DATED_BACK_POSITIONS);
+    return track.rows().isEmpty()
+        ? millis
+        : Math.min(millis, track.rows().get(number).timeMillis() - 1);
+  }
+
+  /// A run knows nothing of a stay that was under way before its first position.
+  private long earliestWhenCold(List<Visit> published, boolean isSound) {
+    long firstMillis = track.rows().getFirst().timeMillis();
+    boolean knowsAll =
+        isSound
+            && (window.isFromFirstPosition()
+                || published.stream()
+                    .noneMatch(
+                        visit ->
+                            visit.enteredAtMillis() < firstMillis
+                                && visit.endMillis() >= firstCompared()));
+    return knowsAll ? window.period().fromMillis() : firstMillis;
+  }
+
+  /// Up to when both engines have decided.
+  private long lastCompared(TimelyRun run) {
+    long runMillis = Present.judgedMillis(run.status());
+    if (!window.isToPresent()) {
+      List<SavedRow> rows = track.rows();
+      return Math.min(
+          rows.getLast().timeMillis() - DATED_BACK_MILLIS,
+          Math.min(runMillis, rows.get(rows.size() - DATED_BACK_POSITIONS).timeMillis()));
+    }
+    boolean isDecided =
+        ending == Ending.END_OF_FILE
+            || (ending == Ending.SILENCE && Present.isDecided(run.status()));
+    return isDecided ? Splice.PRESENT : Math.min(liveMillis, runMillis);
+  }
+
+  private Map<String, List<Visit>> published(List<Correction> versions) throws IOException {
+    var open = new OpenVisits(window.period());
+    DeviceStatus status = present.status();
+    open.add(dossier, status == null ? List.of() : status.episodes());
+    List<Visit> visits = new ArrayList<>(open.read(archive.visits()));
+    versions.stream()
+        .filter(version -> version.kind() == Correction.Kind.STANDS)
+        .forEach(version -> visits.add(version.visit()));
+    return byZone(visits);
+  }
+
+  private static Map<String, List<Visit>> byZone(List<Visit> visits) {
+    return visits.stream()
+        .sorted(Comparator.comparingLong(Visit::enteredAtMillis))
+        .collect(groupingBy(Visit::zone));
+  }
+
+  /// See [Splice#replacements].
+  private @Nullable Visit uncorrectedAt(String zone, long millis) throws UnreviewableException {
+    if (uncorrected == null) {
+      SavedTrack earlier = track.only(row -> !dossier.cameLate(row));
+      uncorrected =
+          earlier.rows().isEmpty()
+              ? Map.of()
+              : byZone(TimelyRun.of(earlier, archive, present, ending).visits());
+    }
+    return Splice.at(uncorrected.getOrDefault(zone, List.of()), millis);
+  }
+
+  private Verdict conclude(
+      Findings findings, int positionsSince, long until, long rightUntil, boolean thorough) {
+    if (findings.isIncomplete()) {
+      return Verdict.of(
+          dossier.withStays(dossier.stamp(), findings.stays()), findings.corrections());
+    }
+    DeviceStatus status = present.status();
+    boolean inDoubt =
+        Dossier.diverge(findings.stays())
+            || rightUntil < until
+            || until < dossier.toMillis()
+            || positionsSince < DATED_BACK_POSITIONS;
+    Need need;
+    if (present.isEnd() || (status == null && until == Splice.PRESENT)) {
+      need = Need.NOTHING;
+    } else if (inDoubt) {
+      need = ending == Ending.SILENCE && until != Splice.PRESENT ? Need.TIME : Need.NEXT_POSITION;
+    } else {
+      need = thorough && positionsSince < MEMORY_POSITIONS ? Need.WATCH : Need.NOTHING;
+    }
+    long lastMillis = Math.min(liveMillis, track.rows().getLast().timeMillis());
+    return Verdict.of(
+        dossier.reviewed(
+            need,
+            Math.clamp(rightUntil, Math.min(dossier.fromMillis(), lastMillis), lastMillis),
+            isOvertaken ? Dossier.NONE : Present.progressOf(status),
+            findings.stays()),
+        findings.corrections());
+  }
+}

@@ -1,0 +1,165 @@
+package dev.waypost.record;
+
+import dev.waypost.engine.query.Questions;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.record.Dossier.Need;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The owner's part for one shard: which devices to review, and the review of each. It changes
+/// nothing itself. All but [#unsettled] is for one thread.
+public final class Reviewer {
+  private static final Logger LOG = LoggerFactory.getLogger(Reviewer.class);
+  private static final String EVERYONE = "";
+
+  /// A shard between two entries.
+  ///
+  /// @param isEnd whether it is a file that has ended
+  public record Moment(Questions engine, long stamp, long catalogVersion, boolean isEnd) {}
+
+  /// The shard.
+  public interface Host {
+    Archive archive();
+
+    Dossiers dossiers();
+
+    /// The shard waits meanwhile.
+    <T> T betweenEntries(Function<Moment, T> question);
+  }
+
+  /// A device whose dossier is due.
+  public record Case(String operator, String device) {}
+
+  /// How a review ended.
+  public enum Outcome {
+    /// The late positions can have changed nothing, so the track was not read.
+    DISMISSED,
+    JUDGED,
+    /// The track cannot be judged again, and its visits stay as they are.
+    GIVEN_UP
+  }
+
+  public record Result(Outcome outcome, Verdict verdict) {}
+
+  private final Host host;
+  private final Agenda agenda = new Agenda();
+  private final Set<String> hurried = ConcurrentHashMap.newKeySet();
+  private @Nullable Triage triage;
+
+  public Reviewer(Host host) {
+    this.host = host;
+  }
+
+  /// `nowMillis` is by any steady clock.
+  public List<Case> due(long nowMillis) {
+    Set<String> asked = Set.copyOf(hurried);
+    hurried.removeAll(asked);
+    return agenda
+        .due(
+            host.dossiers().of(null),
+            nowMillis,
+            name -> asked.contains(name) || asked.contains(EVERYONE))
+        .stream()
+        .map(Reviewer::caseOf)
+        .toList();
+  }
+
+  /// Every device that has a dossier.
+  List<Case> all() {
+    return host.dossiers().of(null).values().stream()
+        .map(Dossier::fromBytes)
+        .map(Reviewer::caseOf)
+        .toList();
+  }
+
+  private static Case caseOf(Dossier dossier) {
+    return new Case(dossier.operator(), dossier.device());
+  }
+
+  /// How many devices, of one operator or of all, may have visits that their saved positions do not
+  /// bear out. Those that could wait are made due.
+  public int unsettled(@Nullable String operator) {
+    List<Dossier> all =
+        host.dossiers().of(operator).values().stream().map(Dossier::fromBytes).toList();
+    long count = all.stream().filter(dossier -> dossier.need() == Need.REVIEW).count();
+    if (count == 0) {
+      count = all.stream().filter(each -> host.betweenEntries(now -> hasNews(each, now))).count();
+      if (count > 0) {
+        hurried.add(operator == null ? EVERYONE : operator);
+      }
+    }
+    return (int) count;
+  }
+
+  private static boolean hasNews(Dossier dossier, Moment now) {
+    return dossier.hasNews(now.engine.device(dossier.operator(), dossier.device()).orElse(null));
+  }
+
+  /// Empty if there is nothing to do for now.
+  ///
+  /// @param sparing whether to pass over what [Triage] finds harmless, and review the rest only
+  ///   once
+  public Optional<Result> review(Case device, long nowMillis, boolean sparing) throws IOException {
+    Present present = host.betweenEntries(now -> presentOf(device, now));
+    Dossier dossier = present.dossier();
+    agenda.putOff(dossier, nowMillis);
+    if (dossier.need() == Need.NOTHING || present.isBusy()) {
+      return Optional.empty();
+    }
+    if (sparing && triage().isHarmless(present)) {
+      return dismiss(dossier);
+    } else if (sparing && present.isEarly()) {
+      agenda.defer(dossier, nowMillis);
+      return Optional.empty();
+    }
+    if (!dossier.hasNews(present.status())) {
+      if (present.nowMillis() - dossier.stamp() / 1000 > Limits.DAY
+          && !Dossier.diverge(dossier.stays())) {
+        return dismiss(dossier);
+      } else if (dossier.need() != Need.TIME && !present.isEnd()) {
+        return Optional.empty();
+      }
+    }
+    try {
+      return Optional.of(
+              Review.of(host.archive(), present, !sparing || dossier.stragglers().isEmpty()))
+          .filter(verdict -> verdict.corrections() > 0 || !verdict.dossier.equals(dossier))
+          .map(verdict -> new Result(Outcome.JUDGED, verdict));
+    } catch (UnreviewableException e) {
+      LOG.debug("The visits of {} stay as they are: {}", device, e.getMessage());
+    } catch (IllegalStateException e) {
+      LOG.error("The visits of {} stay as they are, because judging it failed", device, e);
+    }
+    var findings = new Findings(present, List.of());
+    findings.closeAddedStays();
+    Dossier left = dossier.withStays(dossier.stamp(), findings.stays()).done();
+    return Optional.of(new Result(Outcome.GIVEN_UP, Verdict.of(left, findings.corrections())));
+  }
+
+  private static Optional<Result> dismiss(Dossier dossier) {
+    return Optional.of(new Result(Outcome.DISMISSED, Verdict.of(dossier.done(), List.of())));
+  }
+
+  private Triage triage() {
+    if (triage == null) {
+      triage = new Triage(host.archive());
+    }
+    return triage;
+  }
+
+  private Present presentOf(Case device, Moment now) {
+    return new Present(
+        host.dossiers().get(device.operator, device.device),
+        now.engine.device(device.operator, device.device).orElse(null),
+        now.stamp,
+        now.catalogVersion,
+        now.isEnd);
+  }
+}

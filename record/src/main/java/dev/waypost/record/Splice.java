@@ -1,0 +1,125 @@
+package dev.waypost.record;
+
+import dev.waypost.store.Visit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Joins a stretch of true visits to one zone into the published ones. Each joint is a moment at
+/// which both agree on whether the device was inside, so the result still alternates.
+///
+/// @param afterMillis the first joint. The published visits stand up to here
+/// @param untilMillis the second joint, after which they stand again
+record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long untilMillis) {
+  /// No joint at the end: the truth goes on to the present.
+  static final long PRESENT = Long.MAX_VALUE;
+
+  /// The stretch as it is judged without the positions that have just come. It tells how much of
+  /// what was published as unobserved lies outside the stretch.
+  @FunctionalInterface
+  interface Uncorrected {
+    @Nullable Visit at(long millis) throws UnreviewableException;
+  }
+
+  /// Moves each joint back until both agree there. The first is moved on instead if it would come
+  /// before `earliestMillis`.
+  static Splice of(
+      List<Visit> published, List<Visit> truth, long earliestMillis, long after, long until) {
+    var both = new Splice(published, truth, after, until);
+    long first = both.agreedBy(after);
+    return new Splice(
+        published,
+        truth,
+        first >= Math.min(earliestMillis, after) ? first : both.agreedFrom(after),
+        both.agreedBy(until));
+  }
+
+  private long agreedBy(long millis) {
+    long at = millis;
+    for (Visit lone = disputedAt(at); lone != null; lone = disputedAt(at)) {
+      at = lone.enteredAtMillis() - 1;
+    }
+    return at;
+  }
+
+  private long agreedFrom(long millis) {
+    long at = millis;
+    for (Visit lone = disputedAt(at); lone != null; lone = disputedAt(at)) {
+      at = lone.endMillis();
+    }
+    return at;
+  }
+
+  /// The visit that only one side has at a moment.
+  private @Nullable Visit disputedAt(long millis) {
+    Visit theirs = at(published, millis);
+    Visit ours = at(truth, millis);
+    return theirs == null ? ours : ours == null ? theirs : null;
+  }
+
+  static @Nullable Visit at(List<Visit> visits, long millis) {
+    for (Visit visit : visits) {
+      if (visit.enteredAtMillis() <= millis && millis < visit.endMillis()) {
+        return visit;
+      }
+    }
+    return null;
+  }
+
+  /// The published visits that [#replacements] take the place of.
+  List<Visit> replaced() {
+    return published.stream().filter(this::isBetweenJoints).toList();
+  }
+
+  private boolean isBetweenJoints(Visit visit) {
+    return afterMillis < untilMillis
+        && visit.endMillis() > afterMillis
+        && visit.enteredAtMillis() <= untilMillis;
+  }
+
+  /// The true visits between the joints. One that crosses a joint takes what lies beyond it from
+  /// the published visit there.
+  List<Visit> replacements(Uncorrected uncorrected) throws UnreviewableException {
+    Visit head = at(published, afterMillis);
+    Visit tail = at(published, untilMillis);
+    List<Visit> visits = new ArrayList<>();
+    for (Visit visit : truth.stream().filter(this::isBetweenJoints).toList()) {
+      Visit start = head != null && visit.enteredAtMillis() <= afterMillis ? head : visit;
+      Visit end = tail != null && visit.endMillis() > untilMillis ? tail : visit;
+      long unobserved = visit.unobservedMillis();
+      boolean beganOutside = start.enteredAtMillis() != visit.enteredAtMillis();
+      if (beganOutside) {
+        unobserved += unobservedOutside(start, afterMillis, uncorrected);
+      }
+      if (!end.equals(visit) && !(beganOutside && end.equals(start))) {
+        unobserved += unobservedOutside(end, untilMillis, uncorrected);
+      }
+      visits.add(joined(start, end, unobserved));
+    }
+    return visits;
+  }
+
+  private static long unobservedOutside(Visit published, long joint, Uncorrected uncorrected)
+      throws UnreviewableException {
+    Visit part = published.unobservedMillis() == 0 ? null : uncorrected.at(joint);
+    return part == null ? 0 : Math.max(0, published.unobservedMillis() - part.unobservedMillis());
+  }
+
+  private static Visit joined(Visit start, Visit end, long unobservedMillis) {
+    long entered = start.enteredAtMillis();
+    long lastInside = Math.max(entered, end.lastInsideAtMillis());
+    long dwell = (end.exitedAtMillis() == null ? lastInside : end.endMillis()) - entered;
+    return new Visit(
+        end.device(),
+        end.zone(),
+        end.revision(),
+        end.episode(),
+        entered,
+        end.exitedAtMillis(),
+        lastInside,
+        Math.min(unobservedMillis, dwell),
+        end.flags(),
+        true,
+        1);
+  }
+}

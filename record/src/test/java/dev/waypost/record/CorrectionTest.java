@@ -1,0 +1,301 @@
+package dev.waypost.record;
+
+import static dev.waypost.record.Town.OPERATOR;
+import static dev.waypost.record.Town.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertPlace;
+import dev.waypost.store.Correction;
+import dev.waypost.store.Selection;
+import dev.waypost.store.Visit;
+import dev.waypost.store.VisitLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// One van that reports every 10 s, and a depot 200 m wide. Times are seconds from the start.
+class CorrectionTest {
+  private static final double IN = 0;
+  private static final double MARGIN = 105;
+  private static final double OUT = 400;
+  private static final int STEP_S = 10;
+
+  @TempDir Path folder;
+
+  private final CatalogWriter zones = CatalogWriter.inMemory();
+  private final List<Position> track = new ArrayList<>();
+  private LoneShard shard;
+  private long firstSeq = 1;
+  private long clockMillis = START_MILLIS;
+
+  @BeforeEach
+  void drawTheDepot() throws IOException {
+    zones.edit(
+        START_MILLIS - 1000, List.of(Zone.of(OPERATOR, "depot", Town.box(-100, -100, 100, 100))));
+    shard = new LoneShard(zones, folder);
+  }
+
+  @AfterEach
+  void theFeedAddsUp() throws IOException {
+    shard.checkFeed();
+  }
+
+  @Test
+  void aRoundTripSplitsAClosedStayWhoseFirstPartKeepsItsEpisode() throws IOException {
+    at(OUT, 100).at(IN, 300).at(OUT, 500).at(IN, 800).at(OUT, 1000).sendWithout(250, 600);
+    assertThat(visits()).containsExactly("100-800");
+    String episode = shard.visits().getFirst().episode();
+
+    send(250, 600);
+    assertThat(visits()).containsExactly("100-300", "500-800");
+    assertThat(shard.visits().getFirst().episode()).isEqualTo(episode);
+    assertThat(shard.visits()).allMatch(visit -> visit.unobservedMillis() == 0);
+    assertThat(changes()).containsExactly("v1 100-800", "v2 100-300", "v1 500-800");
+    assertThat(shard.alerts()).hasSize(2);
+  }
+
+  @Test
+  void aStayThatGoesOnKeepsItsEpisodeAndClosesOnceWithItsTrueStart() throws IOException {
+    at(OUT, 100).at(IN, 300).at(OUT, 500).at(IN, 800).sendWithout(250, 600);
+    String episode = shard.visits().getFirst().episode();
+    send(250, 600);
+    assertThat(visits()).containsExactly("100-300", "500-");
+    assertThat(shard.visits().getLast().episode()).isEqualTo(episode);
+
+    at(OUT, 900).send(800, 900);
+    assertThat(changes()).containsExactly("v1 100-300", "v1 500-800");
+    assertThat(shard.visits().getLast().episode()).isEqualTo(episode);
+  }
+
+  @Test
+  void aSecondVisitIsAddedThoughItCanHaveNoAlerts() throws IOException {
+    at(OUT, 200).at(IN, 300).at(OUT, 600).at(IN, 700).at(OUT, 900).sendWithout(150, 400);
+    send(150, 400);
+    assertThat(visits()).containsExactly("200-300", "600-700");
+    assertThat(shard.visits().getFirst().flags() & Alert.LATE).isNotZero();
+  }
+
+  @Test
+  void aPassWithinASmallGapIsAdded() throws IOException {
+    at(-900, 10).at(-700, 20).at(-500, 30).at(-300, 40).at(-150, 50).at(IN, 60);
+    at(150, 70).at(300, 80).at(500, 90).at(700, 200).sendWithout(50, 60);
+    assertThat(visits()).isEmpty();
+    send(50, 60);
+    assertThat(visits()).containsExactly("50-60");
+  }
+
+  @Test
+  void visitsFromBeforeADeviceWasFirstHeardAreAdded() throws IOException {
+    firstSeq = 5_000;
+    at(OUT, 100).at(IN, 200).at(OUT, 400).at(IN, 900).sendWithout(0, 600);
+    send(0, 600);
+    assertThat(visits()).containsExactly("100-200", "400-");
+  }
+
+  @Test
+  void aStayThatOnlyTheMarginKeepsOpenIsOneVisit() throws IOException {
+    at(OUT, 100).at(IN, 300).at(103, 340).at(IN, 600).at(OUT, 700).sendWithout(50, 320);
+    send(50, 320);
+    assertThat(visits()).containsExactly("100-600");
+  }
+
+  @Test
+  void aStayThatTheEngineNeverSawIsOpenUntilTheVanLeaves() throws IOException {
+    at(OUT, 100).at(90, 300).at(MARGIN, 500).sendWithout(50, 320);
+    send(50, 320);
+    assertThat(visits()).contains("100-");
+    at(OUT, 700).send(500, 700);
+    assertThat(visits()).containsExactly("100-500");
+  }
+
+  @Test
+  void aStayThatEndedInTheGapIsClosedOnceThoughItsExitComesLater() throws IOException {
+    at(OUT, 50).at(90, 200).at(OUT, 400).at(MARGIN, 600).sendWithout(150, 450);
+    assertThat(visits()).containsExactly("50-");
+    send(150, 450);
+    assertThat(visits()).containsExactly("50-200");
+    at(OUT, 800).send(600, 800);
+    assertThat(shard.alerts()).hasSize(2);
+    assertThat(changes()).containsExactly("v1 50-200");
+  }
+
+  @Test
+  void aVisitThatWasPresumedFromAnOutageIsRemoved() throws IOException {
+    at(OUT, 200).at(IN, 210).at(OUT, 600).send(0, 210);
+    assertThat(visits()).containsExactly("200-");
+    send(210, 600);
+    assertThat(visits()).isEmpty();
+    assertThat(changes()).containsExactly("v1 200-210", "v2 removed");
+  }
+
+  @Test
+  void aVisitThatMovesToAnotherPeriodIsAnnouncedAndListedOnlyThere() throws IOException {
+    at(OUT, 100).at(IN, 300).at(OUT, 5_000).sendWithout(250, 4_000);
+    assertThat(during(3_000, 5_000)).containsExactly("100-4000");
+    send(250, 4_000);
+    shard.history().cut();
+    assertThat(changes()).containsExactly("v1 100-4000", "v2 100-300");
+    assertThat(during(3_000, 5_000)).isEmpty();
+    assertThat(during(0, 200)).containsExactly("100-300");
+  }
+
+  @Test
+  void aVisitThatIsCorrectedBetweenTwoPagesIsListedOnce() throws IOException {
+    at(OUT, 100).at(IN, 300).at(OUT, 600).at(IN, 700).at(OUT, 800).sendWithout(250, 400);
+    VisitLog log = shard.history().visits();
+    Selection all = Selection.of(OPERATOR);
+    VisitLog.Page first = log.read(all, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 1);
+    send(250, 400);
+    assertThat(log.read(all, SlotRange.ALL, first.next(), Long.MAX_VALUE, 9).visits())
+        .map(CorrectionTest::times)
+        .containsExactly("600-700");
+  }
+
+  @Test
+  void aLongStayKeepsWhatWasUnobservedLongBeforeTheStretch() throws IOException {
+    at(OUT, 100).at(IN, 90_000).at(OUT, 90_500);
+    track.subList(50, 60).clear();
+    sendWithout(89_800, 90_200);
+    assertThat(shard.visits().getFirst().unobservedMillis()).isEqualTo(520_000);
+    send(89_800, 90_200);
+    assertThat(visits()).containsExactly("100-90000");
+    assertThat(shard.visits().getFirst().unobservedMillis()).isEqualTo(110_000);
+  }
+
+  @Test
+  void aRetiredDevicesBacklogStillCorrectsItsVisits() throws IOException {
+    at(OUT, 100).at(IN, 200).at(OUT, 400).at(IN, 600).sendWithout(50, 450);
+    shard.retire("van");
+    send(50, 450);
+    assertThat(visits()).containsExactly("100-200", "400-590");
+    assertThat(Alert.cause(shard.visits().getLast().flags())).isEqualTo("retired");
+  }
+
+  @Test
+  void aClockThatLeaptAheadAddsNothingToAStay() throws IOException {
+    at(OUT, 300).at(IN, 500);
+    clockMillis += 3_600_000;
+    at(IN, 700).at(OUT, 900).sendWithout(100, 200);
+    List<String> before = visits();
+    send(100, 200);
+    assertThat(visits()).isEqualTo(before);
+  }
+
+  @Test
+  void aClockThatWasSetBackLeavesTheVisitsAlone() throws IOException {
+    at(OUT, 100).at(IN, 300).at(OUT, 1000);
+    clockMillis -= 903_000;
+    at(OUT, 1200).at(IN, 1400).at(OUT, 2400).sendWithout(1500, 1600);
+    List<String> before = visits();
+    send(1500, 1600);
+    assertThat(visits()).hasSize(2).isEqualTo(before);
+  }
+
+  @Test
+  void aVerdictCountsOnceAndNotAtAllIfTheDeviceHasMovedOn() throws IOException {
+    at(OUT, 100).at(IN, 300).at(OUT, 500).at(IN, 800).sendWithout(250, 600);
+    shard.reviewing = false;
+    send(250, 600);
+    var van = new Reviewer.Case(OPERATOR, "van");
+    Verdict stale = shard.reviewer.review(van, 0, false).orElseThrow().verdict();
+    at(OUT, 900).send(800, 900);
+    shard.record.log(stale);
+    assertThat(changes()).containsExactly("v1 100-800");
+
+    Verdict fresh = new Reviewer(shard.record).review(van, 0, false).orElseThrow().verdict();
+    shard.record.log(fresh);
+    shard.record.log(fresh);
+    assertThat(changes()).containsExactly("v1 100-800", "v2 100-300", "v1 500-800");
+  }
+
+  @Test
+  void anExitTellsThatItsZoneWasDeleted() throws IOException {
+    at(OUT, 100).at(IN, 300).send(0, 300);
+    zones.edit(shard.nowMillis(), List.of(Zone.deletion(OPERATOR, "depot")));
+    shard.passUntil(shard.nowMillis() + 7_200_000);
+    assertThat(Alert.cause(shard.visits().getFirst().flags())).isEqualTo("zone_edit");
+  }
+
+  /// The van is so many metres east of the depot's centre until a second.
+  private CorrectionTest at(double east, int untilS) {
+    while (track.size() * STEP_S < untilS) {
+      long millis = clockMillis + 1000L * STEP_S * track.size();
+      track.add(
+          Position.of(
+              OPERATOR, "van", firstSeq + track.size(), millis, Town.lat(0), Town.lon(east)));
+    }
+    return this;
+  }
+
+  private void sendWithout(int fromS, int toS) throws IOException {
+    deliver(track.stream().filter(each -> !isWithin(each, fromS, toS)).toList());
+  }
+
+  private void send(int fromS, int toS) throws IOException {
+    deliver(track.stream().filter(each -> isWithin(each, fromS, toS)).toList());
+  }
+
+  private boolean isWithin(Position position, int fromS, int toS) {
+    return secondOf(position) >= fromS && secondOf(position) < toS;
+  }
+
+  private long secondOf(Position position) {
+    return (position.seq() - firstSeq) * STEP_S;
+  }
+
+  /// Each comes when it is taken, or at once if that has passed.
+  private void deliver(List<Position> positions) throws IOException {
+    shard
+        .deliver(
+            positions.stream()
+                .map(each -> new Delivery(each, START_MILLIS + 1000 * secondOf(each)))
+                .toList())
+        .settle();
+  }
+
+  private List<String> visits() throws IOException {
+    return shard.visits().stream().map(CorrectionTest::times).toList();
+  }
+
+  private List<String> during(int fromS, int toS) throws IOException {
+    Selection period =
+        Selection.of(OPERATOR).between(START_MILLIS + 1000L * fromS, START_MILLIS + 1000L * toS);
+    return shard
+        .history()
+        .visits()
+        .read(period, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 9)
+        .visits()
+        .stream()
+        .map(CorrectionTest::times)
+        .toList();
+  }
+
+  private List<String> changes() throws IOException {
+    return shard.changes().stream()
+        .map(
+            change ->
+                "v%d %s"
+                    .formatted(
+                        change.visit().version(),
+                        change.kind() == Correction.Kind.REMOVED
+                            ? "removed"
+                            : times(change.visit())))
+        .toList();
+  }
+
+  private static String times(Visit visit) {
+    return (visit.enteredAtMillis() - START_MILLIS) / 1000
+        + "-"
+        + (visit.exitedAtMillis() == null ? "" : (visit.endMillis() - START_MILLIS) / 1000);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.waypost.record;
+
+import dev.waypost.model.Position;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/// A position, and when it arrives.
+record Delivery(Position position, long millis) {
+  private static final long LATENCY_MILLIS = 150;
+  private static final long[] LONGEST_DELAYS = {8_000, 100_000, 1_200_000, 7_200_000, 80_000_000};
+
+  static List<Delivery> timely(List<Position> positions) {
+    return positions.stream()
+        .map(each -> new Delivery(each, each.timeMillis() + LATENCY_MILLIS))
+        .toList();
+  }
+
+  /// One position in a thousand misses its wait by a few seconds.
+  static List<Delivery> straggling(List<Position> positions, Random random) {
+    return timely(positions).stream()
+        .map(
+            each ->
+                random.nextInt(1000) > 0
+                    ? each
+                    : new Delivery(each.position, each.millis + random.nextInt(8_000, 30_000)))
+        .toList();
+  }
+
+  /// The same positions after one to four mishaps, none of which delays any by 24 hours.
+  static List<Delivery> troubled(List<Position> positions, Random random) {
+    List<Delivery> all = new ArrayList<>(timely(positions));
+    int count = positions.size();
+    for (int mishaps = random.nextInt(1, 5); mishaps > 0; mishaps--) {
+      int length =
+          Math.min(count, 1 + random.nextInt(new int[] {1, 3, 30, 200, count}[random.nextInt(5)]));
+      int from = random.nextInt(8) == 0 ? 0 : random.nextInt(count - length + 1);
+      long delay = random.nextLong(3_500, LONGEST_DELAYS[random.nextInt(LONGEST_DELAYS.length)]);
+      long resumes = positions.get(from + length - 1).timeMillis() + delay;
+      List<Integer> order = new ArrayList<>();
+      for (int i = from; i < from + length; i++) {
+        order.add(i);
+      }
+      int kind = random.nextInt(7);
+      switch (kind) {
+        case 0 -> Collections.reverse(order);
+        case 1 -> Collections.shuffle(order, random);
+        case 2 -> order.removeIf(_ -> random.nextInt(4) > 0);
+        case 3 -> {
+          // Everything waits behind the stretch, and comes in order.
+          for (int i = from + length; i < count && all.get(i).millis < resumes + 1000; i++) {
+            order.add(i);
+          }
+        }
+        default -> {}
+      }
+      long paceMillis = kind == 3 || random.nextBoolean() ? 0 : random.nextInt(1, 200);
+      for (int i : order) {
+        var late = new Delivery(positions.get(i), resumes += paceMillis);
+        if (kind == 4) {
+          all.add(late);
+        } else {
+          all.set(i, late);
+        }
+        if (kind == 5) {
+          all.add(new Delivery(late.position, late.millis + random.nextInt(20_000)));
+        }
+      }
+    }
+    return all;
+  }
+}

@@ -1,0 +1,193 @@
+package dev.waypost.record;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionBatch;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertLog;
+import dev.waypost.store.AlertPlace;
+import dev.waypost.store.Correction;
+import dev.waypost.store.ShardHistory;
+import dev.waypost.store.Visit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/// An engine, its record and its owner's reviews, on a clock of the test's.
+final class LoneShard {
+  private static final long SEGMENT_MILLIS = 20 * 60_000;
+
+  final CatalogWriter zones;
+  final LocalRecord record;
+  final Map<Reviewer.Outcome, Integer> reviews = new EnumMap<>(Reviewer.Outcome.class);
+  final List<Verdict> verdicts = new ArrayList<>();
+  Reviewer reviewer;
+  boolean reviewing = true;
+  boolean sparing;
+
+  private final Engine engine;
+  private final AlertWriter alerts = new AlertWriter();
+  private final PositionWriter rows = new PositionWriter();
+  private final PositionBatch batch = new PositionBatch();
+  private long nowMillis = Town.START_MILLIS;
+  private long reviewedMillis;
+
+  LoneShard(CatalogWriter zones, Path folder) throws IOException {
+    this.zones = zones;
+    engine = new Engine(zones.catalog());
+    record = new LocalRecord(zones.catalog(), () -> engine, folder);
+    reviewer = new Reviewer(record);
+  }
+
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  LoneShard deliver(List<Delivery> deliveries) throws IOException {
+    for (Delivery each :
+        deliveries.stream().sorted(Comparator.comparingLong(Delivery::millis)).toList()) {
+      if (each.millis() > nowMillis) {
+        tick(nowMillis);
+        passUntil(each.millis());
+      }
+      rows.add(each.position());
+    }
+    tick(nowMillis);
+    return this;
+  }
+
+  /// In steps that grow while nothing comes.
+  void passUntil(long millis) throws IOException {
+    for (long step = 1000; nowMillis < millis; step += step / 4) {
+      tick(Math.min(millis, nowMillis + step));
+    }
+  }
+
+  /// Lets every wait end, and then waits as `send --wait` does.
+  LoneShard settle() throws IOException {
+    passUntil(nowMillis + 20 * 60_000);
+    for (int round = 0; reviewing && reviewer.unsettled(null) > 0; round++) {
+      assertThat(round).as("rounds until settled").isLessThan(100);
+      passUntil(nowMillis + 1000);
+    }
+    return this;
+  }
+
+  void retire(String device) throws IOException {
+    engine.retire(Town.OPERATOR, device);
+    record.retired(DeviceKey.of(Town.OPERATOR, device));
+    tick(nowMillis);
+  }
+
+  private void tick(long millis) throws IOException {
+    if (millis / SEGMENT_MILLIS != nowMillis / SEGMENT_MILLIS) {
+      history().cut();
+    }
+    Tick tick = Tick.of(millis, millis - nowMillis, zones.catalog().version());
+    nowMillis = millis;
+    int from = alerts.size();
+    engine.apply(tick, batch.decode(rows.array(), 0, rows.size()), alerts);
+    assertThat(engine.takeFaults()).isEmpty();
+    record.judged(tick, true, batch, alerts, from);
+    rows.clear();
+    if (reviewing && nowMillis - reviewedMillis >= 1000) {
+      reviewedMillis = nowMillis;
+      for (Reviewer.Case device : reviewer.due(nowMillis)) {
+        reviewer.review(device, nowMillis, sparing).ifPresent(this::log);
+      }
+    }
+  }
+
+  private void log(Reviewer.Result result) {
+    reviews.merge(result.outcome(), 1, Integer::sum);
+    verdicts.add(result.verdict());
+    record.log(result.verdict());
+  }
+
+  ShardHistory history() {
+    return record.archive().history();
+  }
+
+  /// Open ones too, by device, start and zone.
+  List<Visit> visits() throws IOException {
+    List<Visit> visits = new ArrayList<>();
+    record.forEachVisit((_, visit) -> visits.add(visit));
+    visits.sort(
+        Comparator.comparing(Visit::device)
+            .thenComparingLong(Visit::enteredAtMillis)
+            .thenComparing(Visit::zone)
+            .thenComparingLong(Visit::endMillis));
+    return visits;
+  }
+
+  /// The feed, read in small pages.
+  List<Correction> changes() throws IOException {
+    List<Correction> changes = new ArrayList<>();
+    AlertPlace at = AlertPlace.START;
+    for (boolean more = true; more; ) {
+      AlertLog.Page page = history().visits().changes(null, SlotRange.ALL, at, Long.MAX_VALUE, 37);
+      for (var group = AlertCursor.over(page.groups()); group.next(); ) {
+        changes.add(Correction.at(group));
+      }
+      at = page.next();
+      more = !page.complete();
+    }
+    return changes;
+  }
+
+  /// Each episode's versions count from 1, none follows a removal, and the last ones are exactly
+  /// the closed visits. Every episode that was ever entered is still a visit, or was removed.
+  void checkFeed() throws IOException {
+    Map<String, Correction> last = new HashMap<>();
+    for (Correction change : changes()) {
+      Correction before = last.put(change.visit().episode(), change);
+      assertThat(change.visit().version())
+          .as("the version of %s", change)
+          .isEqualTo(before == null ? 1 : before.visit().version() + 1);
+      assertThat(before == null || before.kind() == Correction.Kind.STANDS).isTrue();
+    }
+    List<Visit> visits = visits();
+    assertThat(visits.stream().map(Visit::episode)).doesNotHaveDuplicates();
+    Set<Visit> standing =
+        last.values().stream()
+            .filter(change -> change.kind() == Correction.Kind.STANDS)
+            .map(Correction::visit)
+            .collect(toSet());
+    assertThat(visits.stream().filter(visit -> visit.exitedAtMillis() != null).collect(toSet()))
+        .isEqualTo(standing);
+    Set<String> known = new HashSet<>(last.keySet());
+    visits.forEach(visit -> known.add(visit.episode()));
+    assertThat(alerts().stream().map(Alert::episode).filter(each -> !known.contains(each)))
+        .isEmpty();
+  }
+
+  /// As a reader of the log gets them, which must be as the engine raised them.
+  List<Alert> alerts() throws IOException {
+    List<Alert> all = new ArrayList<>();
+    AlertPlace at = AlertPlace.START;
+    for (boolean more = true; more; ) {
+      AlertLog.Page page = history().alerts().read(null, SlotRange.ALL, at, Long.MAX_VALUE, 1000);
+      all.addAll(AlertCursor.over(page.groups()).drain());
+      at = page.next();
+      more = !page.complete();
+    }
+    assertThat(all).isEqualTo(alerts.cursor().drain());
+    return all;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.waypost.record;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// However a trip's positions are delayed, repeated and shuffled, it ends with the visits that it
+/// has when they come in time, and the feed of changes adds up to them.
+///
+/// `-Dwaypost.trips=N` and `-Dwaypost.firstTrip=N` choose other trips.
+class TroubledTripsTest {
+  private static final int TRIPS = Integer.getInteger("waypost.trips", 200);
+  private static final int FIRST = Integer.getInteger("waypost.firstTrip", 0);
+
+  @TempDir Path folder;
+
+  @Test
+  void endWithTheVisitsThatTheyWouldHaveHadInTime() {
+    Trial trial =
+        new Trial(folder, Delivery::troubled, _ -> {}).run(IntStream.range(FIRST, FIRST + TRIPS));
+    assertThat(trial.wrong).isEmpty();
+  }
+
+  /// The rates in `docs/visits.md`.
+  @Test
+  void aBusyNodeDismissesMostStragglersAndSeldomOneThatMatters() {
+    Trial trial =
+        new Trial(folder, Delivery::straggling, shard -> shard.sparing = true)
+            .run(IntStream.range(FIRST, FIRST + TRIPS));
+    assertThat(trial.counts.get("DISMISSED")).isGreaterThan(TRIPS / 4);
+    assertThat(trial.wrong).hasSizeLessThanOrEqualTo(TRIPS / 50);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.waypost.server.api;
+
+import static dev.waypost.cluster.query.Queries.BYTES_PER_VISIT;
+import static io.vertx.core.http.HttpMethod.GET;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.feed.Feed;
+import dev.waypost.cluster.feed.FeedPage;
+import dev.waypost.cluster.feed.Subject;
+import dev.waypost.cluster.limit.Readers;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.SlotRange;
+import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.http.Json;
+import dev.waypost.server.http.Routes;
+import dev.waypost.server.problem.Problem;
+import dev.waypost.store.Correction;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The feed of visits: each one when it closes, and again whenever it changes.
+public record VisitChangesApi(Feed feed, Control control, Readers readers) {
+  private static final int DEFAULT_PAGE = 1_000;
+  private static final int MAX_PAGE = 30_000;
+
+  record Changes(List<ShownVisit> visits, String cursor, boolean caughtUp) {}
+
+  public void addTo(Routes routes) {
+    routes.add(GET, "/v1/visits/changes", Scope.READ, this::changes);
+  }
+
+  private void changes(Call call) throws IOException {
+    if (Level.isBeforeV4(control.view())) {
+      throw Problem.unavailable("the feed of visits begins once every node runs 0.4.0 or later");
+    }
+    String operator = call.operatorOrAll();
+    int limit =
+        readers.pageSize(
+            operator, call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE), BYTES_PER_VISIT);
+    try (var reader = readers.open(operator, limit * BYTES_PER_VISIT)) {
+      FeedPage page =
+          FeedPolls.await(
+              call,
+              feed,
+              (from, seconds) ->
+                  FeedPolls.blocking(
+                      () ->
+                          feed.read(
+                              Subject.VISITS,
+                              operator,
+                              SlotRange.ALL,
+                              from,
+                              limit,
+                              Duration.ofSeconds(seconds))));
+      List<ShownVisit> visits = new ArrayList<>();
+      for (var group = AlertCursor.over(page.groups()); group.next(); ) {
+        visits.add(ShownVisit.of(Correction.at(group)));
+      }
+      Json.MAPPER.writeValue(
+          reader.paced(call.stream("application/json")),
+          new Changes(visits, page.cursor().toString(), page.caughtUp()));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.waypost.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertItems;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.SlotRange;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// Finds closed visits among one operator's records. Each is met once, at its first version, so
+/// that a visit which is corrected between two pages is neither missed nor repeated.
+final class VisitScan implements AlertRecords.Visitor {
+  @FunctionalInterface
+  interface Taker {
+    /// Takes a visit's newest version, and returns whether to go on.
+    boolean take(Correction newest, AlertPlace place);
+  }
+
+  private final Selection logged;
+  private final byte @Nullable [] zone;
+  private final byte @Nullable [] key;
+  private final SlotRange slots;
+  private final AlertPlace from;
+  private final long throughStamp;
+  private final Overlay overlay;
+  private final Taker taker;
+  private final AlertCursor group = new AlertCursor();
+
+  /// `logged` picks by the times of first versions.
+  VisitScan(
+      Selection logged,
+      SlotRange slots,
+      AlertPlace from,
+      long throughStamp,
+      Overlay overlay,
+      Taker taker) {
+    this.logged = logged;
+    zone = logged.zone() == null ? null : logged.zone().getBytes(UTF_8);
+    key = logged.device() == null ? null : DeviceKey.of(logged.operator(), logged.device());
+    this.slots = slots;
+    this.from = from;
+    this.throughStamp = throughStamp;
+    this.overlay = overlay;
+    this.taker = taker;
+  }
+
+  @Override
+  public boolean visit(AlertRecords.Stored record) {
+    if (record.stamp() > throughStamp) {
+      return false;
+    }
+    group.wrap(record.bytes(), 0, record.bytes().length).next();
+    if (key != null && Arrays.mismatch(key, record.bytes()) < key.length) {
+      return true;
+    }
+    if (group.isAttachment()) {
+      Correction correction = Correction.at(group);
+      return correction.kind() != Correction.Kind.STANDS
+          || correction.visit().version() != 1
+          || offer(correction.visit(), record, 0);
+    }
+    int skip = record.stamp() == from.stamp() && record.group() == from.group() ? from.alert() : 0;
+    AlertItems item = group.items();
+    for (int number = 0; item.nextStay(); number++) {
+      if (number >= skip && isCandidate(item, record.bytes())) {
+        Visit first = overlay.firstVersion(Visit.endedBy(item.toAlert()));
+        if (first != null && !offer(first, record, number)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /// The tests that need no id to be hashed.
+  private boolean isCandidate(AlertItems item, byte[] bytes) {
+    return item.type() == Alert.Type.EXIT
+        && logged.overlaps(item.enteredAtMillis(), item.timeMillis())
+        && (zone == null
+            || Arrays.equals(
+                zone,
+                0,
+                zone.length,
+                bytes,
+                item.zoneOffset(),
+                item.zoneOffset() + item.zoneLength()));
+  }
+
+  private boolean offer(Visit first, AlertRecords.Stored record, int number) {
+    return !logged.picks(first)
+        || !slots.contains(group.slot())
+        || taker.take(
+            overlay.newest(logged.operator(), first),
+            new AlertPlace(record.stamp(), record.group(), number));
+  }
+}
