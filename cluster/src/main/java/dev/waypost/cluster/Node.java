@@ -1,5 +1,8 @@
 package dev.waypost.cluster;
 
+import java.time.Duration;
+import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.rescue.Rescue;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.Control;
@@ -65,7 +68,13 @@ public final class Node implements AutoCloseable {
     queries = new Queries(shards, shares, control(), parts.add(corrector.start()));
     usage = parts.add(new UsageWatch(shards, peers(), shares, registry()));
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
+    Rescue rescue = new Rescue(shards, raft(), registry());
     shards.start();
+    parts.add(
+        new Chore(
+            "save dropped positions",
+            Duration.ofSeconds(1),
+            () -> rescue.runOnce(System.nanoTime())));
     membership =
         parts.add(
             new Membership(

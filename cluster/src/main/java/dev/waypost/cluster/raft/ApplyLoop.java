@@ -437,7 +437,7 @@ final class ApplyLoop {
     return header == null ? -1 : header.last().getIndex();
   }
 
-  private static ByteBuffer dataOf(LogEntryProto entry) {
+  static ByteBuffer dataOf(LogEntryProto entry) {
     return entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
   }
 }

@@ -176,7 +176,11 @@ final class Inbox implements AutoCloseable {
           turn.unlock();
         }
       }
-      return inOrder(() -> append(replica, request, leaderCommit));
+      return inOrder(
+          () -> {
+            Overruled.beforeAppend(replica, request);
+            return append(replica, request, leaderCommit);
+          });
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

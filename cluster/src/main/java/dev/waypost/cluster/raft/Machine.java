@@ -26,6 +26,17 @@ public interface Machine {
     default void saved() throws IOException {}
   }
 
+  /// Some entries of the log, in order.
+  @FunctionalInterface
+  interface Entries {
+    @FunctionalInterface
+    interface Reader {
+      void read(ByteBuffer entry) throws IOException;
+    }
+
+    void forEach(Reader reader) throws IOException;
+  }
+
   /// What a follower does with its committed entries. Those that it leaves in the log are applied
   /// once it leads or must answer; or never, if the leader's checkpoint covers them first.
   enum Pace {
@@ -129,6 +140,10 @@ public interface Machine {
   default boolean announcesCommits() {
     return true;
   }
+
+  /// These entries are about to leave the log, as the leader has others. See [Overruled]. It may be
+  /// shown them again, and if it throws, they stay for now.
+  default void onDropping(Entries entries) throws IOException {}
 
   /// The replica is stopping. An [#apply] that is waiting for something must give up and throw.
   default void onStopping() {}

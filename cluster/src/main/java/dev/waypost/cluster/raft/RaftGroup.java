@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import java.time.Instant;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -365,6 +366,9 @@ public final class RaftGroup {
           new Replica(
               name, node, folder, machine, wire, new Timeouts(strain), this::wakeSupervisor);
       replica.start();
+      if (supervisor == null) {
+        Overruled.outrankDoubters(replica, Instant.now());
+      }
       running = replica;
     } catch (IOException | RuntimeException e) {
       if (replica != null) {

@@ -85,9 +85,13 @@ final class Wire {
   /// Throws unless votes may pass between this replica and that one.
   void requireElector(Voter other) throws IOException {
     requireUnbarred(other);
-    if (shunned.doubted().test(other.node())) {
+    if (isDoubted(other)) {
       throw new IOException(other.node() + " has yet to vouch for this node's disk");
     }
+  }
+
+  boolean isDoubted(Voter other) {
+    return shunned.doubted().test(other.node());
   }
 
   /// A barred replica has a log of its own under the same terms, and would overwrite this one's.

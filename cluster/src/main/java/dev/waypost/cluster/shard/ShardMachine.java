@@ -446,6 +446,11 @@ public final class ShardMachine implements Machine {
   }
 
   @Override
+  public void onDropping(Entries entries) throws IOException {
+    new DroppedRows(node.raft()).keep(name, entries);
+  }
+
+  @Override
   public void onStopping() {
     stopping.complete(null);
     onLeadership(false);

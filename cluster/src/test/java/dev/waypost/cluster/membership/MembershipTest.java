@@ -21,7 +21,6 @@ import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -356,15 +355,6 @@ class MembershipTest {
     assertThat(witness.accept(node, new Identity.Generation(0, snapshot, snapshot))).isFalse();
   }
 
-  @Test
-  @KnownBug("k13-rolled-back-disk-votes")
-  void aDiskThatWentBackWhileOnlyAStoppedNodeKnewLosesNothing() throws Exception {
-    cluster.start(0, 1, 2).write();
-    cluster.stop(0, 1, 2);
-    cluster.rollBack(2, 0);
-
-    cluster.start(1, 2).write();
-  }
 
   @Test
   void aWipedMemberThatHeldNothingIsToldOfItsClusterBeforeItFoundsAnother() throws IOException {

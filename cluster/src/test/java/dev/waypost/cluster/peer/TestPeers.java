@@ -91,6 +91,10 @@ public final class TestPeers implements AutoCloseable {
     cuts.add(List.of(from, to));
   }
 
+  public void heal() {
+    cuts.clear();
+  }
+
   @Override
   public void close() {
     started.forEach(Peers::close);

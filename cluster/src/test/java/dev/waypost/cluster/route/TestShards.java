@@ -1,5 +1,6 @@
 package dev.waypost.cluster.route;
 
+import dev.waypost.cluster.raft.Shunned;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.Change;
@@ -109,6 +110,7 @@ final class TestShards implements AutoCloseable {
 
   final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
   final Set<NodeId> fullDisks = ConcurrentHashMap.newKeySet();
+  final Set<NodeId> doubted = ConcurrentHashMap.newKeySet();
   final Verdicts verdicts = new Verdicts();
   private final Path directory;
   private final Rest rest;
@@ -136,7 +138,7 @@ final class TestShards implements AutoCloseable {
   Node start(NodeId id) throws IOException {
     Peers peers = network.start(id);
     Path folder = Files.createDirectories(directory.resolve(id.text()));
-    RaftHost raft = new RaftHost(folder, peers);
+    RaftHost raft = new RaftHost(folder, peers, new Shunned(doubted::contains, _ -> false));
     MeterRegistry metrics = new SimpleMeterRegistry();
     Shards shards =
         new Shards(diskOf(id, folder), rest, raft, peers, control, zones(id), verdicts, metrics);
@@ -153,6 +155,14 @@ final class TestShards implements AutoCloseable {
         return fullDisks.contains(id) ? 1 << 20 : super.getUsableSpace();
       }
     };
+  }
+
+  void cut(NodeId from, NodeId to) {
+    network.cut(from, to);
+  }
+
+  void heal() {
+    network.heal();
   }
 
   void stop(NodeId id) {

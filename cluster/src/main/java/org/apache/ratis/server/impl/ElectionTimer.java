@@ -1,5 +1,6 @@
 package org.apache.ratis.server.impl;
 
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import org.apache.ratis.server.DivisionProperties;
@@ -25,6 +26,11 @@ public final class ElectionTimer {
   /// every round is then too short.
   public static void endHaste(RaftServer.Division division) {
     ((RaftServerImpl) division).setFirstElection("it has stood");
+  }
+
+  /// Makes a replica a follower in a later term, which is always safe.
+  public static void skipTo(RaftServer.Division division, long term) throws IOException {
+    var _ = ((RaftServerImpl) division).changeToFollowerAndPersistMetadata(term, false, "skip");
   }
 
   /// Never blocks.

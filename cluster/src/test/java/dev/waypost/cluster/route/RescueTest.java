@@ -1,0 +1,188 @@
+package dev.waypost.cluster.route;
+
+import dev.waypost.cluster.raft.LogEnd;
+import static dev.waypost.cluster.route.TestShards.FIRST;
+import static dev.waypost.cluster.route.TestShards.IDS;
+import static dev.waypost.cluster.route.TestShards.OPERATOR;
+import static dev.waypost.cluster.route.TestShards.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.rescue.Rescue;
+import dev.waypost.cluster.shard.DroppedRows;
+import dev.waypost.cluster.shard.Rest;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Origin;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
+import dev.waypost.store.PositionArchive.Place;
+import dev.waypost.store.Selection;
+import dev.waypost.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Position 2 ends up on A's disk alone. It was acknowledged and C's disk went back, or it never
+/// reached C. The disks are the same either way, and B and C go on without it.
+@Execution(ExecutionMode.CONCURRENT)
+class RescueTest {
+  @TempDir Path folder;
+  private TestShards cluster;
+  private NodeId a;
+  private NodeId b;
+  private NodeId c;
+  private final Map<NodeId, Rescue> rescues = new HashMap<>();
+
+  @BeforeEach
+  void saveTheFirst() throws IOException {
+    cluster = new TestShards(folder, Rest.AUTO);
+    save(1);
+    await().until(() -> IDS.stream().map(id -> group(id).logEnd().index()).distinct().count() == 1);
+    a = cluster.owner(FIRST);
+    b = IDS.get((IDS.indexOf(a) + 1) % 3);
+    c = IDS.get((IDS.indexOf(a) + 2) % 3);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void anAcknowledgedPositionComesBackWithTheReplicaThatHasIt() throws IOException {
+    acknowledgeAndRollBack(false);
+
+    goOnWithoutA(3);
+
+    assertThat(savedAfterRescue()).containsExactly(1L, 3L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatWasNeverAcknowledgedIsSavedOnce(boolean sentAgain) throws IOException {
+    cluster.cut(a, b);
+    cluster.cut(a, c);
+    assertThat(send(a, 2)).failsWithin(Duration.ofSeconds(30));
+    IDS.forEach(cluster::stop);
+    cluster.heal();
+
+    goOnWithoutA(sentAgain ? 2 : 3);
+
+    assertThat(savedAfterRescue()).isEqualTo(sentAgain ? List.of(1L, 2L) : List.of(1L, 3L, 2L));
+  }
+
+  @Test
+  void aReplicaWhoseCheckpointHasItIsSetAside() throws IOException {
+    acknowledgeAndRollBack(true);
+
+    goOnWithoutA(3);
+
+    assertThat(group(a).rebuilds()).isOne();
+  }
+
+  @Test
+  @KnownBug("k13-rolled-back-disk-votes")
+  void anAcknowledgedPositionComesBackFromACheckpoint() throws IOException {
+    acknowledgeAndRollBack(true);
+
+    goOnWithoutA(3);
+
+    assertThat(savedAfterRescue()).contains(2L);
+  }
+
+  private void acknowledgeAndRollBack(boolean checkpoint) throws IOException {
+    IDS.forEach(cluster::stop);
+    Path disk = folder.resolve(c.text());
+    Path snapshot = folder.resolve("snapshot");
+    try (Stream<Path> paths = Files.walk(disk)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, snapshot.resolve(disk.relativize(path)));
+      }
+    }
+    start(a, c);
+    save(2);
+    if (checkpoint) {
+      await().ignoreExceptions().until(() -> group(a).barrier().join() == null);
+      group(a).checkpoint().join();
+    }
+    List.of(a, c).forEach(cluster::stop);
+    DurableFiles.deleteTree(disk);
+    Files.move(snapshot, disk);
+  }
+
+  /// B and C save that position, and then A returns and catches up.
+  private void goOnWithoutA(int seq) throws IOException {
+    cluster.doubted.add(a);
+    start(b, c);
+    save(seq);
+    cluster.doubted.clear();
+    start(a);
+    long term = group(b).logEnd().term();
+    await().until(() -> group(a).logEnd() instanceof LogEnd end && end.term() >= term);
+  }
+
+  private void start(NodeId... ids) throws IOException {
+    for (NodeId id : ids) {
+      TestShards.Node node = cluster.start(id);
+      rescues.put(id, new Rescue(node.shards(), node.raft(), node.metrics()));
+    }
+  }
+
+  private List<Long> savedAfterRescue() throws IOException {
+    var dropped = new DroppedRows(cluster.nodes.get(a).raft());
+    long[] hours = {0};
+    await()
+        .until(
+            () -> {
+              rescues.get(a).runOnce(Duration.ofHours(hours[0]++).toNanos());
+              return dropped.files().isEmpty();
+            });
+    byte[] rows =
+        cluster
+            .replica(cluster.owner(FIRST), FIRST)
+            .history()
+            .positions()
+            .read(Selection.of(OPERATOR), SlotRange.ALL, Place.START, 100)
+            .rows();
+    List<Long> seqs = new ArrayList<>();
+    for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
+      seqs.add(row.seq());
+    }
+    return seqs;
+  }
+
+
+  private void save(int seq) {
+    await().ignoreExceptions().until(() -> send(cluster.owner(FIRST), seq).join() != null);
+  }
+
+  private CompletableFuture<Shards.Saved> send(NodeId through, int seq) {
+    Position position = Position.of(OPERATOR, "van", seq, 1_700_000_000_123L + seq, 52.5, 21.5);
+    byte[] row = new PositionWriter().add(position).toByteArray();
+    long stream = ThreadLocalRandom.current().nextLong();
+    return cluster.nodes.get(through).shards().append(SlotRange.ALL, stream, 0, Origin.anonymous(0), row);
+  }
+
+  private RaftGroup group(NodeId id) {
+    return cluster.nodes.get(id).raft().group(FIRST);
+  }
+}
