@@ -63,3 +63,39 @@ the logs, which do not record votes. The stranger's vote lets the newcomer win a
 Ratis closes its log under a write lock and joins a thread that may want that lock. Its main branch of July 2026 still does. We ended that thread
 before our own calls to close, which missed the three places where Ratis closes a replica itself. All of them stop the state machine
 first, so the thread is now ended there.
+
+## Elections that fed themselves
+
+With 136 or 160 shards, three nodes and their load on four cores, and no fault, no shard had an owner for 60 to 170 s, in four runs of four. CPU was short, so heartbeats came late and elections began.
+Each ownerless shard was then looked up every 40 ms on the heartbeats' own connection and thread, and each candidate polled its votes every 5 ms.
+
+| Change | Why |
+|---|---|
+| Votes and look-ups have a lane and a thread of their own | They are many just when heartbeats are late |
+| All look-ups for one node go in one call at a time | The slower the node, the fewer calls it gets. Read barriers share them |
+| A search slows down after 1.5 s, to two tries a second | A failover is over before that |
+| The replicas' timers are watched on another thread than the one that sends heartbeats | It starts the threads of elections, and starting a thread waits until that has been scheduled |
+| The time-out is eight times the node's own lag, from 1 to 8 s | The others make a storm cheaper. Only this keeps it from starting |
+| A round lasts twice as long as a vote took, and half as long again from the third term in a row | A fixed second can be too short for ever |
+
+The changes were measured together, so their shares are unknown. An earlier trial of slower retries with look-ups off the control connection, and nothing else, fell to 44 owned shards of 160.
+
+What the time-out should follow was the hard part:
+
+| Measure | Why not |
+|---|---|
+| The gaps between a leader's heartbeats | One freeze would slow the next failover, and healthy followers would bear a starved leader that they should replace |
+| The number of failed rounds | A node that was cut off would come back with a long time-out, just when it should be quick |
+| How late the node's own heartbeat thread runs (chosen) | One observation may only double it, so a single pause counts for nothing. A leader whose calls fail at once is not waited for at all |
+
+Reading Ratis for this explained the new groups in tests that elected nobody for 30 s with terms rising. Until a replica has had a leader, Ratis uses its short first time-outs, 150 to 500 ms here, for the rounds too.
+
+## Three fixes that Ratis has made since
+
+| Fix | Here |
+|---|---|
+| RATIS-2646: a leader could be late to step down for a follower's later term | The appender asks again every 50 ms, and no safety rests on it. The same code ignores a joining replica's term altogether, which [did matter](overruled-entries.md) |
+| RATIS-2843: a stale record of a follower after its appender was restarted | The record is cached only while the leader is not among the voters. Ours hands over before it leaves, and `PeerAppender` never ends by an exception |
+| RATIS-2906: a write could complete before its flush, at the start or after a truncation | `SyncedLog` decides what is on disk, and does not use those futures |
+
+These three were judged by reading their patches.

@@ -85,3 +85,14 @@ Four mistakes, each found by running it:
 - **It ran away on three nodes.** Where followers judge too, owning hardly changes a load, and one node ended with 10 shards of 12. Now none owns more than 1.25 times the average, rounded up.
 
 A founded cluster is a ring, in which a shard can pass only to a neighbour. Five slow machines in a row leave one of them unrelieved, as `PlannerTest` showed. Naming racks spreads such a row out.
+
+## A lost rack
+
+A rack of two nodes was rebuilt after a minute, two replicas to a rack, and the status said `healthy`. The planner preferred another rack, but took any node when there was none.
+
+Rebuilding gives a third copy, but half the shards then stop with either rack that is left. Waiting leaves two copies, and the loss of either rack stops all shards, but nothing is copied
+across racks and back, which at full size is terabytes for each day of history. Racks mostly return, so it waits until an administrator removes the nodes. The rule is one bound on every choice of a node: no
+more replicas of a group in a rack than the number of racks forces. Founding had broken it too, where the racks differ in size.
+
+A move within a rack has two of four voters there for a moment. Dropping the old replica first would leave two copies for the whole transfer, and swapping in one step is
+[unsafe in Ratis](elections.md#changes-of-voters). So it stays, and the status names that rack meanwhile.

@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
       "Later nodes start the same way. The admin key is in DIR/admin.key."
     })
 final class NodeCommand implements Callable<Integer> {
+  private static final Duration SLOW_START = Duration.ofMinutes(2);
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
 
   @Option(
@@ -70,7 +71,7 @@ final class NodeCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ServerOptions options = serverFlags.options();
     try (Porch porch = Porch.open(config.listen(), options);
-        Node node = Node.start(folder, config);
+        Node node = start(folder, config);
         var _ = Server.start(publishingAdminKey(node, folder), options, porch)) {
       serving = true;
       log.info(
@@ -88,6 +89,13 @@ final class NodeCommand implements Callable<Integer> {
       return "";
     } finally {
       serving = false;
+    }
+  }
+
+  private static Node start(DataFolder folder, NodeConfig config)
+      throws IOException, InterruptedException {
+    try (var _ = new StartWatch(folder.root().resolve("slow-start.txt"), SLOW_START)) {
+      return Node.start(folder, config);
     }
   }
 

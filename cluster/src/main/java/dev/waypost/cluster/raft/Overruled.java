@@ -26,7 +26,7 @@ final class Overruled {
   static void outrankDoubters(Replica replica, Instant now) throws IOException {
     List<Voter> voters = Voter.allOf(replica.division().getRaftConf().getCurrentPeers());
     long term = (now.toEpochMilli() - TERM_ZERO.toEpochMilli()) / MILLIS_A_TERM;
-    if (voters.stream().anyMatch(replica.wire()::isDoubted) && term > replica.term()) {
+    if (voters.contains(replica.self()) && voters.stream().anyMatch(replica.wire()::isDoubted)) {
       ElectionTimer.skipTo(replica.division(), term);
     }
   }

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import org.apache.ratis.server.impl.ElectionTimer;
 import static dev.waypost.cluster.raft.RatisSettings.CALL_TIMEOUT;
 import static dev.waypost.cluster.raft.RatisSettings.HEARTBEAT;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -290,7 +291,9 @@ final class PeerAppender extends LogAppenderBase {
     long confirmed = in.signed();
     AppendEntriesReplyProto reply = Wire.parse(AppendEntriesReplyProto.parser(), in);
     if (reply.getResult() == AppendResult.NOT_LEADER) {
-      onFollowerTerm(reply.getTerm());
+      if (!onFollowerTerm(reply.getTerm()) && reply.getTerm() > term) {
+        stepDownTo(reply.getTerm());
+      }
       return reply;
     }
     getFollower().updateCommitIndex(reply.getFollowerCommit());
@@ -304,6 +307,19 @@ final class PeerAppender extends LogAppenderBase {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
     return reply;
+  }
+
+  /// Ratis passes over the later term of a replica that is joining, which then could never join.
+  /// Stepping down stops this very thread, so another does it.
+  private void stepDownTo(long laterTerm) {
+    RaftHost.BACKGROUND.execute(
+        () -> {
+          try {
+            ElectionTimer.skipTo(getServer(), laterTerm);
+          } catch (IOException | RuntimeException e) {
+            replica.fail(e);
+          }
+        });
   }
 
   private void heard(long appliedIndex, byte[] report, long askedNanos) {

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.shard;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.model.DurableFiles;
@@ -18,6 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class MissedSplits {
   private static final Logger LOG = LoggerFactory.getLogger(MissedSplits.class);
   private static final String PASSING = "passing-";
+  private static final int TRIES = 3;
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
 
   private final Surroundings node;
   private final Path root;
@@ -27,19 +31,24 @@ public final class MissedSplits {
     root = node.raft().directory().resolve("missed-splits");
   }
 
-  /// Keeps what a replica has from a slot on. A failure is only logged, as the replica must be able
-  /// to go on.
+  /// Keeps what a replica has from a slot on. It runs meanwhile, so it may apply the split after
+  /// all, or be busy. A failure is only logged, as the replica must be able to go on.
   public void keep(Shard replica, int slot) {
     RaftGroup group = node.raft().group(replica.group());
-    int end = replica.slots().to();
-    try {
-      if (group != null && slot < end) {
-        keep(group, new SlotRange(slot, end));
+    for (int tries = 1; group != null && slot < replica.slots().to(); tries++) {
+      try {
+        keep(group, new SlotRange(slot, replica.slots().to()));
+        return;
+      } catch (IOException | RuntimeException e) {
+        if (tries == TRIES) {
+          LOG.warn("No copy is kept of what was split from {}: {}", replica.group(), e.toString());
+          return;
+        }
+        LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        return;
       }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("No copy is kept of what was split from {}: {}", replica.group(), e.toString());
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 

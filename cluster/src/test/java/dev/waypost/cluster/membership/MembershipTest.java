@@ -369,6 +369,25 @@ class MembershipTest {
     assertThat(Founding.of(cluster.start(3).control(3).view()).clusterId()).isEqualTo(id);
   }
 
+  /// Its folder is as empty as at a first start, so only the command line can tell.
+  @Test
+  void aWipedNodeThatReachesNobodyWaitsWithJoinAndFoundsAClusterWithout() throws Exception {
+    String id = cluster.start(0, 1, 2).awaitHealthy().id();
+    cluster.stop(0, 1, 2);
+    DurableFiles.deleteTree(cluster.folder(0));
+    cluster.alone = Set.of(0);
+    assertThat(cluster.start(0).admin(0).status().id()).isNotEqualTo(id);
+
+    cluster.stop(0);
+    DurableFiles.deleteTree(cluster.folder(0));
+    cluster.alone = Set.of();
+    var starting = cluster.startLater(0);
+    await().during(Duration.ofSeconds(4)).until(() -> !starting.isDone());
+    cluster.start(1);
+    starting.get(60, TimeUnit.SECONDS);
+    assertThat(Founding.of(cluster.control(0).view()).clusterId()).isEqualTo(id);
+  }
+
   @Test
   void aRestoreAtARemovedNodesAddressFoundsItsOwnCluster() throws Exception {
     cluster.start(0, 1, 2).start(3).awaitHealthy();

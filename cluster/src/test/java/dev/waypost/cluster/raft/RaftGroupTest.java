@@ -1,5 +1,6 @@
 package dev.waypost.cluster.raft;
 
+import org.apache.ratis.server.impl.ElectionTimer;
 import static dev.waypost.cluster.raft.TestGroup.A;
 import static dev.waypost.cluster.raft.TestGroup.B;
 import static dev.waypost.cluster.raft.TestGroup.C;
@@ -108,6 +109,15 @@ class RaftGroupTest {
             });
     assertThat(leader.voters()).containsExactlyInAnyOrder(A, B, C);
     await().until(() -> !leader.countedOn().contains(D));
+  }
+
+  @Test
+  void aReplicaThatIsInALaterTermThanItsLeaderCanJoin() throws IOException {
+    ElectionTimer.skipTo(group.start(D).group().running().division(), 1_000);
+
+    group.setVoters(A, B, C, D);
+
+    group.assertComplete(D);
   }
 
   @Test

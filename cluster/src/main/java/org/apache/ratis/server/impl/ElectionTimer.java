@@ -28,9 +28,14 @@ public final class ElectionTimer {
     ((RaftServerImpl) division).setFirstElection("it has stood");
   }
 
-  /// Makes a replica a follower in a later term, which is always safe.
+  /// Makes a replica a follower in that term, which is always safe, unless it has got that far.
   public static void skipTo(RaftServer.Division division, long term) throws IOException {
-    var _ = ((RaftServerImpl) division).changeToFollowerAndPersistMetadata(term, false, "skip");
+    RaftServerImpl server = (RaftServerImpl) division;
+    synchronized (server) {
+      if (server.getInfo().isAlive() && server.getInfo().getCurrentTerm() < term) {
+        var _ = server.changeToFollowerAndPersistMetadata(term, false, "a later term");
+      }
+    }
   }
 
   /// Never blocks.
