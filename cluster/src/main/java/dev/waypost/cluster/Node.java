@@ -1,10 +1,8 @@
 package dev.waypost.cluster;
 
-import java.time.Duration;
-import dev.waypost.cluster.chore.Chore;
-import dev.waypost.cluster.rescue.Rescue;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.feed.Feed;
@@ -18,6 +16,7 @@ import dev.waypost.cluster.membership.joining.Parts;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.rescue.Rescue;
 import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.upkeep.Corrector;
@@ -25,6 +24,7 @@ import dev.waypost.cluster.usage.UsageWatch;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /// One running node: everything beneath the interfaces that clients see.

@@ -78,7 +78,7 @@ final class Inbox implements AutoCloseable {
   /// Runs on a network thread.
   CompletableFuture<byte[]> handle(Kind kind, long incarnation, ByteReader in) {
     Replica replica = group.running();
-    if (replica == null) {
+    if (replica == null || !replica.isOpen()) {
       return status(Status.ABSENT);
     }
     if (incarnation != Wire.ANY_INCARNATION && incarnation != replica.self().incarnation()) {
@@ -178,6 +178,9 @@ final class Inbox implements AutoCloseable {
       }
       return inOrder(
           () -> {
+            if (!replica.isOpen()) {
+              return status(Status.ABSENT);
+            }
             Overruled.beforeAppend(replica, request);
             return append(replica, request, leaderCommit);
           });

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import org.apache.ratis.server.impl.ElectionTimer;
 import static dev.waypost.cluster.raft.RatisSettings.CALL_TIMEOUT;
 import static dev.waypost.cluster.raft.RatisSettings.HEARTBEAT;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -22,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ElectionTimer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;

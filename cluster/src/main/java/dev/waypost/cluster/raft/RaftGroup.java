@@ -1,6 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import java.time.Instant;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -10,6 +9,7 @@ import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -186,10 +186,16 @@ final class Replica {
     }
   }
 
+  /// False once Ratis has begun to close it, which it also does by itself. It would then log each
+  /// call as an error.
+  boolean isOpen() {
+    return division.getInfo().isAlive();
+  }
+
   /// Why this run should end, if it should.
   @Nullable Throwable failure() {
     Throwable cause = failure.get();
-    return cause == null && !division.getInfo().isAlive() ? new Dismissed() : cause;
+    return cause == null && !isOpen() ? new Dismissed() : cause;
   }
 
   /// Checks the checkpoint again, after a follower found its copy damaged.

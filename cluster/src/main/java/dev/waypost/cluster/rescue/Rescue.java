@@ -91,7 +91,8 @@ public final class Rescue {
       }
       if (part.size() >= QUESTION_BYTES || (!more && part.size() > 0)) {
         byte[] question = Unsaved.question(sinceMicros, part.toByteArray());
-        Peers.await(shards.askAll(slots, Unsaved.QUESTION, question, TIMEOUT)).forEach(this::append);
+        Peers.await(shards.askAll(slots, Unsaved.QUESTION, question, TIMEOUT))
+            .forEach(this::append);
         part.clear();
       }
     }

@@ -1,7 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.model.DurableFiles;
@@ -9,8 +7,10 @@ import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -355,7 +355,6 @@ class MembershipTest {
     assertThat(witness.accept(node, new Identity.Generation(0, snapshot, snapshot))).isFalse();
   }
 
-
   @Test
   void aWipedMemberThatHeldNothingIsToldOfItsClusterBeforeItFoundsAnother() throws IOException {
     cluster.start(0, 1, 2).start(3).awaitHealthy();

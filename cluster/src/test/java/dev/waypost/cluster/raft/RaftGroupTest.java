@@ -1,6 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import org.apache.ratis.server.impl.ElectionTimer;
 import static dev.waypost.cluster.raft.TestGroup.A;
 import static dev.waypost.cluster.raft.TestGroup.B;
 import static dev.waypost.cluster.raft.TestGroup.C;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Random;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.server.impl.ElectionTimer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.junit.jupiter.api.AfterEach;
@@ -118,6 +119,22 @@ class RaftGroupTest {
     group.setVoters(A, B, C, D);
 
     group.assertComplete(D);
+  }
+
+  @Test
+  void aReplicaThatRatisHasClosedIsAbsentAtOnce() {
+    RaftGroup replica = group.node(C).group();
+    // Keeps its supervisor from noticing.
+    synchronized (replica) {
+      replica.running().division().close();
+
+      var reply =
+          replica
+              .inbox()
+              .handle(Wire.Kind.STANDING, Wire.ANY_INCARNATION, new ByteReader(new byte[0]));
+
+      assertThat(reply.join()).containsExactly(Wire.Status.ABSENT.ordinal());
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.route;
 
-import dev.waypost.cluster.raft.LogEnd;
 import static dev.waypost.cluster.route.TestShards.FIRST;
 import static dev.waypost.cluster.route.TestShards.IDS;
 import static dev.waypost.cluster.route.TestShards.OPERATOR;
@@ -137,7 +136,7 @@ class RescueTest {
     cluster.doubted.clear();
     start(a);
     long term = group(b).logEnd().term();
-    await().until(() -> group(a).logEnd() instanceof LogEnd end && end.term() >= term);
+    await().until(group(a)::logEnd, end -> end != null && end.term() >= term);
   }
 
   private void start(NodeId... ids) throws IOException {
@@ -170,7 +169,6 @@ class RescueTest {
     return seqs;
   }
 
-
   private void save(int seq) {
     await().ignoreExceptions().until(() -> send(cluster.owner(FIRST), seq).join() != null);
   }
@@ -179,7 +177,11 @@ class RescueTest {
     Position position = Position.of(OPERATOR, "van", seq, 1_700_000_000_123L + seq, 52.5, 21.5);
     byte[] row = new PositionWriter().add(position).toByteArray();
     long stream = ThreadLocalRandom.current().nextLong();
-    return cluster.nodes.get(through).shards().append(SlotRange.ALL, stream, 0, Origin.anonymous(0), row);
+    return cluster
+        .nodes
+        .get(through)
+        .shards()
+        .append(SlotRange.ALL, stream, 0, Origin.anonymous(0), row);
   }
 
   private RaftGroup group(NodeId id) {

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.route;
 
-import dev.waypost.cluster.raft.Shunned;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.Change;
@@ -12,6 +11,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.Shunned;
 import dev.waypost.cluster.shard.CatalogSource;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
