@@ -478,6 +478,21 @@ paths:
         "200": { $ref: "#/components/responses/Operator" }
         "202": { $ref: "#/components/responses/Operator" }
         default: { $ref: "#/components/responses/Problem" }
+    patch:
+      operationId: changeOperator
+      tags: [operators]
+      summary: Set an operator's default accuracy
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/OperatorChanges" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Operator" }
+        "202": { $ref: "#/components/responses/Operator" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/operators/{name}/limits:
     parameters:
       - $ref: "#/components/parameters/name"
@@ -1434,6 +1449,7 @@ components:
       properties:
         name: { type: string }
         strict: { type: boolean }
+        default_accuracy_m: { type: number, format: double }
         zones: { type: integer, format: int64, description: "How many it has, without deleted ones." }
         key: { type: string }
     OperatorRequest:
@@ -1447,6 +1463,10 @@ components:
     OperatorRules:
       type: object
       properties: { strict: { type: boolean } }
+    OperatorChanges:
+      type: object
+      properties:
+        default_accuracy_m: { type: number, format: double, minimum: 0, maximum: 500, description: "For positions that state no accuracy; 0 for none." }
     OperatorLimits:
       type: object
       required: [operator, limits]

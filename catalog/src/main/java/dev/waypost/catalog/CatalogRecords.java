@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// settings   3  time:8  strict:1  name
 /// clock      7  time:8
 /// signed     8  length:4  key id  label  a whole commit; the length is that of the id and label
+/// accuracy   9  time:8  decimetres:varint  name
 /// zone       as [dev.waypost.geo.zone.ZoneCodec] has it, or the complement of a revision's handle:4
 /// ```
 ///
@@ -32,6 +33,7 @@ public final class CatalogRecords {
   static final byte COMMIT = 6;
   static final byte CLOCK = 7;
   static final byte SIGNED = 8;
+ static final byte ACCURACY = 9;
   static final int UNCONDITIONAL = -1;
   private static final int SIGNED_HEADER_BYTES = 1 + Integer.BYTES;
 
@@ -98,6 +100,12 @@ public final class CatalogRecords {
     return new ByteWriter().u8(CLOCK).i64(timeMillis).toByteArray();
   }
 
+  /// Sets an operator's default accuracy. Release 0.3.0 cannot read it.
+  public static byte[] accuracy(long timeMillis, String operator, int accuracyDm) {
+    return new ByteWriter().u8(ACCURACY).i64(timeMillis).varint(accuracyDm).text(operator).toByteArray();
+  }
+
+  /// Makes an operator strict or not, and leaves its default accuracy as it is.
   public static byte[] settings(long timeMillis, OperatorSettings settings) {
     ByteWriter out = new ByteWriter().u8(SETTINGS).i64(timeMillis);
     return out.bool(settings.strict()).text(settings.name()).toByteArray();

@@ -36,7 +36,7 @@ final class RecordApplier {
 
   /// Skipping a record of a later format would make this node's catalog differ from the others'.
   static void checkKind(byte kind) {
-    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.SIGNED) {
+    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.ACCURACY) {
       throw new IllegalArgumentException(
           "a catalog record of kind " + kind + " needs a newer node");
     }
@@ -56,7 +56,8 @@ final class RecordApplier {
               commit(address, record, EditRules.OVERRIDE_PENDING);
           case CatalogRecords.VERBATIM_COMMIT -> commit(address, record, EditRules.VERBATIM);
           case CatalogRecords.SETTINGS -> configure(reader(record, 1, record.byteSize() - 1));
-          case CatalogRecords.CLOCK -> setClock(reader(record, 1, Long.BYTES).i64());
+          case CatalogRecords.ACCURACY -> setAccuracy(reader(record, 1, record.byteSize() - 1));
+ case CatalogRecords.CLOCK -> setClock(reader(record, 1, Long.BYTES).i64());
           default -> pass(Status.NO_EDIT, 0);
         });
   }
@@ -68,8 +69,23 @@ final class RecordApplier {
   private EditOutcome configure(ByteReader in) {
     long timeMillis = in.i64();
     boolean strict = in.bool();
-    long version = writer.configure(timeMillis, new OperatorSettings(in.text(), strict));
-    return new EditOutcome(version, Status.NO_EDIT, 0, 0, 0);
+    OperatorSettings old = settings(in.text());
+    return save(timeMillis, new OperatorSettings(old.name(), strict, old.defaultAccuracyDm()));
+  }
+
+  private EditOutcome setAccuracy(ByteReader in) {
+    long timeMillis = in.i64();
+    int accuracyDm = in.count();
+    OperatorSettings old = settings(in.text());
+    return save(timeMillis, new OperatorSettings(old.name(), old.strict(), accuracyDm));
+  }
+
+  private OperatorSettings settings(String operator) {
+    return writer.catalog().operator(operator).settings(table.version());
+  }
+
+  private EditOutcome save(long timeMillis, OperatorSettings settings) {
+    return new EditOutcome(writer.configure(timeMillis, settings), Status.NO_EDIT, 0, 0, 0);
   }
 
   private EditOutcome commit(long address, MemorySegment record, EditRules rules) {

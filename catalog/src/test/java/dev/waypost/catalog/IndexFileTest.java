@@ -32,10 +32,23 @@ class IndexFileTest {
 
   private final Random random = new Random(1);
 
+  @Test
+  void anOperatorsDefaultAccuracyOutlastsItsOtherSettingsAndACheckpoint() throws Exception {
+    try (ZoneStore store = ZoneStore.open(folder)) {
+      store.append(CatalogRecords.accuracy(0, "o0", 300));
+      store.append(CatalogRecords.settings(0, new OperatorSettings("o0", true)));
+      store.checkpoint(NOW);
+    }
+    assertThat(index()).exists();
+    try (ZoneStore store = ZoneStore.open(folder)) {
+      assertThat(store.saved().operators()).containsExactly(new OperatorSettings("o0", true, 300));
+    }
+  }
+
   /// With 200 ids nearly all revisions are history, and the index is mapped from its file.
   @ParameterizedTest
-  @ValueSource(ints = {200, 1_000_000})
-  void anIndexFromItsCheckpointAnswersAsOneFromTheJournal(int ids) throws Exception {
+@ValueSource(ints = {200, 1_000_000})
+void anIndexFromItsCheckpointAnswersAsOneFromTheJournal(int ids) throws Exception {
     List<String> answers;
     try (ZoneStore store = ZoneStore.open(folder)) {
       store.append(CatalogRecords.settings(0, new OperatorSettings("o0", true)));

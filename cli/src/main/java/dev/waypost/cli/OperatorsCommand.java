@@ -1,5 +1,9 @@
 package dev.waypost.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.waypost.client.HttpApi;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -7,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "operators", description = "Create and list operators. Needs the admin key.")
+@Command(name = "operators", description = "Create and list operators, with the admin key, and change them.")
 final class OperatorsCommand {
   @Command(description = "Create an operator and print its key, which is shown only this once.")
   void create(
@@ -22,6 +26,23 @@ final class OperatorsCommand {
       var created =
           Answers.post(client.http(), "/v1/operators", Map.of("name", name, "strict", strict));
       System.out.println(created.required("key").asText());
+    }
+  }
+
+  @Command(description = "Change an operator, and print it. Its own key will do.")
+  void set(
+      @Parameters(paramLabel = "NAME", description = "Which operator.") String name,
+      @Option(
+              names = "--default-accuracy",
+              required = true,
+              paramLabel = "METRES",
+              description = "The accuracy of positions that state none, or 0 to take that back.")
+          double meters,
+      @Mixin ClusterOptions cluster) {
+    String body = JsonNodeFactory.instance.objectNode().put("default_accuracy_m", meters).toString();
+    String path = "/v1/operators/" + HttpApi.escape(name);
+    try (var client = cluster.connect()) {
+      System.out.println(client.http().send("PATCH", path, "application/json", body.getBytes(UTF_8)).body().strip());
     }
   }
 

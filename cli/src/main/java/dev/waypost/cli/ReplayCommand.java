@@ -86,6 +86,12 @@ final class ReplayCommand implements Callable<Integer> {
       description = "Print the final visits as CSV, corrected by late positions, and no alerts.")
   private boolean visits;
 
+  @Option(
+      names = "--default-accuracy",
+      paramLabel = "METRES",
+      description = "The accuracy of positions that state none, as after 'operators set'.")
+  private double defaultAccuracyMeters;
+
   @Mixin private OperatorOption operator;
   @Mixin private PositionFlags positionFlags;
   @Mixin private ZoneFlags zoneFlags;
@@ -146,8 +152,9 @@ final class ReplayCommand implements Callable<Integer> {
 
   private void add(ZoneReader.Entry entry, LongList untimed) {
     Zone zone = entry.zone();
-    if (zoneOperators.add(zone.operator()) && strict) {
-      catalog.configure(new OperatorSettings(zone.operator(), true));
+    if (zoneOperators.add(zone.operator()) && (strict || defaultAccuracyMeters != 0)) {
+      int accuracyDm = OperatorSettings.accuracyDm(defaultAccuracyMeters);
+      catalog.configure(new OperatorSettings(zone.operator(), strict, accuracyDm));
     }
     if (entry.editedAtMillis() != null) {
       history.add(zone, entry.revision(), entry.editedAtMillis());

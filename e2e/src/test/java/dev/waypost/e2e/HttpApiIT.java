@@ -64,6 +64,19 @@ class HttpApiIT {
   }
 
   @Test
+  void anOperatorSetsOnlyItsOwnDefaultAccuracy() throws IOException {
+    HttpApi http = operator("vague").http();
+    for (String body : List.of("{}", "{\"default_accuracy_m\": -1}", "{\"default_accuracy_m\": 501}")) {
+      assertRefused(400, () -> send(http, "PATCH", "/v1/operators/vague", body));
+    }
+    String thirty = "{\"default_accuracy_m\": 30}";
+    assertRefused(403, () -> send(http, "PATCH", "/v1/operators/another", thirty));
+    send(http, "PATCH", "/v1/operators/vague", thirty);
+    assertThat(send(admin.http(), "PUT", "/v1/operators/vague", "{\"strict\": true}"))
+        .hasToString("{\"name\":\"vague\",\"strict\":true,\"default_accuracy_m\":30.0}");
+  }
+
+  @Test
   void aLimitRefusesNewDevicesUntilOneIsRetired(@TempDir Path scratch) throws Exception {
     ManualPage.run("docs/limits.md", cluster, scratch);
     String key =

@@ -13,6 +13,7 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
+import dev.waypost.model.MalformedException;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.peer.NodeId;
@@ -292,6 +293,15 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   public long configure(Asker asker, OperatorSettings settings) {
     catchUp(WRITE_TIMEOUT);
     return commit(asker, CatalogRecords.settings(nowMillis(), settings));
+  }
+
+  /// The same for its default accuracy.
+  public long setAccuracy(Asker asker, String operator, int accuracyDm) {
+    if (Level.isBeforeV4(control.view())) {
+      throw new MalformedException("a default accuracy can be set once every node is upgraded");
+    }
+    catchUp(WRITE_TIMEOUT);
+    return commit(asker, CatalogRecords.accuracy(nowMillis(), operator, accuracyDm));
   }
 
   /// Release 0.2.0 could date an edit by one fast clock, and no later edit is dated before it.

@@ -19,6 +19,9 @@ public final class Operator {
   public final OperatorZones zones;
   public boolean strict;
 
+ /// For positions that state no accuracy, or 0.
+ public int defaultAccuracyDm;
+
   /// How long the operator's waits have stood still while others' ran.
   public long pausedMillis;
 
@@ -58,6 +61,12 @@ public final class Operator {
     this.name = name;
     nameBytes = name.getBytes(UTF_8);
     this.zones = zones;
+  }
+
+  /// Takes up the settings of a catalog version.
+  void configure(long version) {
+    strict = zones.strict(version);
+    defaultAccuracyDm = zones.defaultAccuracyDm(version);
   }
 
   /// Whether some revision may be in force that the device has not been judged by.

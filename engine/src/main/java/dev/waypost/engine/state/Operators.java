@@ -46,7 +46,7 @@ public final class Operators {
     Operator operator = byName.get(name);
     if (operator == null) {
       operator = new Operator(all.size(), name, catalog.operator(name));
-      operator.strict = operator.zones.strict(version);
+      operator.configure(version);
       byIndex = all.size() < byIndex.length ? byIndex : Arrays.copyOf(byIndex, 2 * all.size());
       byIndex[all.size()] = operator;
       all.add(operator);
@@ -58,7 +58,7 @@ public final class Operators {
   /// Takes up the settings of a catalog version.
   public void configure(long newVersion) {
     version = newVersion;
-    all.forEach(operator -> operator.strict = operator.zones.strict(newVersion));
+    all.forEach(operator -> operator.configure(newVersion));
   }
 
   public void writeTo(StateWriter out) {

@@ -12,6 +12,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /// Answers that take no version describe all that this node holds, which may be ahead of other
 /// replicas. They may save work, but must not decide an alert.
 public final class OperatorZones {
+  /// The bits that a version of the settings is saved with. Its default accuracy follows, if any.
+  private static final int STRICT = 1;
+
+  private static final int HAS_ACCURACY = 2;
+
   private final String name;
   private final int number;
   private final ConcurrentSkipListMap<Long, OperatorSettings> settingsByVersion =
@@ -27,6 +32,7 @@ public final class OperatorZones {
   private volatile long lastEffectiveMillis = Long.MIN_VALUE;
 
   private volatile boolean everStrict;
+ private volatile boolean everAccuracy;
   private volatile boolean ownMargins;
   private volatile int crossingLevels;
   private volatile int levels;
@@ -55,6 +61,10 @@ public final class OperatorZones {
 
   public boolean strict(long version) {
     return everStrict && settings(version).strict();
+  }
+
+  public int defaultAccuracyDm(long version) {
+    return everAccuracy ? settings(version).defaultAccuracyDm() : 0;
   }
 
   /// Whether every revision applies to the view, so that any later view meets the same zones.
@@ -108,7 +118,10 @@ public final class OperatorZones {
     settingsByVersion.put(version, settings);
     if (settings.strict()) {
       everStrict = true;
-    }
+}
+if (settings.defaultAccuracyDm() > 0) {
+ everAccuracy = true;
+}
     noteVersion(version);
   }
 
@@ -161,7 +174,13 @@ public final class OperatorZones {
   public void save(ByteWriter out) {
     out.i64(firstVersion).varint(lastEditVersion).bool(ownMargins).u8(crossingLevels).u8(levels);
     out.varint(lastCoarseVersion).i64(lastCoarseEffectiveMillis).varint(settingsByVersion.size());
-    settingsByVersion.forEach((version, settings) -> out.varint(version).bool(settings.strict()));
+    settingsByVersion.forEach((version, settings) -> {
+      int accuracyDm = settings.defaultAccuracyDm();
+      out.varint(version).u8((settings.strict() ? STRICT : 0) | (accuracyDm > 0 ? HAS_ACCURACY : 0));
+      if (accuracyDm > 0) {
+        out.varint(accuracyDm);
+      }
+    });
     dates.save(out);
     zones.save(out);
     usage.save(out);
@@ -176,7 +195,10 @@ public final class OperatorZones {
     lastCoarseVersion = in.varint();
     lastCoarseEffectiveMillis = in.i64();
     for (int count = in.count(); count > 0; count--) {
-      configure(in.varint(), new OperatorSettings(name, in.bool()));
+      long version = in.varint();
+      int bits = in.u8();
+      int accuracyDm = (bits & HAS_ACCURACY) == 0 ? 0 : in.count();
+      configure(version, new OperatorSettings(name, (bits & STRICT) != 0, accuracyDm));
     }
     dates.load(in);
     lastEffectiveMillis = dates.lastMillis();

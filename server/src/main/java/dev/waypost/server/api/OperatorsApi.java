@@ -1,6 +1,7 @@
 package dev.waypost.server.api;
 
 import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PATCH;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 
@@ -18,7 +19,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/// `/v1/operators`. All is for the admin key, but that an operator may read its own rules.
+/// `/v1/operators`. All is for the admin key, but that an operator may read its own rules, and
+/// set its default accuracy.
 public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
   record Wanted(@Nullable String name, boolean strict) {}
 
@@ -26,13 +28,20 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
 
   record Created(String name, boolean strict, String key) {}
 
-  record Listed(String name, boolean strict, int zones) {}
+  record Changes(@Nullable Double defaultAccuracyM) {}
+
+  record Shown(String name, boolean strict, @Nullable Double defaultAccuracyM, @Nullable Integer zones) {
+    Shown(OperatorSettings settings, @Nullable Integer zones) {
+      this(settings.name(), settings.strict(), settings.defaultAccuracyDm() > 0 ? settings.defaultAccuracyDm() / 10.0 : null, zones);
+    }
+  }
 
   public void addTo(Routes routes) {
     routes.add(POST, "/v1/operators", Scope.ADMIN, this::create);
     routes.add(GET, "/v1/operators", Scope.ADMIN, this::list);
     routes.add(GET, "/v1/operators/:name", Scope.READ, this::show);
     routes.add(PUT, "/v1/operators/:name", Scope.ADMIN, this::configure);
+ routes.add(PATCH, "/v1/operators/:name", Scope.MANAGE, this::change);
   }
 
   /// An operator that exists just gets another key, so that a lost answer can be asked for again.
@@ -43,7 +52,7 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
     }
     var settings = new OperatorSettings(checked(wanted.name()), wanted.strict());
     Optional<OperatorSettings> existing = edits.saved().operator(settings.name());
-    if (existing.isPresent() && !existing.get().equals(settings)) {
+    if (existing.isPresent() && existing.get().strict() != settings.strict()) {
       throw new Problem(
           409,
           "operator '%s' exists and is %s; PUT /v1/operators/{name} changes that"
@@ -61,22 +70,37 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
   private void configure(Call call) {
     var settings =
         new OperatorSettings(checked(call.pathParam("name")), call.body(Rules.class).strict());
-    call.json(
-        edits.inForce(edits.catalog().configure(call.asker(), settings)) ? 200 : 202, settings);
+    answerSaved(call, settings.name(), edits.catalog().configure(call.asker(), settings));
+  }
+
+  private void change(Call call) {
+    String name = call.caller().actingFor(call.pathParam("name"));
+    Double meters = call.body(Changes.class).defaultAccuracyM();
+    if (meters == null) {
+      throw Problem.badRequest("give default_accuracy_m, in metres, or 0 for none");
+    }
+    answerSaved(call, name, edits.catalog().setAccuracy(call.asker(), name, OperatorSettings.accuracyDm(meters)));
+  }
+
+  private void answerSaved(Call call, String name, long version) {
+    call.json(edits.inForce(version) ? 200 : 202, shown(name));
+  }
+
+  private void show(Call call) {
+    call.json(shown(call.caller().actingFor(call.pathParam("name"))));
   }
 
   /// One that has yet to be used has the rules that its first use will give it.
-  private void show(Call call) {
-    String name = call.caller().actingFor(call.pathParam("name"));
-    call.json(edits.saved().operator(name).orElse(new OperatorSettings(name, false)));
+  private Shown shown(String name) {
+    return new Shown(edits.saved().operator(name).orElse(new OperatorSettings(name, false)), null);
   }
 
   private void list(Call call) {
     SavedZones saved = edits.saved();
-    Map<String, Listed> byName = new TreeMap<>();
-    queries.operators().forEach(name -> byName.put(name, new Listed(name, false, 0)));
+    Map<String, Shown> byName = new TreeMap<>();
+    queries.operators().forEach(name -> byName.put(name, new Shown(name, false, null, 0)));
     for (OperatorSettings each : saved.operators()) {
-      byName.put(each.name(), new Listed(each.name(), each.strict(), saved.count(each.name())));
+      byName.put(each.name(), new Shown(each, saved.count(each.name())));
     }
     call.json(Map.of("operators", byName.values()));
   }
