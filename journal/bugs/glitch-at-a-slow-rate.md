@@ -6,3 +6,4 @@
 - **Wrong guesses:** [yards.md](../yards.md) blamed glitches in turns. Holding jumps on the move at 60 s too left 4.7 wrong, but lost 1% of brief passes.
 - **Cost:** delay. At 30 s, 70% of alerts wait for a later position, where 17% did. From the true crossing, an enter takes 37 s at p50 in place of 9, and an exit 53 s in place of 28. Brief passes found fall from 99.48% to 99.40%. A made-up trip of over five positions is held like a real one if it has six decimals or more, and bends as noise does.
 - **Test:** `ManoeuvreTest.aGlitchEarlyInAStopSplitsNothingAtASlowRate` fails without the fix. `aLongTripThatIsTypedAtThatRateAlertsAtOnce` guards typed trips. `aGlitchOnTheMoveIsNoVisitAtOnePositionAMinute` is marked as a known bug.
+- **Since:** [trailing-averages.md](../trailing-averages.md) has what release 0.4.0 did about the rest. No test of it is marked as a known bug any more.

@@ -7,3 +7,4 @@
 - **Cost:** A poor new receiver that happens to be still begins a new average. Of 1,500 or so simulated stays each at 3 to 20 m of drift, up to four more were wrong.
 - **What is left:** A truck that sends only one position from where it stops gives no such step. At 30 s a position, that loses 12 to 29 in 100 of the depot's stays, as in 0.2.0. One position 12 m from the average looks like the noise of a poor receiver; letting silence decide by it was not tried.
 - **Test:** `YardTest.aNewTruckThatRollsJustInsideAndSwitchesOffHasItsVisit`, `soHasOneThatBacksIntoABay` and `aNewTruckThatChangesBaysWithinAPositionOrTwoIsBilledToItsOwn`, which fail without the fix. The tester's three sweeps went from 310, 35 and 90 wrong to 105, 5 and 20, where 0.2.0 has 344, 3 and 34. `soHasOneThatSendsOnlyOnePositionFromThere` shows what is left, and is marked as a known bug.
+- **Since:** [trailing-averages.md](../trailing-averages.md) has what release 0.4.0 did about the rest. No test of it is marked as a known bug any more.

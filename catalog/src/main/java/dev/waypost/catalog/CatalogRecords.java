@@ -33,7 +33,7 @@ public final class CatalogRecords {
   static final byte COMMIT = 6;
   static final byte CLOCK = 7;
   static final byte SIGNED = 8;
- static final byte ACCURACY = 9;
+  static final byte ACCURACY = 9;
   static final int UNCONDITIONAL = -1;
   private static final int SIGNED_HEADER_BYTES = 1 + Integer.BYTES;
 
@@ -102,7 +102,12 @@ public final class CatalogRecords {
 
   /// Sets an operator's default accuracy. Release 0.3.0 cannot read it.
   public static byte[] accuracy(long timeMillis, String operator, int accuracyDm) {
-    return new ByteWriter().u8(ACCURACY).i64(timeMillis).varint(accuracyDm).text(operator).toByteArray();
+    return new ByteWriter()
+        .u8(ACCURACY)
+        .i64(timeMillis)
+        .varint(accuracyDm)
+        .text(operator)
+        .toByteArray();
   }
 
   /// Makes an operator strict or not, and leaves its default accuracy as it is.

@@ -57,7 +57,7 @@ final class RecordApplier {
           case CatalogRecords.VERBATIM_COMMIT -> commit(address, record, EditRules.VERBATIM);
           case CatalogRecords.SETTINGS -> configure(reader(record, 1, record.byteSize() - 1));
           case CatalogRecords.ACCURACY -> setAccuracy(reader(record, 1, record.byteSize() - 1));
- case CatalogRecords.CLOCK -> setClock(reader(record, 1, Long.BYTES).i64());
+          case CatalogRecords.CLOCK -> setClock(reader(record, 1, Long.BYTES).i64());
           default -> pass(Status.NO_EDIT, 0);
         });
   }

@@ -47,8 +47,8 @@ class IndexFileTest {
 
   /// With 200 ids nearly all revisions are history, and the index is mapped from its file.
   @ParameterizedTest
-@ValueSource(ints = {200, 1_000_000})
-void anIndexFromItsCheckpointAnswersAsOneFromTheJournal(int ids) throws Exception {
+  @ValueSource(ints = {200, 1_000_000})
+  void anIndexFromItsCheckpointAnswersAsOneFromTheJournal(int ids) throws Exception {
     List<String> answers;
     try (ZoneStore store = ZoneStore.open(folder)) {
       store.append(CatalogRecords.settings(0, new OperatorSettings("o0", true)));

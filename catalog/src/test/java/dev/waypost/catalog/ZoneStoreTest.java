@@ -316,7 +316,7 @@ class ZoneStoreTest extends OpenStore {
 
   @Test
   void laterFormatsAreRefused() throws IOException {
-    assertThatThrownBy(() -> store.append(new byte[] {9})).hasMessageContaining("newer node");
+    assertThatThrownBy(() -> store.append(new byte[] {99})).hasMessageContaining("newer node");
     assertThat(store.version()).isZero();
     overwrite(0, "WPZJ0002".getBytes(US_ASCII));
     assertThatThrownBy(() -> ZoneStore.open(folder)).hasMessageContaining("WPZJ0002");

@@ -11,7 +11,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "operators", description = "Create and list operators, with the admin key, and change them.")
+@Command(
+    name = "operators",
+    description = "Create and list operators, with the admin key, and change them.")
 final class OperatorsCommand {
   @Command(description = "Create an operator and print its key, which is shown only this once.")
   void create(
@@ -39,10 +41,16 @@ final class OperatorsCommand {
               description = "The accuracy of positions that state none, or 0 to take that back.")
           double meters,
       @Mixin ClusterOptions cluster) {
-    String body = JsonNodeFactory.instance.objectNode().put("default_accuracy_m", meters).toString();
+    String body =
+        JsonNodeFactory.instance.objectNode().put("default_accuracy_m", meters).toString();
     String path = "/v1/operators/" + HttpApi.escape(name);
     try (var client = cluster.connect()) {
-      System.out.println(client.http().send("PATCH", path, "application/json", body.getBytes(UTF_8)).body().strip());
+      System.out.println(
+          client
+              .http()
+              .send("PATCH", path, "application/json", body.getBytes(UTF_8))
+              .body()
+              .strip());
     }
   }
 

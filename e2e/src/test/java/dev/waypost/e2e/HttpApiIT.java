@@ -66,7 +66,8 @@ class HttpApiIT {
   @Test
   void anOperatorSetsOnlyItsOwnDefaultAccuracy() throws IOException {
     HttpApi http = operator("vague").http();
-    for (String body : List.of("{}", "{\"default_accuracy_m\": -1}", "{\"default_accuracy_m\": 501}")) {
+    for (String body :
+        List.of("{}", "{\"default_accuracy_m\": -1}", "{\"default_accuracy_m\": 501}")) {
       assertRefused(400, () -> send(http, "PATCH", "/v1/operators/vague", body));
     }
     String thirty = "{\"default_accuracy_m\": 30}";

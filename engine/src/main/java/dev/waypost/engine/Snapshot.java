@@ -79,7 +79,7 @@ public final class Snapshot implements ShardEngine.Saved {
       }
       int suspects = rows.suspects.count(index);
       if (suspects > 0) {
-        extras.bytes.u8(suspects);
+        extras.bytes.varint(suspects);
       }
       for (int i = 0; i < suspects; i++) {
         rows.suspects.read(index, i, suspect).writeAfter(previous, extras.bytes);
@@ -253,7 +253,9 @@ public final class Snapshot implements ShardEngine.Saved {
         rows.episodes.readFrom(index, bytes, episodes);
         rows.extras[index] = device.has(Device.EXTRAS) ? Extras.readFrom(extras) : null;
         rows.suspects.drop(index);
-        for (int left = device.has(Device.SUSPECTS) ? extras.bytes().u8() : 0; left > 0; left--) {
+        for (int left = device.has(Device.SUSPECTS) ? extras.bytes().count() : 0;
+            left > 0;
+            left--) {
           suspect = Fix.readAfter(suspect, extras.bytes());
           device.addSuspect(suspect);
         }

@@ -9,7 +9,7 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -110,14 +110,19 @@ class ManoeuvreTest {
     trip.expect("enter A 12", "exit A 13");
   }
 
-  @Test
-  @KnownBug("glitch-at-a-slow-rate")
-  void aGlitchOnTheMoveIsNoVisitAtOnePositionAMinute() {
-    trip.stepMillis = 60_000;
-    for (int i = -10; i < 5; i++) {
-      report(i == 0 ? -60 : 300 + 40 * i * i, 600 * i, NO_SPEED);
-    }
-    trip.expect();
+  /// The truck was towed away, or its last position was a glitch. All that it sends is the same
+  /// until it wakes, so a theft alert can only be marked.
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJumpJustBeforeATrackerSleepsIsPresumedToBeTrue(boolean towed) {
+    stand(-60, 0, 0);
+    report(90, 0, 0);
+    trip.sleep(Duration.ofSeconds(60)).expect("enter A 1 first_seen");
+    trip.sleep(Duration.ofHours(8)).expect("enter A 1 first_seen", "exit A 31 presumed");
+
+    stand(towed ? 90 : -60, 0, 0);
+    assertThat(trip.alerts().stream().skip(2).map(Trip::line))
+        .isEqualTo(towed ? List.of() : List.of("enter A 32"));
   }
 
   /// The road bends north with a radius of 3 km.

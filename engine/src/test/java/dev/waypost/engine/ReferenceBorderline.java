@@ -162,8 +162,12 @@ final class ReferenceBorderline {
   }
 
   void noteLeft(Pair pair, Heard heard, long lastInsideMillis, Estimate place) {
+    boolean drove =
+        place.arriving
+            || (place.settling
+                && depths.widthMeters(pair.handle()) > Math.max(12, 2 * place.sigmaMeters));
     int worst = device.usualIntervalMillis <= 2_000 ? 32 : 16;
-    if (place.leastSigmaMeters <= worst && place.arriving && !hasOwnMargin(pair)) {
+    if (place.leastSigmaMeters <= worst && drove && !hasOwnMargin(pair) && !isLeaving(pair)) {
       tentatives.add(new Leaving(pair, heard, lastInsideMillis, place));
     }
   }
@@ -192,7 +196,7 @@ final class ReferenceBorderline {
       case Entering it -> it.pair.stay == null && it.pair.number == it.number;
       case Leaving it ->
           it.pair.stay != null
-              && !it.pair.holds(it.pair.number, device.place)
+              && (!it.pair.holds(it.pair.number, device.place) || isBarelyInside(it.pair))
               && it.pair.stay.index() < it.since.arrival().index();
       case Stop _ -> true;
     };
@@ -219,6 +223,13 @@ final class ReferenceBorderline {
     Estimate exact = new Estimate();
     exact.setExact(heard.position().latE7(), heard.position().lonE7());
     return exact;
+  }
+
+  private boolean isBarelyInside(Pair pair) {
+    float meters = Math.min(device.place.noise() / 2, 10);
+    Estimate place = new Estimate();
+    place.setExact(device.place.latE7(), device.place.lonE7());
+    return depth(pair, place) <= meters && depths.widthMeters(pair.handle()) / 4 >= meters;
   }
 
   private Moment backTo(Heard since, Moment now) {
@@ -271,7 +282,7 @@ final class ReferenceBorderline {
     double error = sigma / Math.sqrt(1 + place.stoodMillis / 150_000.0);
     double needed =
         parked && (next == null || next.leastSigmaMeters <= 9)
-            ? Math.max(6, (next == null ? 2 : 2.5) * error)
+            ? Math.max(6, (next == null ? 2 : 2.75) * error)
             : Math.max(15, next == null ? 2.9 * sigma : place.noiseMeters);
     boolean withoutLinger =
         next != null
@@ -287,9 +298,10 @@ final class ReferenceBorderline {
     replace(it, new Leaving(it.pair, it.since, it.lastInsideMillis, place));
     return next == null
         || (parked
-            && outside <= 2
-            && (hasOwnMargin(it.pair) || depth(it.pair, exact(now.at())) >= -2))
-        || now.millis() - it.since.timeMillis() >= 1_200_000;
+            && (now.millis() - it.since.timeMillis() >= 1_200_000
+                ? outside < 4
+                : outside <= Math.min(2, 7 - 2.5 * error)
+                    && (hasOwnMargin(it.pair) || depth(it.pair, exact(now.at())) >= -2)));
   }
 
   private boolean review(Stop it, Moment now, Estimate next) {

@@ -105,7 +105,7 @@ class SimulationTest {
   @Test
   @KnownBug("model-differs-on-late-visits")
   void soIsOneThatFollowsAnExitWhichIsDatedToBeforeTheOutage() {
-    forEach(LongStream.of(300_191), SimulationTest::compareWithModel);
+    forEach(LongStream.of(300_753), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -93,7 +93,7 @@ class VisitTest {
       Place noisy = new Place(IN.lon(), IN.lat() + random.nextDouble(-1e-5, 1e-5));
       docking.stay(noisy.east(random.nextDouble(-0.5, 0.5)), 1);
     }
-    docking.stay(FAR, 6);
+    docking.stay(IN.east(1_500), 6);
     assertThat(docking.alerts()).extracting(Alert::zone).containsExactly("dock6.0", "dock6.0");
   }
 
@@ -154,7 +154,7 @@ class VisitTest {
   void anImpossibleJumpIsBelievedOnceItCouldHaveBeenMade() {
     Place away = IN.east(30_000);
     trip.stay(IN, 6).stay(away, 15).stay(IN, 6).stay(away, 19).expect("enter A 1 first_seen");
-    assertThat(trip.stay(away, 6).alerts().getLast().seq()).isBetween(47L, 48L);
+    trip.stay(away, 6).expect("enter A 1 first_seen", "exit A 28");
   }
 
   private static Trip amongBays() {
@@ -187,7 +187,7 @@ class VisitTest {
 
   @Test
   void aShorterStopAmongBaysIsEnteredAsTheTruckLeavesOrSleeps() {
-    wander(amongBays(), 30).stay(FAR, 6).expect("enter bay0 9", "exit bay0 39");
+    wander(amongBays(), 30).stay(IN.east(1_500), 6).expect("enter bay0 9", "exit bay0 39");
     wander(amongBays(), 30).seconds(65).expect("enter bay0 9 presumed");
   }
 

@@ -27,6 +27,7 @@ final class TrackState {
     believed.unobservedDs = from.believedUnobservedDs();
     to.setBelieved(believed, from.placeLatE7(), from.placeLonE7(), from.marginMeters());
     System.arraycopy(from.row(), from.filterAt(), to.row(), to.filterAt(), TrackFilter.LONGS);
+    dev.waypost.engine.track.TrackFilter.adopt(to.row(), to.filterAt());
     to.set(Device.PLACED, from.has(PLACED));
     to.set(Device.MOVING, from.has(MOVING));
     to.set(Device.QUIET, from.has(QUIET));

@@ -310,7 +310,7 @@ public final class Transitions {
   }
 
   /// Whether the device has driven out of a zone, and its exit is yet to be made sure of.
-  private boolean isLeaving(Device device, int zone) {
+  public boolean isLeaving(Device device, int zone) {
     Tentatives all = world.rows.tentatives;
     for (int node = all.first(device.index()); node != Tentatives.NONE; node = all.next(node)) {
       if (all.kind(node) == Tentatives.Kind.EXIT && revisions.zone(all.revision(node)) == zone) {

@@ -29,17 +29,27 @@ public final class Borderline {
   private static final long STOP_MILLIS = 25 * Limits.SECOND;
 
   /// A device that has driven out has left once its average place is this many errors outside.
-  private static final float LEFT_ERRORS = 2.5f;
+  private static final float LEFT_ERRORS = 2.75f;
 
   /// A device that has gone quiet will give no better average.
   private static final float PRESUMED_LEFT_ERRORS = 2;
 
   private static final float LEAST_LEFT_METERS = 6;
 
-  /// It is parked on the edge if both its average and its position are no further out than this.
+  /// It is parked on the edge if both its average and its position are no further out than this,
+  /// and the average is so many errors short of being well outside.
   private static final float ON_EDGE_METERS = 2;
 
-  private static final long LONGEST_LEAVING_MILLIS = 20 * Limits.MINUTE;
+  private static final float ON_EDGE_ERRORS = 2.5f;
+  private static final float WELL_OUTSIDE_METERS = 7;
+
+  /// Or if, after this long, its average is still no further out than this.
+  private static final long LONG_LEAVING_MILLIS = 20 * Limits.MINUTE;
+
+  private static final float LONG_ON_EDGE_METERS = 4;
+
+  /// Noise takes a device that has left back inside, by up to half its margin or this much.
+  private static final float DEEPEST_STRAY_METERS = 10;
 
   /// A shorter stop within the margin is a pause.
   private static final int PARKED_MILLIS = 60_000;
@@ -69,6 +79,7 @@ public final class Borderline {
   private final Bays bays;
   private final Fix since = new Fix();
   private final Estimate last = new Estimate();
+  private final Estimate placed = new Estimate();
   private final ZoneView lastView = new ZoneView();
 
   Borderline(World world, Transitions transitions, Bays bays) {
@@ -152,12 +163,16 @@ public final class Borderline {
   static boolean mayLeave(Device device, Estimate place) {
     boolean brisk =
         TrackFilter.usualIntervalMillis(device.row(), device.filterAt()) <= BRISK_MILLIS;
-    return place.leastSigmaMeters <= (brisk ? 2 : 1) * GOOD_SIGMA_METERS && place.arriving;
+    return place.leastSigmaMeters <= (brisk ? 2 : 1) * GOOD_SIGMA_METERS
+        && (place.arriving || place.settling);
   }
 
-  /// Notes that a position has taken the device out of a zone's shape and into its margin.
+  /// Notes that a position has taken the device out of a zone's shape and into its margin. Drift
+  /// alone takes an average that is settling out of a narrow zone.
   void noteLeft(Device device, int revision, Fix fix, Estimate place) {
-    if (Double.isNaN(revisions.exitMarginMeters(revision))) {
+    if (Double.isNaN(revisions.exitMarginMeters(revision))
+        && !transitions.isLeaving(device, revisions.zone(revision))
+        && (place.arriving || !Bays.isNarrow(depths.widthMeters(revision), place))) {
       int node = tentatives.add(device, Kind.EXIT, revision, fix);
       tentatives.setLastInsideMillis(node, device.believedTimeMillis());
       keepForSilence(node, place);
@@ -254,14 +269,20 @@ public final class Borderline {
         exit(device, node, decidedSeq, flags);
         return true;
       }
-      last.setExact(fix.latE7, fix.lonE7);
-      if (parked
-          && meters <= ON_EDGE_METERS
-          && metersOutside(device, node, last, leftMeters) <= ON_EDGE_METERS) {
-        return true;
-      }
+      return parked && isOnEdge(device, node, fix, place, meters);
     }
-    return fix.timeMillis - tentatives.since(node, since).timeMillis >= LONGEST_LEAVING_MILLIS;
+    return false;
+  }
+
+  /// Whether a parked device whose average is so far outside has not left after all.
+  private boolean isOnEdge(Device device, int node, Fix fix, Estimate place, double meters) {
+    if (fix.timeMillis - tentatives.since(node, since).timeMillis >= LONG_LEAVING_MILLIS) {
+      return meters < LONG_ON_EDGE_METERS;
+    }
+    last.setExact(fix.latE7, fix.lonE7);
+    return meters
+            <= Math.min(ON_EDGE_METERS, WELL_OUTSIDE_METERS - ON_EDGE_ERRORS * place.errorMeters())
+        && metersOutside(device, node, last, LEAST_LEFT_METERS) <= ON_EDGE_METERS;
   }
 
   /// Whether a place is beyond the margin, and a linger fell due since the device drove out. Dated
@@ -311,13 +332,13 @@ public final class Borderline {
   }
 
   /// Forgets what the position just judged has overtaken.
-  void prune(Device device) {
+  void prune(Device device, Estimate place) {
     int node = first(device);
     while (node != Tentatives.NONE) {
       boolean over =
           tentatives.kind(node) == Kind.EXIT
               && (device.has(Device.PINS) || !isStillInMargin(device, node))
-              && !stands(device, node);
+              && !stands(device, node, place);
       node = over ? tentatives.remove(device, node) : tentatives.next(node);
     }
   }
@@ -337,6 +358,12 @@ public final class Borderline {
 
   /// Whether the pair is still as it was when it became tentative, at the device's last place.
   private boolean stands(Device device, int node) {
+    placed.setExact(device.placeLatE7(), device.placeLonE7());
+    placed.noiseMeters = device.marginMeters();
+    return stands(device, node, placed);
+  }
+
+  private boolean stands(Device device, int node, Estimate place) {
     if (device.operator().strict) {
       return false;
     }
@@ -353,8 +380,15 @@ public final class Borderline {
     }
     tentatives.since(node, since);
     return tentatives.kind(node) == Kind.EXIT
-        && isInMargin(open, open.revision(pair))
+        && (isInMargin(open, open.revision(pair)) || isBarelyInside(open.revision(pair), place))
         && Mark.compare(open.openingEpoch(pair), open.openingSeq(pair), since.epoch, since.seq) < 0;
+  }
+
+  /// A narrow zone has no deeper inside, so no place in it is barely so.
+  private boolean isBarelyInside(int revision, Estimate place) {
+    float meters = Math.min(place.noiseMeters / 2, DEEPEST_STRAY_METERS);
+    return !depths.isDeeperThan(revision, place, meters)
+        && depths.widthMeters(revision) / 4 >= meters;
   }
 
   public static boolean isInMargin(Episodes open, int revision) {

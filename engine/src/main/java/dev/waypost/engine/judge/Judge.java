@@ -102,7 +102,7 @@ public final class Judge {
       move(device, fix, place, staysClear(device, place), wasTentative);
     }
     if (device.has(Device.TENTATIVE)) {
-      borderline.prune(device);
+      borderline.prune(device, place);
     }
     if ((place.looksAround || hasLeft) && !operator.strict) {
       docks.enterNearest(device, fix, place, view);

@@ -6,6 +6,7 @@ import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.track.Leaps;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.TrackFilter.Verdict;
 import dev.waypost.engine.track.Window;
@@ -31,16 +32,23 @@ public final class Tracker {
   /// 1.7 m of latitude, and less of longitude.
   private static final int STEP_E7 = 150;
 
+  /// After a leap, about one position a second is held, and no more than a quarter of an hour
+  /// gives.
+  private static final long LEAP_STEP_MILLIS = 900;
+
+  private static final int MOST_SUSPECTS = 1_024;
+  private static final int NO_LEAP = -1;
+
   private final World world;
   private final Judge judge;
   private final TrackFilter filter = new TrackFilter();
   private final Window window = new Window();
   private final Place place = new Place();
-  private final Fix lone = new Fix();
+  private final Leaps leaps = new Leaps();
+  private final Fix newest = new Fix();
 
   /// The suspects of the device under review.
-  private final Fix[] suspects =
-      Stream.generate(Fix::new).limit(Window.CAPACITY).toArray(Fix[]::new);
+  private Fix[] suspects = Stream.generate(Fix::new).limit(Window.CAPACITY).toArray(Fix[]::new);
 
   public Tracker(World world, Judge judge) {
     this.world = world;
@@ -89,7 +97,7 @@ public final class Tracker {
             fix.timeMillis,
             fix.latE7,
             fix.lonE7,
-            fix.accuracyDm,
+            accuracyDm(device, fix),
             fix.speedDmps,
             into);
     if (verdict != Verdict.STALE) {
@@ -110,24 +118,92 @@ public final class Tracker {
       world.count(Counter.UNUSABLE);
       return;
     }
-    int count = loadSuspects(device);
+    int count = loadSuspects(device, Window.CAPACITY);
+    boolean strict = device.operator().strict;
+    int leap = findLeap(device, count);
+    if (leap != NO_LEAP) {
+      followLeap(device, leap, fix);
+      return;
+    }
+    if (count >= Window.CAPACITY) {
+      // They follow a leap that is no longer one, as under a new clock.
+      review(device, loadSuspects(device), strict, 0);
+      offer(device, fix);
+      return;
+    }
     fix.timeMillis = Math.max(fix.timeMillis, suspects[count - 1].timeMillis);
     UnseenSilence.amidDoubt(
         world, device, fix, suspects[count - 1].timeMillis, usualMillis(device));
     suspects[count].set(fix);
-    addToWindow(fix);
+    addToWindow(device, fix);
     Verdict verdict =
-        device.operator().strict
+        strict
             ? Verdict.WAIT
             : note(
                 filter.screenNewest(device.row(), device.filterAt(), window), device, fix, place);
     if (verdict != Verdict.STALE) {
       device.heard(fix.arrivedAt);
     }
-    if (verdict == Verdict.WAIT) {
-      review(device, count + 1, device.operator().strict, 0);
+    if (verdict == Verdict.WAIT && doubtMillis(device, count) > 0) {
+      hold(device, fix);
+    } else if (verdict == Verdict.WAIT) {
+      review(device, count + 1, strict, 0);
       world.count(Counter.SUSPECTED, device.has(Device.SUSPECTS) ? 1 : 0);
     }
+  }
+
+  /// The first of the [#suspects] in the window that is one of the [Leaps], or [#NO_LEAP].
+  private int findLeap(Device device, int count) {
+    for (int i = 0; i < count; i++) {
+      if (doubtMillis(device, i) > 0) {
+        return i;
+      }
+    }
+    return NO_LEAP;
+  }
+
+  private long doubtMillis(Device device, int index) {
+    boolean dated = suspects[index].ownTime && suspects[index].trusted;
+    return device.operator().strict
+        ? 0
+        : leaps.doubtMillis(device.row(), device.filterAt(), window, index, dated);
+  }
+
+  /// Takes a position that comes while a leap is doubted, and forgets or believes the leap if it
+  /// can.
+  private void followLeap(Device device, int leap, Fix fix) {
+    long doubtedUntil = suspects[leap].timeMillis + doubtMillis(device, leap);
+    int count = device.suspectCount();
+    device.suspect(count - 1, newest);
+    fix.timeMillis = Math.max(fix.timeMillis, newest.timeMillis);
+    long stepMillis = fix.timeMillis - newest.timeMillis;
+    device.heard(fix.arrivedAt);
+    window.clear();
+    addToWindow(device, newest);
+    addToWindow(device, fix);
+    if (leaps.isBack(device.row(), device.filterAt(), window)) {
+      device.dropSuspects();
+      for (int i = 0; i < leap; i++) {
+        device.addSuspect(suspects[i]);
+      }
+      world.count(Counter.GLITCHES, count - leap);
+      TrackFilter.noteUnbroken(device.row(), device.filterAt());
+      offer(device, fix);
+    } else if (fix.timeMillis >= doubtedUntil || count >= MOST_SUSPECTS) {
+      hold(device, fix);
+      review(device, loadSuspects(device), false, 0);
+    } else if (stepMillis == 0 || stepMillis >= LEAP_STEP_MILLIS) {
+      hold(device, fix);
+    } else {
+      world.count(Counter.GLITCHES);
+    }
+  }
+
+  /// Adds to the suspects without a ruling.
+  private void hold(Device device, Fix fix) {
+    device.addSuspect(fix);
+    device.set(Device.QUIET, false);
+    world.count(Counter.SUSPECTED);
   }
 
   /// Whether the step to a new place shows motion: 3 m/s if it is brief, and 1 m/s if it is long.
@@ -177,11 +253,11 @@ public final class Tracker {
   }
 
   /// The same, if that would raise an alert. An outage is then the likelier story after one jump
-  /// from a standstill or at the start of a stop among bays, and an impossible jump takes its time.
+  /// from a standstill or at the start of a stop among bays, and a leap takes its time.
   public long deadlineForAlert(Device device) {
 
     boolean alone = device.has(Device.SUSPECTS) && device.suspectCount() == 1;
-    long millis = alone ? millisUntilPossible(device, device.suspect(0, lone)) : 0;
+    long millis = doubtLeftMillis(device);
     if ((alone && TrackFilter.isStanding(device.row(), device.filterAt())) || isAtBays(device)) {
       millis =
           Math.max(millis, patienceMillis(device, Limits.OUTAGE_WAIT_MILLIS + usualMillis(device)));
@@ -199,9 +275,14 @@ public final class Tracker {
         && world.rows.tentatives.find(device.index(), Tentatives.Kind.BAY) != Tentatives.NONE;
   }
 
-  private long millisUntilPossible(Device device, Fix fix) {
-    return filter.millisUntilPossible(
-        device.row(), device.filterAt(), fix.timeMillis, fix.latE7, fix.lonE7);
+  /// How long after its newest suspect a device's leap is still doubted, if it has made one.
+  private long doubtLeftMillis(Device device) {
+    int leap = findLeap(device, loadSuspects(device, Window.CAPACITY));
+    return leap == NO_LEAP
+        ? 0
+        : suspects[leap].timeMillis
+            + doubtMillis(device, leap)
+            - device.suspect(device.suspectCount() - 1, newest).timeMillis;
   }
 
   /// Rules on the suspects of a device that has gone quiet, and then on its [Tentatives].
@@ -232,19 +313,34 @@ public final class Tracker {
   }
 
   private int loadSuspects(Device device) {
-    int count = device.suspectCount();
+    return loadSuspects(device, Integer.MAX_VALUE);
+  }
+
+  /// Reads up to `most` into [#suspects], and those that fit into the window. Returns how many.
+  private int loadSuspects(Device device, int most) {
+    int count = Math.min(device.suspectCount(), most);
+    if (count > suspects.length) {
+      suspects = Stream.generate(Fix::new).limit(count).toArray(Fix[]::new);
+    }
     window.clear();
     for (int i = 0; i < count; i++) {
-      addToWindow(device.suspect(i, suspects[i]));
+      device.suspect(i, suspects[i]);
+      if (i < Window.CAPACITY) {
+        addToWindow(device, suspects[i]);
+      }
     }
     return count;
   }
 
-  private void addToWindow(Fix fix) {
-    window.add(fix.timeMillis, fix.latE7, fix.lonE7, fix.accuracyDm, fix.speedDmps);
+  private void addToWindow(Device device, Fix fix) {
+    window.add(fix.timeMillis, fix.latE7, fix.lonE7, accuracyDm(device, fix), fix.speedDmps);
   }
 
-  /// Rules on as many of the `count` [#suspects] in the window as it can, and keeps the rest.
+  private static int accuracyDm(Device device, Fix fix) {
+    return fix.accuracyDm > 0 ? fix.accuracyDm : device.operator().defaultAccuracyDm;
+  }
+
+  /// Rules on as many of the `count` [#suspects] as it can, and keeps the rest.
   private void review(Device device, int count, boolean last, int flags) {
     long newestSeq = suspects[count - 1].seq;
     device.dropSuspects();
@@ -258,6 +354,9 @@ public final class Tracker {
         return;
       }
       window.removeFirst();
+      if (first + Window.CAPACITY < count) {
+        addToWindow(device, suspects[first + Window.CAPACITY]);
+      }
       if (note(verdict, device, suspects[first], place) == Verdict.BELIEVE) {
         judge.believe(device, suspects[first], place, newestSeq, flags);
       }

@@ -1,9 +1,13 @@
 package dev.waypost.engine.sequence;
 
 import dev.waypost.engine.track.Window;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /// For each device that has one, its possible glitch and the positions after it, oldest first.
 ///
@@ -17,6 +21,9 @@ public final class Suspects {
   private long[] words = new long[PLACE_WORDS];
   private int places;
 
+  /// By device, those after a leap for which its place has no room.
+  private final Int2ObjectMap<List<Fix>> overflows = new Int2ObjectOpenHashMap<>();
+
   /// By device: its place, then how many it has. Zero for none.
   private int[] held = new int[0];
 
@@ -25,25 +32,48 @@ public final class Suspects {
   }
 
   public int count(int device) {
+    int count = countInPlace(device);
+    return count < Window.CAPACITY ? count : count + overflow(device);
+  }
+
+  /// How many of them take memory beyond the device's place.
+  public int overflow(int device) {
+    return countInPlace(device) < Window.CAPACITY
+        ? 0
+        : overflows.getOrDefault(device, List.of()).size();
+  }
+
+  private int countInPlace(int device) {
     return held[device] & ((1 << COUNT_BITS) - 1);
   }
 
   /// Fills in and returns `into`.
   public Fix read(int device, int index, Fix into) {
-    into.load(words, offset(device, index));
+    if (index < Window.CAPACITY) {
+      into.load(words, offset(device, index));
+    } else {
+      into.set(overflows.get(device).get(index - Window.CAPACITY));
+    }
     return into;
   }
 
   public void add(int device, Fix fix) {
+    if (countInPlace(device) == Window.CAPACITY) {
+      overflows.computeIfAbsent(device, _ -> new ArrayList<>()).add(fix.copy());
+      return;
+    }
     if (held[device] == 0) {
       held[device] = (freePlaces.isEmpty() ? places++ : freePlaces.popInt()) << COUNT_BITS;
       words = LongArrays.grow(words, places * PLACE_WORDS);
     }
-    fix.store(words, offset(device, count(device)));
+    fix.store(words, offset(device, countInPlace(device)));
     held[device]++;
   }
 
   public void drop(int device) {
+    if (countInPlace(device) == Window.CAPACITY) {
+      overflows.remove(device);
+    }
     if (held[device] != 0) {
       freePlaces.add(held[device] >>> COUNT_BITS);
       held[device] = 0;
@@ -58,7 +88,7 @@ public final class Suspects {
     }
     for (int i = 0; i < count; i++) {
       int first = offset(devices[i], 0);
-      int last = first + Math.max(1, count(devices[i])) * Fix.WORDS - 1;
+      int last = first + Math.max(1, countInPlace(devices[i])) * Fix.WORDS - 1;
       sum += words[first] + words[last];
       sum += words[Math.min(first + 8, last)] + words[Math.min(first + 16, last)];
     }

@@ -457,12 +457,21 @@ public final class Device extends DeviceRow {
 
   public void addSuspect(Fix fix) {
     set(SUSPECTS, true);
+    countOverflow(-1);
     rows.suspects.add(index, fix);
+    countOverflow(1);
   }
 
   public void dropSuspects() {
     set(SUSPECTS | QUIET, false);
+    countOverflow(-1);
     rows.suspects.drop(index);
+  }
+
+  private void countOverflow(int sign) {
+    if (rows.suspects.overflow(index) > 0 && !world.aside) {
+      operator().tally.countOverflow(this, sign);
+    }
   }
 
   /// See [Pins]. They are good until another device's are asked for.

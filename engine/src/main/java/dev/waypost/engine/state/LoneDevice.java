@@ -20,7 +20,7 @@ public final class LoneDevice {
     if (device.has(Device.EXTRAS)) {
       requireNonNull(device.rows.extras[device.index()]).writeTo(out);
     }
-    out.bytes.u8(device.suspectCount());
+    out.bytes.varint(device.suspectCount());
     for (int i = 0; i < device.suspectCount(); i++) {
       device.suspect(i, new Fix()).writeTo(out.bytes);
     }
@@ -36,7 +36,7 @@ public final class LoneDevice {
     if (device.has(Device.EXTRAS)) {
       device.rows.extras[device.index()] = Extras.readFrom(in);
     }
-    for (int left = in.bytes().u8(); left > 0; left--) {
+    for (int left = in.bytes().count(); left > 0; left--) {
       device.addSuspect(Fix.readFrom(in.bytes()));
     }
     if (device.has(Device.TENTATIVE)) {

@@ -19,8 +19,8 @@ public final class Operator {
   public final OperatorZones zones;
   public boolean strict;
 
- /// For positions that state no accuracy, or 0.
- public int defaultAccuracyDm;
+  /// For positions that state no accuracy, or 0.
+  public int defaultAccuracyDm;
 
   /// How long the operator's waits have stood still while others' ran.
   public long pausedMillis;

@@ -11,6 +11,7 @@ public final class Tally {
   private static final int PAIRS_IN_CELL = 3;
 
   private static final int PAIR_BYTES = 48;
+  private static final int FIX_BYTES = 112;
 
   public long devices;
   public long openPairs;
@@ -26,6 +27,14 @@ public final class Tally {
   public void countDevice(Device device, int sign) {
     devices += sign;
     keyBytes += device.has(Device.LONG_KEY) ? sign * (device.key().length + 24L) : 0;
+    countOverflow(device, sign);
+  }
+
+  /// The same for the positions that it holds after a leap.
+  void countOverflow(Device device, int sign) {
+    long positions = (long) sign * device.rows.suspects.overflow(device.index());
+    heldPositions += positions;
+    extraBytes += positions * FIX_BYTES;
   }
 
   /// Brings the totals up to date with a device's extras.

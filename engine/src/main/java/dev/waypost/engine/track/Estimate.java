@@ -44,6 +44,9 @@ public class Estimate {
   /// Whether the device is moving or creeping, or has only just stopped.
   public boolean arriving;
 
+  /// Whether its average has so few positions that it may still be catching up with the device.
+  public boolean settling;
+
   /// Whether the track is long enough to judge a position by. Made-up trips are taken as they are.
   public boolean established;
 
@@ -64,6 +67,7 @@ public class Estimate {
     leastSigmaMeters = 0;
     noiseMeters = 0;
     arriving = false;
+    settling = false;
     wayUnknown = false;
     mayDetour = false;
     stoodMillis = 0;

@@ -20,8 +20,11 @@ final class Glitches {
   /// One position a minute, with some slack for an uneven timer.
   private static final int SLOWEST_MILLIS = 66_000;
 
-  /// At a slower rate, more true positions on the move would be dropped than glitches.
+  /// At a slower rate, more true positions on the move would be dropped than glitches, unless the
+  /// step is a spurt: faster than the last by this much.
   private static final int SLOWEST_DRIVING_MILLIS = 40_000;
+
+  private static final float SPURT_MPS = 10;
 
   /// Speeding up and then braking can also end where a steady track would, having strayed by this.
   private static final float SWING_MPS2 = 0.5f;
@@ -43,25 +46,22 @@ final class Glitches {
   private static final float LEVEL_SHARE = 0.8f;
 
   private static final float SQUARE_CORNER_SHARE = 0.5f;
-  private static final float AIRLINER_MPS = 300;
-  private static final float LEAST_IMPOSSIBLE_METERS = 20_000;
-  private static final long LONGEST_DISBELIEF_MILLIS = 900_000;
 
   private final Ahead ahead = new Ahead();
   private final Excursions excursions = new Excursions(ahead);
 
   /// The length of the glitch that starts the window, 0 for none, or [#UNDECIDED]. The window's
   /// first position missed the track by more than `gateMeters`.
-  int review(Track track, Plane plane, Window window, float gateMeters, boolean last) {
-    long elapsedMillis = window.timeMillis[0] - track.timeMillis;
-    if (!mayStart(track, elapsedMillis)) {
+  int review(Track track, Plane plane, Step step, Window window, float gateMeters, boolean last) {
+    long elapsedMillis = step.elapsedMillis;
+    if (!mayStart(track, step)) {
       return 0;
     }
     if (window.size() == 1) {
       return last ? 0 : UNDECIDED;
     }
     boolean steady = isSteady(track, elapsedMillis);
-    boolean driving = isDriving(track, elapsedMillis);
+    boolean driving = isDriving(track, step);
     ahead.project(track, plane, window);
     int longest = longestGlitch(window);
     for (int length = 1; steady && length <= longest && length < ahead.size; length++) {
@@ -81,10 +81,10 @@ final class Glitches {
   }
 
   /// How far a surprise that was held, and is no glitch, juts out if the next position turns back.
-  float jutMeters(Track track, Plane plane, Window window) {
+  float jutMeters(Track track, Plane plane, Step step, Window window) {
     if (window.size() == 1
         || !track.isLive()
-        || !mayStart(track, window.timeMillis[0] - track.timeMillis)
+        || !mayStart(track, step)
         || window.timeMillis[1] - window.timeMillis[0] > SLOWEST_MILLIS) {
       return 0;
     }
@@ -110,7 +110,7 @@ final class Glitches {
         && along < MOST_GAIN * lastSquared
         && square(across) < LINE_GATES_SQUARED * gateSquared * lastSquared
         && step.elapsedMillis <= BRIEF_MILLIS
-        && isDriving(track, step.elapsedMillis)
+        && isDriving(track, step)
         && !stopsBraking(track, step, gateSquared);
   }
 
@@ -156,37 +156,33 @@ final class Glitches {
         : 0;
   }
 
-  /// How much later a step could have been made, or 0 if it is possible now.
-  static long millisUntilPossible(Track track, Step step) {
-    if (step.squared < square(LEAST_IMPOSSIBLE_METERS)
-        || !track.isEstablished()
-        || !track.isTimed()) {
-      return 0;
-    }
-    long flightMillis = (long) (1000 * length(step.east, step.north) / AIRLINER_MPS);
-    return Math.max(0, Math.min(flightMillis, LONGEST_DISBELIEF_MILLIS) - step.elapsedMillis);
-  }
-
-  /// Whether a surprise this long after the last position may be a glitch.
-  static boolean mayStart(Track track, long elapsedMillis) {
-    return isSteady(track, elapsedMillis) || isDriving(track, elapsedMillis);
+  /// Whether a surprising step may be a glitch.
+  static boolean mayStart(Track track, Step step) {
+    return isSteady(track, step.elapsedMillis) || isDriving(track, step);
   }
 
   private static boolean isSteady(Track track, long elapsedMillis) {
     return track.isSteady()
         ? elapsedMillis <= SLOWEST_MILLIS || (track.has(Track.UNBROKEN) && track.standing > 0)
-        : track.isNewlyParked() && elapsedMillis <= MAX_SPAN_MILLIS;
+        : track.isNewlyParked()
+            && elapsedMillis
+                <= Math.clamp(2L * track.intervalMillis, MAX_SPAN_MILLIS, SLOWEST_MILLIS);
   }
 
   /// Whether a noisy receiver has gone on reporting. One that wakes is believed at once.
-  private static boolean isDriving(Track track, long elapsedMillis) {
+  private static boolean isDriving(Track track, Step step) {
+    long elapsedMillis = step.elapsedMillis;
     boolean goesOn =
-        (track.standing > 0 || track.intervalMillis <= SLOWEST_DRIVING_MILLIS)
+        (track.standing > 0 || track.intervalMillis <= SLOWEST_DRIVING_MILLIS || isSpurt(step))
             && (track.has(Track.UNBROKEN)
                 || elapsedMillis <= Math.min(3L * track.intervalMillis, SLOWEST_MILLIS));
     return (track.isLive() || track.isAllButLive())
         && (elapsedMillis <= MAX_SPAN_MILLIS
             || (goesOn && !StaleFixes.looksRounded(track.latE7, track.lonE7)));
+  }
+
+  private static boolean isSpurt(Step step) {
+    return step.squared > square(length(step.lastEast, step.lastNorth) + SPURT_MPS * step.seconds);
   }
 
   /// How many positions a glitch that starts the window may have, counting those still to come.

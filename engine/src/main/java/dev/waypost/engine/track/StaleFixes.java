@@ -140,6 +140,9 @@ final class StaleFixes {
             && track.steady >= STEADY_STEPS
             && track.isLive()
             && track.isTimed());
+    long repeatedSeconds = track.repeatedSeconds + Math.ceilDiv(step.elapsedMillis, 1000);
+    track.repeatedSeconds =
+        step.squared > 0 ? 0 : Math.clamp(repeatedSeconds, 0, Track.LONG_REPEATED);
     if (step.squared > 0) {
       track.set(Track.FINE, step.accuracyDm > 0 && step.accuracyDm <= FINE_DM);
       remember(track, latE7, lonE7);

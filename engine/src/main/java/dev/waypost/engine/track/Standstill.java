@@ -48,10 +48,22 @@ final class Standstill {
   private static final float MOVED_METERS = 15;
 
   /// A step of this many sigmas is no noise, if it also ends so many sigmas of drift from the
-  /// anchor.
+  /// anchor, and no nearer than a held place.
   private static final float STRIDE_SIGMAS = 4.5f;
 
-  private static final float STRIDE_AWAY_SIGMAS = 2.5f;
+  private static final float STRIDE_AWAY_SIGMAS = 3;
+
+  /// A shorter step leaves the average too near for it to matter whether that trails.
+  private static final float ROLL_METERS = 3;
+
+  /// A step that goes on within 18 degrees of the last has this share of its square across it.
+  private static final float ROLL_ACROSS_SHARE = 0.1f;
+
+  /// Noise that is new at each position seldom takes one so many sigmas of a step from the anchor.
+  private static final float WHITE_STEP_SIGMAS = 3;
+
+  /// Moderate drift can pass for white noise, and seldom goes this far.
+  private static final float WHITE_METERS = 16;
 
   /// Dragging an anchor of this age is moving up, as in a queue. A younger one is still arriving.
   static final int ARRIVED_MILLIS = 20_000;
@@ -67,6 +79,9 @@ final class Standstill {
   private static final int KNOWN_SAMPLES = 10;
   private static final int YOUNG_POSITIONS = 3;
   private static final int YOUNG_MILLIS = 180_000;
+
+  /// A trailing average may take this many positions to follow its device across an edge.
+  private static final int SETTLING_POSITIONS = 20;
 
   private static final float WALK_SIGMAS = 3.9f;
   private static final float SHORTEST_LEASH_METERS = 8;
@@ -108,7 +123,7 @@ final class Standstill {
     float awaySquared = square(awayEast, awayNorth);
     if (hasMoved(track, step, awaySquared)) {
       end(track);
-      track.standing = 2;
+      track.standing = 1;
       return true;
     }
     if (step.isUsual(track)) {
@@ -141,7 +156,7 @@ final class Standstill {
     }
   }
 
-  static boolean hasMovedUp(Track track) {
+  private static boolean hasMovedUp(Track track) {
     return track.moveUps == Track.MAX_MOVE_UPS;
   }
 
@@ -150,6 +165,16 @@ final class Standstill {
     return hasMovedUp(track)
         && track.stoodMillis() <= QUEUE_MILLIS
         && Noise.variance(track, step.accuracyDm) <= square(QUEUE_SIGMA_METERS);
+  }
+
+  /// Whether the newest position is a better place than the average: in a queue, at a stop's first
+  /// step, whose start may have been on the way, or where white noise has passed for wide drift.
+  static boolean mayTrail(Track track, Step step, boolean wasStanding) {
+    return isInQueue(track, step)
+        || (!wasStanding && step.squared > square(ROLL_METERS))
+        || (StepNoise.isWhite(track)
+            && square(track.anchorEast, track.anchorNorth)
+                > Math.max(square(WHITE_METERS), square(WHITE_STEP_SIGMAS) * track.stepVariance));
   }
 
   /// For a device that was at its position, and is to be at its average again. One that still
@@ -166,16 +191,24 @@ final class Standstill {
     if (step.squared == 0) {
       return awaySquared > square(HELD_METERS) && !track.has(Track.WANDERS);
     }
-    if (track.samples < KNOWN_SAMPLES && isTooStill(step, awaySquared)) {
+    if (rollsOn(track, step) || (track.samples < KNOWN_SAMPLES && isTooStill(step, awaySquared))) {
       return true;
     }
     float variance = Noise.variance(track, step.accuracyDm);
     boolean strides =
         step.squared > square(STRIDE_SIGMAS) * track.stepVariance
-            && awaySquared > Math.max(square(MOVED_METERS), square(STRIDE_AWAY_SIGMAS) * variance)
+            && awaySquared > Math.max(square(HELD_METERS), square(STRIDE_AWAY_SIGMAS) * variance)
             && track.samples >= KNOWN_SAMPLES;
     return isNoiseKnown(track, step)
         && (strides || awaySquared > square(MOVED_METERS) + square(NEAR_SIGMAS) * variance);
+  }
+
+  /// Whether a device that has hardly begun to stand goes on along its line, and so has not.
+  private static boolean rollsOn(Track track, Step step) {
+    return track.standing <= 2
+        && step.squared > square(ROLL_METERS)
+        && step.east * step.lastEast + step.north * step.lastNorth > 0
+        && step.acrossSquared(step.lastEast, step.lastNorth) < ROLL_ACROSS_SHARE * step.squared;
   }
 
   /// Whether the receiver is too still, now or just before a long step, for noise to have taken it
@@ -194,7 +227,15 @@ final class Standstill {
     return track.samples >= KNOWN_SAMPLES || step.accuracyDm > 0;
   }
 
-  static boolean isYoung(Track track) {
+  static boolean isArriving(Track track) {
+    return isYoung(track) || hasMovedUp(track);
+  }
+
+  static boolean isSettling(Track track) {
+    return track.standing <= SETTLING_POSITIONS;
+  }
+
+  private static boolean isYoung(Track track) {
     return track.standing <= YOUNG_POSITIONS || track.stoodMillis() < YOUNG_MILLIS;
   }
 

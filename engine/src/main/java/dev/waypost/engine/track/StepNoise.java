@@ -55,7 +55,24 @@ final class StepNoise {
   private static final int FEW_SAMPLES = 32;
   private static final int MOST_SAMPLES = 4096;
 
+  /// Each turn back adds up to 16 to a track's whiteness, each step onward takes as much, and every
+  /// step takes the toll. So drift keeps it low, and white noise takes it past the mark within a
+  /// dozen or two.
+  private static final float WHITENESS_GAIN = 32;
+
+  private static final float WHITENESS_TOLL = 4;
+  private static final int WHITENESS_MARK = 48;
+  private static final int MOST_WHITENESS = 127;
+
+  /// [Noise] expects a little white noise of every receiver.
+  private static final float LEAST_WHITE_VARIANCE = 6;
+
   private StepNoise() {}
+
+  /// Whether the steps are mostly noise that is new at each position, and so imply too much drift.
+  static boolean isWhite(Track track) {
+    return track.whiteness >= WHITENESS_MARK && track.stepVariance > LEAST_WHITE_VARIANCE;
+  }
 
   static void learn(Track track, Step step) {
     if (step.squared == 0 && !track.isLive()) {
@@ -77,6 +94,10 @@ final class StepNoise {
     float shorter = Math.min(step.squared, lastSquared);
     boolean slow = longer < step.slowSquared() + CEILING * variance;
     float along = step.east * step.lastEast + step.north * step.lastNorth;
+    if (slow && shorter > 0 && !track.isSparse()) {
+      int gain = Math.round(-WHITENESS_GAIN * along / (longer + shorter) - WHITENESS_TOLL);
+      track.whiteness = Math.min(Math.max(track.whiteness + gain, 0), MOST_WHITENESS);
+    }
     if (longer < QUIET_SHARE * variance && variance > LEAST_QUIET_VARIANCE) {
       shrink(track, step);
     } else if (slow

@@ -1,5 +1,6 @@
 package dev.waypost.engine.track;
 
+import static dev.waypost.engine.track.Floats.square;
 import static dev.waypost.model.Halves.high;
 import static dev.waypost.model.Halves.pair;
 
@@ -11,7 +12,7 @@ import static dev.waypost.model.Halves.pair;
 /// 1  its time (50 bits) | steady positions (3) | left to drop (2) | standing positions (9)
 /// 2  metres east | north from there to the smoothed place
 /// 3  the last step in metres a second, east | north
-/// 4  step variance | drift variance
+/// 4  step variance (24) | whiteness (8) | drift variance (24) | seconds of repeats (8)
 /// 5  a sign (2) | times moved up in a queue (2) | a sign (1) | usual interval in ms (27) |
 ///    hash of where it last stood (13) | signs (6) | noise samples (13)
 /// 6  hashes of its four latest places
@@ -23,6 +24,9 @@ final class Track {
   static final int MAX_STEADY = 7;
   static final int MAX_STANDING = 511;
   static final int MAX_MOVE_UPS = 2;
+
+  /// For [#repeatedSeconds]: so long or longer, or unknown.
+  static final int LONG_REPEATED = 255;
 
   /// A sign: the last new place came with a fine accuracy.
   static final int FINE = 1 << 13;
@@ -55,6 +59,11 @@ final class Track {
   private static final int STOOD_PLACE_SHIFT = 19;
 
   private static final int SAMPLES = FINE - 1;
+  private static final long BESIDE_VARIANCES = 0xff_0000_00ffL;
+
+  /// Nobody types a shorter step.
+  private static final float WANDER_METERS = 8;
+
   private static final int SPARSE_MILLIS = 20_000;
   private static final int LEAST_INTERVAL_MILLIS = 200;
 
@@ -73,6 +82,13 @@ final class Track {
   int intervalMillis;
   int samples;
   int moveUps;
+
+  /// See [StepNoise#isWhite].
+  int whiteness;
+
+  /// How long before [#timeMillis] its place was last a fresh fix.
+  int repeatedSeconds;
+
   int stoodPlace;
   long newerPlaces;
   long olderPlaces;
@@ -112,11 +128,13 @@ final class Track {
   /// Whether its few positions so far wander about one place as a receiver's do. Nobody types such
   /// places.
   boolean isNewlyParked() {
+    float lastSquared = square(stepEastMps, stepNorthMps) * square(intervalMillis / 1000f);
     return !has(TRACKED)
-        && standing > 1
+        && standing > 0
         && hasStepped()
         && isTimed()
-        && (samples > 0 || standing == 2)
+        && (lastSquared < square(WANDER_METERS)
+            || (intervalMillis <= SPARSE_MILLIS && standing > 1 && (samples > 0 || standing == 2)))
         && !StaleFixes.looksRounded(latE7, lonE7);
   }
 
@@ -170,8 +188,10 @@ final class Track {
     anchorNorth = lowFloat(row[at + 2]);
     stepEastMps = highFloat(row[at + 3]);
     stepNorthMps = lowFloat(row[at + 3]);
-    stepVariance = highFloat(row[at + 4]);
-    driftVariance = lowFloat(row[at + 4]);
+    stepVariance = highFloat(row[at + 4] & ~BESIDE_VARIANCES);
+    driftVariance = lowFloat(row[at + 4] & ~BESIDE_VARIANCES);
+    whiteness = high(row[at + 4]) & 0xff;
+    repeatedSeconds = (int) row[at + 4] & 0xff;
     intervalMillis = intervalMillis(row, at);
     samples = (int) row[at + 5] & SAMPLES;
     moveUps = (high(row[at + 5]) & ~RESUMED) >>> MOVE_UPS_SHIFT;
@@ -186,7 +206,9 @@ final class Track {
     row[at + 1] = timeMillis << 14 | (long) steady << 11 | (long) toDrop << 9 | standing;
     row[at + 2] = floats(anchorEast, anchorNorth);
     row[at + 3] = floats(stepEastMps, stepNorthMps);
-    row[at + 4] = floats(stepVariance, driftVariance);
+    row[at + 4] =
+        (floats(stepVariance, driftVariance) & ~BESIDE_VARIANCES)
+            | pair(whiteness, repeatedSeconds);
     row[at + 5] =
         pair(
             moveUps << MOVE_UPS_SHIFT | (signs & HIGH_SIGNS) | intervalMillis,
@@ -221,6 +243,11 @@ final class Track {
 
   static void setTime(long[] row, int at, long timeMillis) {
     row[at + 1] = timeMillis << 14 | (row[at + 1] & ((1 << 14) - 1));
+    row[at + 4] |= LONG_REPEATED;
+  }
+
+  static void clearBesideVariances(long[] row, int at) {
+    row[at + 4] &= ~BESIDE_VARIANCES;
   }
 
   static void setUnbroken(long[] row, int at) {

@@ -32,6 +32,11 @@ public final class TrackFilter {
   private static final float MOVING_GATE_METERS = 18;
   private static final float GATE_SIGMAS = 3.85f;
 
+  /// A quiet receiver's gate is narrower, since so short a step may begin a new average.
+  private static final float QUIET_GATE_METERS = 6;
+
+  private static final float QUIET_GATE_SIGMAS = 5.5f;
+
   /// With a worse error, standing near a zone says nothing.
   private static final float MOST_SIGMA_METERS = 50;
 
@@ -39,9 +44,6 @@ public final class TrackFilter {
   private static final float FASTEST_MPS = 100;
 
   private static final float FAR_METERS = 25;
-
-  /// 11 km at most.
-  private static final int NEAR_E7 = 1_000_000;
 
   private final Track track = new Track();
   private final Plane plane = new Plane();
@@ -66,28 +68,20 @@ public final class TrackFilter {
     if (glitch == 0 && isStale(lat, lon, surprising && step.squared > 0, isNew)) {
       return ignore(row, at, Verdict.STALE);
     }
-    if (glitch == 0 && surprising) {
-      if (Glitches.millisUntilPossible(track, step) == 0) {
-        glitch =
-            Glitches.keepsLine(track, step, gateSquared)
-                ? 0
-                : glitches.review(track, plane, window, root(gateSquared), last);
-      } else if (window.size() > 1) {
-        return ignore(row, at, Verdict.DROP);
-      } else if (!last) {
-        return Verdict.WAIT;
-      }
+    if (glitch == 0 && surprising && !Glitches.keepsLine(track, step, gateSquared)) {
+      glitch = glitches.review(track, plane, step, window, root(gateSquared), last);
     }
     if (glitch != 0) {
       return glitch == Glitches.UNDECIDED ? Verdict.WAIT : drop(row, at, glitch, lat, lon);
     }
-    float jutMeters = surprising ? glitches.jutMeters(track, plane, window) : 0;
+    float jutMeters = surprising ? glitches.jutMeters(track, plane, step, window) : 0;
     believe(row, at, window.timeMillis[0], lat, lon, into);
     into.noiseMeters = Glitches.marginMeters(into.noiseMeters, jutMeters);
     return Verdict.BELIEVE;
   }
 
-  /// The same, but quicker, for a window that would hold only this position, with more expected.
+  /// The same, but quicker, for a window that would hold only this position, with more expected. It
+  /// also waits at what may be one of the [Leaps], which the caller must keep from the other form.
   public Verdict review(
       long[] row,
       int at,
@@ -108,9 +102,8 @@ public final class TrackFilter {
       return ignore(row, at, Verdict.STALE);
     }
     return surprising
-            && ((Glitches.mayStart(track, step.elapsedMillis)
-                    && !Glitches.keepsLine(track, step, gateSquared))
-                || Glitches.millisUntilPossible(track, step) > 0)
+            && ((Glitches.mayStart(track, step) && !Glitches.keepsLine(track, step, gateSquared))
+                || Leaps.mayBeLeap(track, step))
         ? Verdict.WAIT
         : believe(row, at, timeMillis, lat, lon, into);
   }
@@ -122,35 +115,20 @@ public final class TrackFilter {
     int lat = window.latE7[newest];
     int lon = window.lonE7[newest];
     boolean repeats = lat == window.latE7[newest - 1] && lon == window.lonE7[newest - 1];
-    if (!repeats && isNear(row, at, lat, lon) && !StaleFixes.isKnown(row, at, lat, lon)) {
+    if (!repeats && !StaleFixes.isKnown(row, at, lat, lon)) {
       return Verdict.WAIT;
     }
-    boolean firstIsPossible =
-        millisUntilPossible(row, at, window.timeMillis[0], window.latE7[0], window.lonE7[0]) == 0;
+
     long timeMillis = window.timeMillis[newest];
     measure(row, at, timeMillis, lat, lon, window.accuracyDm[newest], window.speedDmps[newest]);
     if (repeats) {
-      boolean frozen =
-          firstIsPossible
-              && step.squared > square(FAR_METERS)
-              && StaleFixes.isFrozenOnJump(track, step);
+      boolean frozen = step.squared > square(FAR_METERS) && StaleFixes.isFrozenOnJump(track, step);
       return frozen ? ignore(row, at, Verdict.DROP) : Verdict.WAIT;
     }
     boolean isNew =
         StaleFixes.mayBeChance(track, lat, lon)
             && StaleFixes.isGoneOnFrom(plane, window, newest - 1);
-    if (isStale(lat, lon, true, isNew)) {
-      return ignore(row, at, Verdict.STALE);
-    }
-    return firstIsPossible && Glitches.millisUntilPossible(track, step) > 0
-        ? ignore(row, at, Verdict.DROP)
-        : Verdict.WAIT;
-  }
-
-  /// Whether a place is plainly not an impossible jump from the last.
-  private static boolean isNear(long[] row, int at, int lat, int lon) {
-    return Math.abs((long) lat - Track.latE7(row, at)) + Math.abs((long) lon - Track.lonE7(row, at))
-        < NEAR_E7;
+    return isStale(lat, lon, true, isNew) ? ignore(row, at, Verdict.STALE) : Verdict.WAIT;
   }
 
   /// Whether a surprise seems to be an old fix, which only the next position can tell for sure.
@@ -183,12 +161,6 @@ public final class TrackFilter {
     return verdict;
   }
 
-  /// How long after it was taken a position could first be true, or 0 if it is within reach.
-  public long millisUntilPossible(long[] row, int at, long timeMillis, int lat, int lon) {
-    measure(row, at, timeMillis, lat, lon, 0, 0);
-    return Glitches.millisUntilPossible(track, step);
-  }
-
   /// Unpacks the track, and holds a position against it.
   private void measure(
       long[] row, int at, long timeMillis, int lat, int lon, int accuracyDm, int speedDmps) {
@@ -200,7 +172,9 @@ public final class TrackFilter {
     float noiseSquared = square(GATE_SIGMAS) * t.stepVariance;
     gateSquared =
         wasStanding
-            ? square(STANDING_GATE_METERS) + noiseSquared
+            ? Math.min(
+                square(STANDING_GATE_METERS) + noiseSquared,
+                Math.max(square(QUIET_GATE_METERS), square(QUIET_GATE_SIGMAS) * t.stepVariance))
             : square(MOVING_GATE_METERS) + 2 * noiseSquared;
     surprising =
         (wasStanding ? step.squared : step.bendSquared) > gateSquared
@@ -217,6 +191,7 @@ public final class TrackFilter {
   private Verdict believe(long[] row, int at, long timeMillis, int lat, int lon, Estimate into) {
     Track t = track;
     dragged = false;
+    boolean wasStanding = t.standing > 0;
     boolean leapt =
         surprising
             && step.squared > square(FASTEST_MPS * step.seconds)
@@ -245,7 +220,7 @@ public final class TrackFilter {
     t.timeMillis = timeMillis;
     t.store(row, at);
     boolean smoothed = t.isSmoothed();
-    boolean averaged = smoothed && !Standstill.isInQueue(t, step);
+    boolean averaged = smoothed && !Standstill.mayTrail(t, step, wasStanding);
     into.latE7 = averaged ? plane.latAt(step.north + t.anchorNorth) : lat;
     into.lonE7 = averaged ? plane.lonAt(step.east + t.anchorEast) : lon;
     float sigma = root(Noise.variance(t, step.accuracyDm));
@@ -261,7 +236,8 @@ public final class TrackFilter {
       into.stoodMillis = Math.min(into.stoodMillis, Standstill.ARRIVED_MILLIS);
       into.noiseMeters += length(t.anchorEast, t.anchorNorth);
     }
-    into.arriving = dragged || Standstill.isYoung(t) || Standstill.hasMovedUp(t);
+    into.arriving = dragged || Standstill.isArriving(t);
+    into.settling = Standstill.isSettling(t);
     into.tracked = t.has(Track.TRACKED);
     into.established = t.isEstablished();
     into.parked = smoothed && Standstill.isMilestone(t);
@@ -313,7 +289,12 @@ public final class TrackFilter {
             : Math.max(usual - (usual >> 2), Math.min(elapsed, usual + (usual >> 1) + 100));
   }
 
-  /// Gives the last believed position another time.
+  /// Takes over the state of release 0.3.0, which differs only in the last bits of its variances.
+  public static void adopt(long[] row, int at) {
+    Track.clearBesideVariances(row, at);
+  }
+
+  /// Gives the last believed position another time, which says nothing of speeds.
   public static void setTime(long[] row, int at, long timeMillis) {
     Track.setTime(row, at, timeMillis);
   }

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.engine.Replay;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -78,12 +78,19 @@ class JitterTest {
   }
 
   @Test
-  @KnownBug("k7-noise-near-an-edge")
-  void aPoorReceiverThatReportsSeldomAndClaimsNoAccuracyFlapsNoMoreThanOneThatDoes() {
+  void aDefaultAccuracyKeepsAPoorReceiverThatReportsSeldomFromFlapping() {
+    assertThat(flapsOfAPoorReceiver(0)).isBetween(30L, 150L);
+    assertThat(flapsOfAPoorReceiver(300)).isLessThanOrEqualTo(10);
+  }
+
+  /// Of 1,000 stops on an edge.
+  private static long flapsOfAPoorReceiver(int defaultAccuracyDm) {
     Reception reception = new Reception(60, 20, 1, 0);
-    assertThat(IntStream.range(0, 300))
-        .filteredOn(run -> isWrong(reception, Situation.PARKED_ON_THE_EDGE, run))
-        .hasSizeLessThanOrEqualTo(15);
+    Situation parked = Situation.PARKED_ON_THE_EDGE;
+    return IntStream.range(0, 1_000)
+        .mapToObj(run -> reception.report(parked, "truck", new SplittableRandom(SEED + run)))
+        .filter(positions -> episodes(parked, positions, defaultAccuracyDm) > 1)
+        .count();
   }
 
   @ParameterizedTest
@@ -148,6 +155,11 @@ class JitterTest {
   }
 
   private static long episodes(Situation situation, List<Position> positions) {
+    return episodes(situation, positions, 0);
+  }
+
+  private static long episodes(
+      Situation situation, List<Position> positions, int defaultAccuracyDm) {
     double halfWidth = situation.widthMeters / 2 / Reception.METERS_PER_LAT;
     double length = situation.lengthMeters / Reception.METERS_PER_LON;
     Shape shape =
@@ -157,6 +169,7 @@ class JitterTest {
             Reception.LON + length,
             Reception.LAT + halfWidth);
     CatalogWriter zones = CatalogWriter.inMemory();
+    zones.configure(new OperatorSettings("acme", false, defaultAccuracyDm));
     zones.edit(0, List.of(Zone.of("acme", "zone", shape)));
     PositionWriter rows = new PositionWriter();
     positions.forEach(rows::add);

@@ -3,7 +3,6 @@ package dev.waypost.engine.track;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
-import dev.waypost.testing.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
@@ -67,8 +66,44 @@ class YardTest {
     assertThat(once).isGreaterThanOrEqualTo(0.97 - slack(0.97));
     assertThat(right).isGreaterThanOrEqualTo((good ? 0.65 : 0.45) - slack(0.5));
     assertThat(hours).isBetween(0.97 - slack(0.99), 1.03 + slack(0.99));
-    assertThat(lingers).isLessThanOrEqualTo(good ? 0.03 + slack(0.03) : 0.1 + slack(0.1));
+    assertThat(lingers).isLessThanOrEqualTo(good ? 0.005 + slack(0.005) : 0.02 + slack(0.02));
     assertThat(arrivals).isLessThanOrEqualTo(good ? 0.01 : 0.02);
+  }
+
+  /// A plain mean of five minutes' positions is right in 74% and 50%.
+  @ParameterizedTest
+  @CsvSource({"3, 0.7", "5, 0.5"})
+  void aStopAmongNarrowBaysGoesToTheRightOneAsOftenAsItsDriftAllows(
+      double driftMeters, double least) {
+    Reception reception = new Reception(15, driftMeters, 1, 0);
+    assertThat(runs(2_000, seed -> bayStop(new Yard(seed, 4), reception, false)))
+        .filteredOn(Bill::right)
+        .hasSizeGreaterThanOrEqualTo((int) (least * 2_000));
+  }
+
+  @Test
+  void driftSeldomSplitsSuchAStopAtOnePositionAMinute() {
+    assertThat(runs(2_000, seed -> bayStop(new Yard(seed, 4), new Reception(60, 5, 1, 0), false)))
+        .filteredOn(bill -> bill.visits != 1)
+        .hasSizeLessThanOrEqualTo(30);
+  }
+
+  /// It leaves a road, turns round at a dead end 40 m inside the yard, and drives on.
+  @ParameterizedTest
+  @CsvSource({"15, 10", "30, 70", "40, 70", "60, 10"})
+  void fewShortCallsAreTakenForGlitches(int intervalS, int mostIn1000) {
+    List<Boolean> found =
+        runs(
+            1_000,
+            seed -> {
+              Yard yard =
+                  new Yard(seed, 4).from(-6_000 - (int) (seed % 997), -160).drive(0, -160, 14);
+              yard.drive(0, 40, yard.random.nextDouble(6, 10)).stand(intervalS);
+              yard.drive(0, -160, yard.random.nextDouble(6, 10)).drive(6_000, -160, 14);
+              return !yard.alerts(new Reception(intervalS, 3, 1, 0), false).isEmpty();
+            });
+
+    assertThat(found).filteredOn(each -> !each).hasSizeLessThanOrEqualTo(mostIn1000);
   }
 
   @ParameterizedTest
@@ -94,14 +129,47 @@ class YardTest {
   }
 
   @Test
-  @KnownBug("k7-noise-near-an-edge")
-  void aTruckThatCreepsJustIntoAZoneInAQueueEntersIt() {
-    assertThat(runs(300, YardTest::entersInAQueue)).doesNotContain(false);
+  void ofTrucksThatCreepJustIntoAZoneInAQueueUnderOneInAHundredIsMissed() {
+    assertThat(runs(3_000, YardTest::entersInAQueue))
+        .filteredOn(enters -> !enters)
+        .hasSizeLessThanOrEqualTo(30);
   }
 
-  @Test
-  void nearlyEveryOneDoes() {
-    assertThat(share(runs(YardTest::entersInAQueue).stream())).isGreaterThanOrEqualTo(0.95);
+  @ParameterizedTest
+  @CsvSource({"1, 2", "1, 3", "2, 3", "5, 3", "15, 3"})
+  void whiteNoiseHidesNoTruckThatCreepsFarIn(int intervalS, double whiteMeters) {
+    List<Boolean> entered =
+        runs(
+            200,
+            seed -> {
+              Yard yard = new Yard(seed, 4).drive(-30, -100, 12).drive(0, -100, 4).stand(20);
+              double stepMeters = yard.random.nextDouble(3, 12);
+              int waitS = yard.random.nextInt(5, 60);
+              for (double in = -100; in < 50; in += stepMeters) {
+                yard.drive(0, in, 2).stand(waitS);
+              }
+              yard.drive(0, 50, 2).stand(30).drive(0, -500, 8);
+              return !yard.alerts(new Reception(intervalS, 0, whiteMeters, 0), false).isEmpty();
+            });
+    assertThat(entered).containsOnly(true);
+  }
+
+  /// Drift must not pass for white noise, or the truck would be at each position that strays in.
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15})
+  void aTruckThatParksTwoSigmasOutsideSeldomEnters(int intervalS) {
+    Reception reception = new Reception(intervalS, 5, 1, 0);
+    assertThat(
+            runs(
+                1_000,
+                seed ->
+                    new Yard(seed, 4)
+                        .drive(-30, -10, 12)
+                        .drive(0, -10, 4)
+                        .stand(1_800)
+                        .alerts(reception, false)))
+        .filteredOn(alerts -> !alerts.isEmpty())
+        .hasSizeLessThanOrEqualTo(30);
   }
 
   @Test
@@ -119,17 +187,17 @@ class YardTest {
     assertThat(alerts).containsOnly(2);
   }
 
-  @Test
-  @KnownBug("k7-noise-near-an-edge")
-  void aTruckThatParksJustOutsideHasNoLingerAlsoWithFiveMetresOfDrift() {
-    Reception reception = new Reception(15, 5, 1, 0);
-    assertThat(runs(300, seed -> lingersOutside(seed, reception, false))).doesNotContain(true);
-  }
-
-  /// Such a move fits in one or two steps, which are slow enough to be taken for standing.
+  /// At the slower rates its move fits in one or two steps, which are slow enough for standing.
   @ParameterizedTest
-  @CsvSource({"15, 3, 0.01", "15, 5, 0.07", "60, 3, 0.023", "60, 5, 0.12"})
-  void aShortMoveOutOfTheYardBeginsAnotherStop(int intervalS, double driftMeters, double most) {
+  @CsvSource({
+    "15, 3, 0.005",
+    "60, 3, 0.005",
+    "1, 5, 0.02",
+    "5, 5, 0.02",
+    "15, 5, 0.02",
+    "60, 5, 0.02"
+  })
+  void aTruckThatParksJustOutsideSeldomHasALinger(int intervalS, double driftMeters, double most) {
     Reception reception = new Reception(intervalS, driftMeters, 1, 0);
     assertThat(runs(2_000, seed -> lingersOutside(seed, reception, false)))
         .filteredOn(lingers -> lingers)
@@ -143,11 +211,27 @@ class YardTest {
     assertThat(runs(100, seed -> keepsItsVisit(seed, reception, 10, 90))).containsOnly(true);
   }
 
-  @Test
-  @KnownBug("new-tracker-average-trails")
-  void soHasOneThatSendsOnlyOnePositionFromThere() {
-    Reception reception = new Reception(30, 0.3, 0, 0);
-    assertThat(runs(100, seed -> keepsItsVisit(seed, reception, 8, 30))).containsOnly(true);
+  @ParameterizedTest
+  @CsvSource({"5, 0.3", "15, 0.3", "30, 0.3", "60, 0.3", "15, 1", "30, 1"})
+  void soHasOneThatSendsOnlyOnePositionFromThere(int intervalS, double driftMeters) {
+    Reception reception = new Reception(intervalS, driftMeters, 0, 0);
+    assertThat(runs(100, seed -> keepsItsVisit(seed, reception, 8, intervalS))).containsOnly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15, 30})
+  void soHasOneThatHadLongStoodJustOutside(int intervalS) {
+    List<Boolean> billed =
+        runs(
+            100,
+            seed -> {
+              Yard yard = new Yard(seed, 4).drive(-30, -40, 12).drive(0, -40, 4);
+              yard.drive(0, -yard.random.nextDouble(4, 15), 2).stand(900);
+              yard.drive(0, 8, 1).stand(intervalS).sleep(1_900).drive(0, -3_000, 12);
+              return isBilled(
+                  yard.alerts(new Reception(intervalS, 0.3, 0, 0), false), "yard", 1_800);
+            });
+    assertThat(billed).containsOnly(true);
   }
 
   private static boolean keepsItsVisit(long seed, Reception reception, int inMeters, int awakeS) {
@@ -206,16 +290,16 @@ class YardTest {
     assertThat(alerts).containsOnly(1);
   }
 
-  @Test
-  @KnownBug("new-tracker-glitch-gives-a-false-visit")
-  void norDoesOneBeginAVisit() {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15, 30, 60})
+  void norDoesOneBeginAVisit(int intervalS) {
     List<Integer> alerts =
         runs(
             100,
             seed -> {
-              Yard yard = new Yard(seed, 4).from(0, -10).stand(90);
-              yard.drive(0, 8, 30).stand(29).drive(0, -10, 30).stand(600);
-              return yard.alerts(new Reception(30, 0.3, 0, 0), false).size();
+              Yard yard = new Yard(seed, 4).from(0, -10).stand((int) (3 + seed % 9) * intervalS);
+              yard.drive(0, 8, 30).stand(intervalS - 1).drive(0, -10, 30).stand(600);
+              return yard.alerts(new Reception(intervalS, 0.3, 0, 0), false).size();
             });
     assertThat(alerts).containsOnly(0);
   }

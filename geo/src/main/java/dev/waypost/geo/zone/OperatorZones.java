@@ -32,7 +32,7 @@ public final class OperatorZones {
   private volatile long lastEffectiveMillis = Long.MIN_VALUE;
 
   private volatile boolean everStrict;
- private volatile boolean everAccuracy;
+  private volatile boolean everAccuracy;
   private volatile boolean ownMargins;
   private volatile int crossingLevels;
   private volatile int levels;
@@ -118,10 +118,10 @@ public final class OperatorZones {
     settingsByVersion.put(version, settings);
     if (settings.strict()) {
       everStrict = true;
-}
-if (settings.defaultAccuracyDm() > 0) {
- everAccuracy = true;
-}
+    }
+    if (settings.defaultAccuracyDm() > 0) {
+      everAccuracy = true;
+    }
     noteVersion(version);
   }
 
@@ -174,13 +174,15 @@ if (settings.defaultAccuracyDm() > 0) {
   public void save(ByteWriter out) {
     out.i64(firstVersion).varint(lastEditVersion).bool(ownMargins).u8(crossingLevels).u8(levels);
     out.varint(lastCoarseVersion).i64(lastCoarseEffectiveMillis).varint(settingsByVersion.size());
-    settingsByVersion.forEach((version, settings) -> {
-      int accuracyDm = settings.defaultAccuracyDm();
-      out.varint(version).u8((settings.strict() ? STRICT : 0) | (accuracyDm > 0 ? HAS_ACCURACY : 0));
-      if (accuracyDm > 0) {
-        out.varint(accuracyDm);
-      }
-    });
+    settingsByVersion.forEach(
+        (version, settings) -> {
+          int accuracyDm = settings.defaultAccuracyDm();
+          out.varint(version)
+              .u8((settings.strict() ? STRICT : 0) | (accuracyDm > 0 ? HAS_ACCURACY : 0));
+          if (accuracyDm > 0) {
+            out.varint(accuracyDm);
+          }
+        });
     dates.save(out);
     zones.save(out);
     usage.save(out);

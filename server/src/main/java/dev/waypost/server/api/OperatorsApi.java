@@ -19,8 +19,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/// `/v1/operators`. All is for the admin key, but that an operator may read its own rules, and
-/// set its default accuracy.
+/// `/v1/operators`. All is for the admin key, but that an operator may read its own rules, and set
+/// its default accuracy.
 public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
   record Wanted(@Nullable String name, boolean strict) {}
 
@@ -30,9 +30,14 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
 
   record Changes(@Nullable Double defaultAccuracyM) {}
 
-  record Shown(String name, boolean strict, @Nullable Double defaultAccuracyM, @Nullable Integer zones) {
+  record Shown(
+      String name, boolean strict, @Nullable Double defaultAccuracyM, @Nullable Integer zones) {
     Shown(OperatorSettings settings, @Nullable Integer zones) {
-      this(settings.name(), settings.strict(), settings.defaultAccuracyDm() > 0 ? settings.defaultAccuracyDm() / 10.0 : null, zones);
+      this(
+          settings.name(),
+          settings.strict(),
+          settings.defaultAccuracyDm() > 0 ? settings.defaultAccuracyDm() / 10.0 : null,
+          zones);
     }
   }
 
@@ -41,7 +46,7 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
     routes.add(GET, "/v1/operators", Scope.ADMIN, this::list);
     routes.add(GET, "/v1/operators/:name", Scope.READ, this::show);
     routes.add(PUT, "/v1/operators/:name", Scope.ADMIN, this::configure);
- routes.add(PATCH, "/v1/operators/:name", Scope.MANAGE, this::change);
+    routes.add(PATCH, "/v1/operators/:name", Scope.MANAGE, this::change);
   }
 
   /// An operator that exists just gets another key, so that a lost answer can be asked for again.
@@ -79,7 +84,10 @@ public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
     if (meters == null) {
       throw Problem.badRequest("give default_accuracy_m, in metres, or 0 for none");
     }
-    answerSaved(call, name, edits.catalog().setAccuracy(call.asker(), name, OperatorSettings.accuracyDm(meters)));
+    answerSaved(
+        call,
+        name,
+        edits.catalog().setAccuracy(call.asker(), name, OperatorSettings.accuracyDm(meters)));
   }
 
   private void answerSaved(Call call, String name, long version) {
