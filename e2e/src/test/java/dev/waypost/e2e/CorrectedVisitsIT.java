@@ -102,7 +102,8 @@ class CorrectedVisitsIT {
       settled = true;
       follower.get();
 
-      assertThat(times(shell.lines("waypost visits"))).containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(times(shell.lines("waypost visits")))
+          .containsExactlyInAnyOrderElementsOf(expected);
       assertThat(lastVersions()).containsExactlyInAnyOrderElementsOf(closedVisits(http));
       assertThat(shell.lines("waypost visits changes"))
           .containsExactlyInAnyOrderElementsOf(followed.stream().map(JsonNode::toString).toList());
@@ -217,7 +218,15 @@ class CorrectedVisitsIT {
   private static List<String> times(List<String> csv) {
     return csv.stream()
         .map(row -> row.split(",", -1))
-        .map(cells -> String.join(" ", cells[1], cells[2], cells[5], cells[6], cells[6].isEmpty() ? "" : cells[8]))
+        .map(
+            cells ->
+                String.join(
+                    " ",
+                    cells[1],
+                    cells[2],
+                    cells[5],
+                    cells[6],
+                    cells[6].isEmpty() ? "" : cells[8]))
         .sorted()
         .toList();
   }

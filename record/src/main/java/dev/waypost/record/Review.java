@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /// The filter has memory, so the run begins well before the stretch and its first positions only
 /// warm it up. Late positions can change what was decided just before them, so the comparison
 /// begins a little before the stretch. It goes on until the filter has forgotten the stretch.
-/// `journal/correcting-visits.md` has the measurements behind these numbers.
 final class Review {
   private static final long LEAST_REACH_MILLIS = 15 * MINUTE;
   private static final int REACH_GROWTH = 8;
@@ -31,18 +30,16 @@ final class Review {
   /// The run goes no further back than this only to find more positions to warm up on.
   private static final long WARM_UP_MILLIS = 4 * HOUR;
 
-  private static final int WARM_UP_POSITIONS = 128;
-
   /// An alert can be dated back by five minutes among bays, and by a few positions anywhere.
   private static final long DATED_BACK_MILLIS = 6 * MINUTE;
 
   static final int DATED_BACK_POSITIONS = 8;
-  private static final int MEMORY_POSITIONS = 128;
   private static final int MOST_VISITS = 50_000;
 
   private final Archive archive;
   private final Present present;
   private final Dossier dossier;
+  private final Care care;
   private final Window window;
   private final boolean mayStayCold;
   private final long liveMillis;
@@ -55,10 +52,7 @@ final class Review {
   private @Nullable Map<String, List<Visit>> uncorrected;
 
   /// Widens the window until the stretch can be spliced in.
-  ///
-  /// @param thorough whether to confirm a change over a longer window, and to keep the device under
-  ///   review while its filter remembers the stretch
-  static Verdict of(Archive archive, Present present, boolean thorough)
+  static Verdict of(Archive archive, Present present, Care care)
       throws IOException, UnreviewableException {
     Dossier dossier = present.dossier();
     DeviceStatus status = present.status();
@@ -68,7 +62,7 @@ final class Review {
     long liveMillis = Present.judgedMillis(status);
     long lastMillis = Math.max(dossier.fromMillis(), dossier.toMillis());
     long leadMillis = present.place() == null ? 0 : liveMillis - present.nowMillis();
-    for (long reach = firstReachMillis(status);
+    for (long reach = firstReachMillis(status, care);
         ;
         reach = reach < WARM_UP_MILLIS ? WARM_UP_MILLIS : reach * REACH_GROWTH) {
       boolean toPresent =
@@ -82,25 +76,26 @@ final class Review {
                   dossier.fromMillis() - reach, toPresent ? Long.MAX_VALUE : lastMillis + reach);
       Window window = Window.read(archive, period, leadMillis);
       Verdict verdict =
-          new Review(archive, present, window, reach >= WARM_UP_MILLIS).verdict(thorough);
+          new Review(archive, present, care, window, reach >= WARM_UP_MILLIS).verdict();
       if (verdict != null) {
         return verdict;
       }
     }
   }
 
-  private static long firstReachMillis(@Nullable DeviceStatus status) {
+  private static long firstReachMillis(@Nullable DeviceStatus status, Care care) {
     long usualMillis = status == null ? 0 : status.usualIntervalMillis();
     return Math.clamp(
-        DATED_BACK_MILLIS + (WARM_UP_POSITIONS + 2 * DATED_BACK_POSITIONS) * usualMillis,
+        DATED_BACK_MILLIS + (care.warmUpPositions + 2 * DATED_BACK_POSITIONS) * usualMillis,
         LEAST_REACH_MILLIS,
         WARM_UP_MILLIS);
   }
 
-  private Review(Archive archive, Present present, Window window, boolean mayStayCold)
+  private Review(Archive archive, Present present, Care care, Window window, boolean mayStayCold)
       throws UnreviewableException {
     this.archive = archive;
     this.present = present;
+    this.care = care;
     this.window = window;
     this.mayStayCold = mayStayCold;
     dossier = present.dossier();
@@ -125,7 +120,7 @@ final class Review {
   }
 
   /// Null if a wider window is needed.
-  private @Nullable Verdict verdict(boolean thorough) throws IOException, UnreviewableException {
+  private @Nullable Verdict verdict() throws IOException, UnreviewableException {
     List<SavedRow> rows = track.rows();
     boolean isSound = track.soundFromMillis() == Long.MIN_VALUE;
     boolean canGoBack = isSound && !window.isLongest();
@@ -133,11 +128,11 @@ final class Review {
       throw new UnreviewableException("its times are unsound, or its track is no longer kept");
     }
     long after = firstCompared();
-    boolean isWarm = track.countBefore(after) > WARM_UP_POSITIONS;
+    boolean isWarm = track.countBefore(after) > care.warmUpPositions;
     int since = rows.size() - track.countBefore(dossier.toMillis() + 1);
     if (rows.isEmpty()
         || (canGoBack && !isWarm && !mayStayCold)
-        || (!window.isToPresent() && since < MEMORY_POSITIONS + DATED_BACK_POSITIONS)) {
+        || (!window.isToPresent() && since < care.watchedPositions + 2 * DATED_BACK_POSITIONS)) {
       return null;
     }
     TimelyRun run = TimelyRun.of(track, archive, present, ending);
@@ -162,7 +157,7 @@ final class Review {
       List<Visit> theirs = published.getOrDefault(zone, List.of());
       long earliest =
           isWarm && !(isSound && window.isFromFirstPosition())
-              ? rows.get(WARM_UP_POSITIONS).timeMillis()
+              ? rows.get(care.warmUpPositions).timeMillis()
               : earliestWhenCold(theirs, isSound);
       long first = Math.max(after, earliest);
       Splice splice =
@@ -174,10 +169,10 @@ final class Review {
       rightUntil = Math.min(rightUntil, splice.untilMillis());
       findings.replace(splice.replaced(), splice.replacements(at -> uncorrectedAt(zone, at)));
     }
-    if (thorough && canGoBack && !mayStayCold && findings.movesAnyVisit()) {
+    if (care.confirms && canGoBack && !mayStayCold && findings.movesAnyVisit()) {
       return null; // Few reviews get here, so these can afford to be surer of the filter's state.
     }
-    return conclude(findings, since, until, rightUntil, thorough);
+    return conclude(findings, since, until, rightUntil);
   }
 
   private long firstCompared() {
@@ -246,8 +241,7 @@ final class Review {
     return Splice.at(uncorrected.getOrDefault(zone, List.of()), millis);
   }
 
-  private Verdict conclude(
-      Findings findings, int positionsSince, long until, long rightUntil, boolean thorough) {
+  private Verdict conclude(Findings findings, int positionsSince, long until, long rightUntil) {
     if (findings.isIncomplete()) {
       return Verdict.of(
           dossier.withStays(dossier.stamp(), findings.stays()), findings.corrections());
@@ -264,7 +258,7 @@ final class Review {
     } else if (inDoubt) {
       need = ending == Ending.SILENCE && until != Splice.PRESENT ? Need.TIME : Need.NEXT_POSITION;
     } else {
-      need = thorough && positionsSince < MEMORY_POSITIONS ? Need.WATCH : Need.NOTHING;
+      need = positionsSince < care.watchedPositions ? Need.WATCH : Need.NOTHING;
     }
     long lastMillis = Math.min(liveMillis, track.rows().getLast().timeMillis());
     return Verdict.of(

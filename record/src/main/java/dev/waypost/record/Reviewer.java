@@ -128,8 +128,7 @@ public final class Reviewer {
       }
     }
     try {
-      return Optional.of(
-              Review.of(host.archive(), present, !sparing || dossier.stragglers().isEmpty()))
+      return Optional.of(Review.of(host.archive(), present, Care.of(dossier, sparing)))
           .filter(verdict -> verdict.corrections() > 0 || !verdict.dossier.equals(dossier))
           .map(verdict -> new Result(Outcome.JUDGED, verdict));
     } catch (UnreviewableException e) {
