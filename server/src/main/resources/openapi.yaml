@@ -361,6 +361,7 @@ paths:
       security: [key: [read]]
       parameters:
         - $ref: "#/components/parameters/operator"
+        - { name: unjudged_s, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 86400 }, description: "Adds `unjudged`, for so many seconds back." }
       responses:
         "200":
           description: With the number of devices whose positions still wait.
@@ -1061,7 +1062,19 @@ components:
     Settled:
       type: object
       required: [settled, waiting]
-      properties: { settled: { type: boolean }, waiting: { type: integer, format: int64 } }
+      properties:
+        settled: { type: boolean }
+        waiting: { type: integer, format: int64 }
+        unjudged: { type: array, items: { $ref: "#/components/schemas/UnjudgedStretch" } }
+    UnjudgedStretch:
+      type: object
+      description: Positions that came over a day late and could not be judged. They are saved, but change no visit.
+      required: [operator, device, from, to]
+      properties:
+        operator: { type: string }
+        device: { type: string }
+        from: { $ref: "#/components/schemas/Time" }
+        to: { $ref: "#/components/schemas/Time" }
     Zone:
       type: object
       required: [type, geometry]

@@ -2,6 +2,8 @@ package dev.waypost.cli;
 
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.client.HttpApi;
 import dev.waypost.client.PositionSender;
@@ -12,17 +14,22 @@ import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.PositionWriter;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "send",
@@ -42,9 +49,11 @@ final class SendCommand implements Callable<Integer> {
 
   @Option(
       names = "--wait",
-      description = "Also wait until every row is judged, waits for gaps included.")
+      description =
+          "Also wait until every row is judged, waits for gaps included. Exit 1 if some are too old to be judged.")
   private boolean wait;
 
+  @Spec private CommandSpec spec;
   @Mixin private OperatorOption operator;
   @Mixin private PositionFlags flags;
   @Mixin private TimeFlags times;
@@ -52,10 +61,12 @@ final class SendCommand implements Callable<Integer> {
 
   private final OperatorsSeen operators = new OperatorsSeen();
   private final Map<List<String>, Boolean> knownDevices = new HashMap<>();
+  private final SentDays days = new SentDays();
   private long sent;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
     try (WaypostClient client = cluster.connect()) {
       long refused = InputFile.read(path, file -> send(file, client));
       System.err.println(
@@ -65,6 +76,9 @@ final class SendCommand implements Callable<Integer> {
               + ".");
       if (wait && sent > 0) {
         awaitJudged(client.http(), operators.only());
+        if (reportUnjudged(client.http(), startNanos)) {
+          return 1;
+        }
       }
       return refused == 0 ? 0 : 1;
     }
@@ -124,9 +138,39 @@ final class SendCommand implements Callable<Integer> {
     var _ = sender.send(rows);
     if (wait) {
       operators.add(rows);
+      days.add(rows);
     }
     sent += rows.rows();
     rows.clear();
+  }
+
+  /// Returns whether there were any rows that are saved and could not be judged.
+  private boolean reportUnjudged(HttpApi http, long startNanos) throws IOException {
+    long seconds =
+        Math.min(NANOSECONDS.toSeconds(System.nanoTime() - startNanos) + 1, DAYS.toSeconds(1));
+    String path =
+        HttpApi.path(
+            "/v1/settled", "operator", operators.only(), "unjudged_s", Long.toString(seconds));
+    Map<List<String>, Long> counts = new LinkedHashMap<>();
+    for (var stretch : Answers.parse(http.get(path)).path("unjudged")) {
+      String owner = stretch.required("operator").asText();
+      String device = stretch.required("device").asText();
+      long from = Instant.parse(stretch.required("from").asText()).toEpochMilli();
+      long to = Instant.parse(stretch.required("to").asText()).toEpochMilli();
+      counts.merge(List.of(owner, device), days.count(owner, device, from, to), Math::max);
+    }
+    counts.values().removeIf(count -> count == 0);
+    PrintWriter err = spec.commandLine().getErr();
+    counts.forEach(
+        (device, count) ->
+            err.println(
+                "Device '%s' has about %s that came over a day late and could not be judged."
+                    .formatted(device.getLast(), Words.count(count, "position"))));
+    if (!counts.isEmpty()) {
+      err.println(
+          "They are saved, but change no visit. Their times may be unsound, or they are too many at once: see docs/visits.md.");
+    }
+    return !counts.isEmpty();
   }
 
   private static void awaitJudged(HttpApi http, @Nullable String operator)

@@ -37,7 +37,7 @@ class ArchitectureTest {
     "client, model",
     "formats, model geo",
     "cluster, model geo catalog engine legacy store record",
-    "server, model geo catalog engine store cluster formats client",
+    "server, model geo catalog engine store record cluster formats client",
     "fleet, chaos model geo catalog engine legacy formats client",
   })
   void modulesDependOneWay(String module, String allowed) {

@@ -92,6 +92,11 @@ public final class Dossiers {
       Dossier found = verdict.dossier;
       if (get(found.operator(), found.device()).stamp() == found.stamp()) {
         corrections.raw(verdict.groups);
+        if (verdict.unjudgedToMillis != Position.ABSENT) {
+          new Unjudged(
+                  found.operator(), found.device(), found.fromMillis(), verdict.unjudgedToMillis)
+              .noteIn(notes, stamp);
+        }
         put(found.withStays(stamp, found.stays()));
       }
     }

@@ -139,7 +139,9 @@ public final class Reviewer {
     var findings = new Findings(present, List.of());
     findings.closeAddedStays();
     Dossier left = dossier.withStays(dossier.stamp(), findings.stays()).done();
-    return Optional.of(new Result(Outcome.GIVEN_UP, Verdict.of(left, findings.corrections())));
+    Verdict verdict = Verdict.of(left, findings.corrections());
+    return Optional.of(
+        new Result(Outcome.GIVEN_UP, verdict.givenUp(Present.judgedMillis(present.status()))));
   }
 
   private static Optional<Result> dismiss(Dossier dossier) {

@@ -1,7 +1,9 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Position;
 import dev.waypost.store.Correction;
 import java.util.List;
 
@@ -16,16 +18,31 @@ public final class Verdict {
 
   final int corrections;
 
-  private Verdict(Dossier dossier, byte[] groups, int corrections) {
+  /// Until when the dossier's stretch is history that stays [Unjudged], or absent if none of it is.
+  final long unjudgedToMillis;
+
+  private Verdict(Dossier dossier, byte[] groups, int corrections, long unjudgedToMillis) {
     this.dossier = dossier;
     this.groups = groups;
     this.corrections = corrections;
+    this.unjudgedToMillis = unjudgedToMillis;
   }
 
   static Verdict of(Dossier dossier, List<Correction> corrections) {
     var groups = new ByteWriter();
     corrections.forEach(correction -> correction.writeTo(groups));
-    return new Verdict(dossier, groups.toByteArray(), corrections.size());
+    return new Verdict(dossier, groups.toByteArray(), corrections.size(), Position.ABSENT);
+  }
+
+  /// The same for a review that was given up, of a device that has been judged up to `liveMillis`.
+  Verdict givenUp(long liveMillis) {
+    long toMillis =
+        Math.min(dossier.toMillis(), Math.max(0, liveMillis) - Limits.LATE_BACKLOG_MILLIS);
+    return new Verdict(
+        dossier,
+        groups,
+        corrections,
+        dossier.fromMillis() <= toMillis ? toMillis : Position.ABSENT);
   }
 
   /// How many versions of visits it publishes.
@@ -34,10 +51,10 @@ public final class Verdict {
   }
 
   public void writeTo(ByteWriter out) {
-    out.blob(dossier.toBytes()).blob(groups).varint(corrections);
+    out.blob(dossier.toBytes()).blob(groups).varint(corrections).signed(unjudgedToMillis);
   }
 
   public static Verdict readFrom(ByteReader in) {
-    return new Verdict(Dossier.fromBytes(in.blob()), in.blob(), in.count());
+    return new Verdict(Dossier.fromBytes(in.blob()), in.blob(), in.count(), in.signed());
   }
 }

@@ -18,6 +18,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
+import dev.waypost.record.Unjudged;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,10 @@ public final class Queries {
 
   record OperatorQuestion(@Nullable String operator, long version) {}
 
+  record Since(@Nullable String operator, long millis) {}
+
+  record Stretches(List<Unjudged> all) {}
+
   record Names(List<String> names) {}
 
   private static final Method<String, Names> OPERATORS =
@@ -64,19 +70,24 @@ public final class Queries {
   private static final Method<OperatorQuestion, Integer> WAITING =
       new Method<>("waiting/1", OperatorQuestion.class, Integer.class);
 
+  private static final Method<Since, Stretches> UNJUDGED =
+      new Method<>("unjudged/1", Since.class, Stretches.class);
+
   private static final Method<OperatorQuestion, Boolean> RECLASSIFY =
       new Method<>("reclassify/1", OperatorQuestion.class, Boolean.class);
 
   private final Scatter scatter;
+  private final BooleanSupplier isUpgraded;
   private final Completeness completeness;
   private final Presumptions presumptions;
 
   /// There is one on each node, since it also answers the others.
   public Queries(Shards shards, Shares shares, Control control, Corrector corrector) {
     scatter = new Scatter(shards, Duration.ofSeconds(10));
-    completeness = new Completeness(scatter, () -> !Level.isBeforeV4(control.view()));
+    isUpgraded = () -> !Level.isBeforeV4(control.view());
+    completeness = new Completeness(scatter, isUpgraded);
     ReadTurns turns = shares.turns();
-    presumptions = new Presumptions(scatter, turns, () -> !Level.isBeforeV4(control.view()));
+    presumptions = new Presumptions(scatter, turns, isUpgraded);
     var visits = new VisitSteps(shares.memory());
     Function<Walk.Question, String> walker = question -> question.selection().operator();
     scatter.serve(PositionSteps.METHOD, turns, walker, PositionSteps::answer);
@@ -106,6 +117,9 @@ public final class Queries {
         RECLASSIFY,
         (shard, q) ->
             Peers.await(shard.reclassify(q.operator(), q.version()).thenApply(_ -> true)));
+    scatter.serve(
+        UNJUDGED,
+        (shard, q) -> new Stretches(Unjudged.since(shard.notes(), q.operator(), q.millis())));
     scatter.serve(
         WAITING,
         (shard, q) -> {
@@ -217,6 +231,16 @@ public final class Queries {
   /// Stops waiting for the silent devices of the edit that made a catalog version.
   public void reclassify(@Nullable String operator, long version) {
     scatter.all(RECLASSIFY, new OperatorQuestion(operator, version));
+  }
+
+  /// The history of one operator, or of all, that could not be judged, from a time of ours on.
+  public List<Unjudged> unjudged(@Nullable String operator, long sinceMillis) {
+    return isUpgraded.getAsBoolean()
+        ? scatter.all(UNJUDGED, new Since(operator, sinceMillis)).stream()
+            .flatMap(each -> each.all().stream())
+            .distinct()
+            .toList()
+        : List.of();
   }
 
   /// How many devices, of one operator or all, have positions that are saved but not yet judged, or

@@ -19,6 +19,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,9 @@ public record DevicesApi(Queries queries, Readers readers) {
 
   record Retired(String operator, String device, boolean retired) {}
 
-  record Settled(boolean settled, long waiting) {}
+  record Settled(boolean settled, long waiting, @Nullable List<Stretch> unjudged) {}
+
+  record Stretch(String operator, String device, String from, String to) {}
 
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/devices", Scope.READ, this::inBox);
@@ -163,7 +166,22 @@ public record DevicesApi(Queries queries, Readers readers) {
 
   private void settled(Call call) {
     long waiting = queries.waiting(call.operatorOrAll());
-    call.json(new Settled(waiting == 0, waiting));
+    int seconds = call.intParam("unjudged_s", 0, 1, (int) Duration.ofDays(1).toSeconds());
+    call.json(new Settled(waiting == 0, waiting, seconds == 0 ? null : unjudged(call, seconds)));
+  }
+
+  private List<Stretch> unjudged(Call call, int seconds) {
+    return queries
+        .unjudged(call.operatorOrAll(), System.currentTimeMillis() - 1000L * seconds)
+        .stream()
+        .map(
+            each ->
+                new Stretch(
+                    each.operator(),
+                    each.device(),
+                    Times.format(each.fromMillis()),
+                    Times.format(each.toMillis())))
+        .toList();
   }
 
   private static int limit(Call call) {
