@@ -72,11 +72,14 @@ final class Link {
 
   CompletableFuture<byte[]> call(String node, String method, Body body, Duration timeout) {
     long cost = (long) body.size() + CALL_OVERHEAD_BYTES;
-    if (waitingBytes.addAndGet(cost) > MAX_WAITING_BYTES) {
+    long bytesToCarry = waitingBytes.addAndGet(cost);
+    if (bytesToCarry > MAX_WAITING_BYTES) {
       waitingBytes.addAndGet(-cost);
       return CompletableFuture.failedFuture(
           new PeerException(Reason.BUSY, "too much is waiting for " + address));
     }
+    // Or entries would be sent again for ever. Heartbeats show whether that node still answers.
+    Duration allowed = lane == Lane.LOG ? timeout.plus(Peers.timeToCarry(bytesToCarry)) : timeout;
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     reply.whenComplete((_, _) -> waitingBytes.addAndGet(-cost));
     loop.execute(
@@ -84,7 +87,7 @@ final class Link {
           if (connection == null || connection.closed) {
             connection = new Connection();
           }
-          connection.send(node, method, body, timeout, reply);
+          connection.send(node, method, body, allowed, reply);
         });
     return reply;
   }
@@ -206,7 +209,8 @@ final class Link {
     private void expire(long id, String method) {
       Call call = calls.remove(id);
       // A stalled peer must not let expired requests pile up in the channel's buffer either.
-      if (unanswered && System.nanoTime() - unansweredSinceNanos > patienceNanos) {
+      long carryingNanos = Peers.timeToCarry(waitingBytes.get()).toNanos();
+      if (unanswered && System.nanoTime() - unansweredSinceNanos > patienceNanos + carryingNanos) {
         patienceNanos = Math.min(2 * patienceNanos, MAX_PATIENCE_NANOS);
         fail("it stopped answering");
         onSilence.run();

@@ -67,6 +67,9 @@ public final class Peers implements AutoCloseable {
   /// Netty's default pools nothing over 1 MiB, and would map fresh memory for each full entry.
   static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
 
+  private static final int SLOWEST_BYTES_A_SECOND = 8 << 10;
+  private static final int LONGEST_CARRYING_SECONDS = 45;
+
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /// Runs on a network thread, and must not block.
@@ -270,6 +273,11 @@ public final class Peers implements AutoCloseable {
       Address address, Method<Q, R> method, Q request, Duration timeout) {
     return send(Lane.ORDINARY, address, "", method.name(), Body.of(Json.write(request)), timeout)
         .thenApply(reply -> Json.read(reply, method.replyType()));
+  }
+
+  /// How long a link that is slow, but works, may say nothing because it is carrying these bytes.
+  public static Duration timeToCarry(long bytes) {
+    return Duration.ofSeconds(Math.min(bytes / SLOWEST_BYTES_A_SECOND, LONGEST_CARRYING_SECONDS));
   }
 
   /// Waits for a call, and throws its failure as it is.

@@ -70,8 +70,9 @@ final class Bundles implements AutoCloseable {
     }
   }
 
-  /// A parcel that is overdue, and how long its node has answered nothing at all.
-  private record Overdue(Sent sent, NodeId to, long silentNanos) {}
+  /// A parcel that is overdue, how long its node has answered nothing at all, and how much of that
+  /// even a slow link would not explain.
+  private record Overdue(Sent sent, NodeId to, long silentNanos, long unexplainedNanos) {}
 
   private final Peers peers;
   private final Directory directory;
@@ -114,7 +115,7 @@ final class Bundles implements AutoCloseable {
   /// Gives up on parcels sent to an owner that has been replaced, as a frozen one never answers,
   /// and on those for a silent node. Those that lie behind others which are getting through stay.
   void abandonOverdue(long nowNanos) {
-    overdue(nowNanos).forEach(each -> reconsider(each.sent, each.to, each.silentNanos, nowNanos));
+    overdue(nowNanos).forEach(each -> reconsider(each, nowNanos));
   }
 
   @Override
@@ -125,35 +126,43 @@ final class Bundles implements AutoCloseable {
   private synchronized List<Overdue> overdue(long nowNanos) {
     List<Overdue> open = new ArrayList<>();
     for (Bundle bundle : unanswered) {
-      long silentNanos = bundle.pipe.silentNanos(nowNanos);
-      addOverdue(bundle.parcels, bundle.to, silentNanos, open, nowNanos);
+      addOverdue(bundle.parcels, bundle.to, bundle.pipe, open, nowNanos);
     }
     pipes.values().removeIf(pipe -> pipe.isSpent(nowNanos));
     pipes.forEach(
         (to, pipe) -> {
           pipe.waiting().removeIf(Sent::isDone);
-          addOverdue(pipe.waiting(), to, pipe.silentNanos(nowNanos), open, nowNanos);
+          addOverdue(pipe.waiting(), to, pipe, open, nowNanos);
         });
     return open;
   }
 
   private static void addOverdue(
-      List<Sent> parcels, NodeId to, long silentNanos, List<Overdue> overdue, long nowNanos) {
+      List<Sent> parcels, NodeId to, Pipe<Sent> pipe, List<Overdue> overdue, long nowNanos) {
     for (Sent sent : parcels) {
       if (!sent.isDone() && nowNanos - sent.atNanos > SUSPICIOUS.toNanos()) {
-        overdue.add(new Overdue(sent, to, silentNanos));
+        long silentNanos = pipe.silentNanos(nowNanos);
+        overdue.add(new Overdue(sent, to, silentNanos, silentNanos - pipe.timeToCarry().toNanos()));
       }
     }
   }
 
-  private void reconsider(Sent sent, NodeId to, long silentNanos, long nowNanos) {
+  private void reconsider(Overdue overdue, long nowNanos) {
+    Sent sent = overdue.sent;
     boolean onward = sent.parcel.onward();
-    if (silentNanos > (onward ? CARRIER_SILENCE : Deliveries.SILENCE).toNanos()
-        || (!onward && !directory.owner(sent.shard).equals(to))) {
-      fail(sent, to, RefusedException.notOwner(sent.shard.slots()));
-    } else if (silentNanos <= SUSPICIOUS.toNanos() && sent.parcel.rows().length > 0) {
+    boolean lost =
+        onward
+            ? overdue.silentNanos > CARRIER_SILENCE.toNanos()
+            : overdue.unexplainedNanos > Deliveries.SILENCE.toNanos()
+                || !directory.owner(sent.shard).equals(overdue.to);
+    if (lost) {
+      fail(sent, overdue.to, RefusedException.notOwner(sent.shard.slots()));
+      return;
+    }
+    if (overdue.unexplainedNanos <= SUSPICIOUS.toNanos() && sent.parcel.rows().length > 0) {
       waitingNanos.put(sent.shard.group(), nowNanos);
-    } else if (!onward) {
+    }
+    if (overdue.silentNanos > SUSPICIOUS.toNanos() && !onward) {
       directory.doubtOwner(sent.shard);
     }
   }
@@ -198,7 +207,7 @@ final class Bundles implements AutoCloseable {
   }
 
   private void ask(Bundle bundle, String method, byte[] request) {
-    Duration timeout = begin(bundle) ? Deliveries.TIMEOUT : Deliveries.SILENCE;
+    Duration timeout = begin(bundle);
     var _ =
         peers
             .call(bundle.to, method, request, timeout)
@@ -214,10 +223,12 @@ final class Bundles implements AutoCloseable {
                 });
   }
 
-  /// Returns whether another call is ahead of it.
-  private synchronized boolean begin(Bundle bundle) {
+  /// Returns how long the call may take.
+  private synchronized Duration begin(Bundle bundle) {
     unanswered.add(bundle);
-    return bundle.pipe.onCall(System.nanoTime());
+    return bundle.pipe.onCall(System.nanoTime())
+        ? Deliveries.TIMEOUT
+        : Deliveries.SILENCE.plus(bundle.pipe.timeToCarry());
   }
 
   /// Returns the parcels that have yet to leave, if they never will: a failure breaks their

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.route;
 
+import dev.waypost.cluster.peer.Peers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -116,6 +117,11 @@ final class Pipe<T> {
   /// How long calls have been open with none of them answered.
   long silentNanos(long nowNanos) {
     return calls == 0 ? 0 : nowNanos - heardNanos;
+  }
+
+  /// How much of that a slow link would explain.
+  Duration timeToCarry() {
+    return Peers.timeToCarry(flyingBytes);
   }
 
   /// Whether it has nothing left to do or to remember.

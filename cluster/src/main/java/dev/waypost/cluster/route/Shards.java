@@ -177,9 +177,9 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   }
 
   /// Whether unanswered batches for these slots are only waiting their turn: the owner is here, or
-  /// has just said so.
+  /// the link to it is moving.
   public boolean isOwnerHeard(SlotRange slots) {
-    return relay.isOwnerHeard(slots);
+    return relay.isOwnerHeard(slots) && !isCutOffFrom(slots);
   }
 
   /// Whether most voters of these slots have not answered this node for longer than a failover.

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +55,28 @@ class PeersTest {
     new Random(1).nextBytes(body);
     assertThat(Peers.await(caller.callBulk(callee.self().id(), "echo", body, PATIENT)))
         .isEqualTo(body);
+  }
+
+  @Test
+  void entriesGetTheTimeThatASlowLinkNeeds() {
+    Executor link = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
+    callee.register("slow", _ -> CompletableFuture.supplyAsync(() -> NOTHING, link));
+    Duration brief = Duration.ofMillis(100);
+    var large =
+        caller.call(Lane.LOG, callee.self().id(), "slow", Body.of(new byte[1 << 20]), brief);
+    var behind = caller.call(Lane.LOG, callee.self().id(), "slow", Body.of(NOTHING), brief);
+    assertThat(List.of(large.join(), behind.join())).containsOnly(NOTHING);
+  }
+
+  @Test
+  void aCallThatExpiresBehindALargeOneDoesNotEndTheConnection() {
+    var carried = new CompletableFuture<byte[]>();
+    callee.register("slow", _ -> carried);
+    var large = call("slow", new byte[1 << 20]);
+    var behind = caller.call(callee.self().id(), "never", NOTHING, Duration.ofMillis(2_200));
+    assertThat(behind).failsWithin(PATIENT);
+    carried.complete(NOTHING);
+    assertThat(large.join()).isEmpty();
   }
 
   @Test
