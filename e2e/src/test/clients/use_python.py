@@ -65,7 +65,8 @@ def follow_a_van(client: w.ApiClient) -> None:
     ]
     result = positions.send_positions(rows)
     assert (result.saved, len(result.malformed)) == (2, 1), result
-    [alert] = w.AlertsApi(client).list_alerts(wait=30).alerts
+    [alert] = w.AlertsApi(client).list_alerts(wait=30, include="zone").alerts
+    assert alert.zone_properties and alert.zone_properties.additional_properties == OWN, alert
     assert (alert.type, alert.zone, alert.lat) == ("enter", "dock", 52.2296756), alert
     assert positions.list_positions(format="json").positions[1].time == alert.time
     assert positions.get_settled().settled

@@ -96,6 +96,7 @@ paths:
         - { name: device, in: query, schema: { type: array, items: { type: string } }, description: "Only these devices, of one operator." }
         - { name: format, in: query, schema: { type: string, enum: [json, sse] }, description: Overrides `Accept`. }
         - { name: Last-Event-ID, in: header, schema: { type: string }, description: Overrides `cursor` for events. }
+        - $ref: "#/components/parameters/include"
       responses:
         "200":
           description: A page; or with `format=sse` an endless `text/event-stream`, whose data are alerts and whose ids are cursors. An event of type `cursor` has only an id.
@@ -228,6 +229,7 @@ paths:
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/historyLimit"
         - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/include"
       responses:
         "200":
           description: The open visits. CSV comes whole unless `limit` is given.
@@ -324,6 +326,7 @@ paths:
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/historyLimit"
         - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/include"
       responses:
         "200":
           description: Finished and open visits.
@@ -347,6 +350,7 @@ paths:
           description: From an earlier answer of this feed; or `start`, `now`, or a time in ISO 8601.
         - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 30000, default: 1000 } }
         - { name: wait, in: query, schema: { type: integer, format: int64, minimum: 0, maximum: 60, default: 0 }, description: Seconds to wait for a first change. }
+        - $ref: "#/components/parameters/include"
       responses:
         "200":
           description: A page.
@@ -929,6 +933,7 @@ components:
     page: { name: cursor, in: query, schema: { type: string }, description: The last page's `next`. }
     bbox: { name: bbox, in: query, schema: { type: string }, description: "west,south,east,north in degrees. It may cross the antimeridian." }
     ifMatch: { name: If-Match, in: header, schema: { type: string }, description: "The revision that the zone must be at, or *. Otherwise 412." }
+    include: { name: include, in: query, schema: { type: string, enum: [zone] }, description: "Adds `zone_properties`, as of each item's revision; for a delete, as they were until then." }
     idempotencyKey: { name: Idempotency-Key, in: header, schema: { type: string }, description: "Random text, the same for every try of one change, which then takes effect once." }
   headers:
     NextCursor: { schema: { $ref: "#/components/schemas/Next" } }
@@ -1236,6 +1241,7 @@ components:
         presumed: { type: boolean, description: Present only if true. }
         late: { type: boolean, description: Present only if true. }
         crossed: { type: boolean, description: Present only if true. }
+        zone_properties: { $ref: "#/components/schemas/ZoneProperties" }
     AlertPage:
       type: object
       required: [alerts, cursor, caught_up]
@@ -1264,6 +1270,7 @@ components:
         version: { type: integer, format: int64, description: "Counts from 1, and rises with each change after the visit has closed." }
         exit_cause: { type: string, enum: [movement, zone_edit, retired], description: Absent while the device is inside. }
         removed: { type: boolean, description: "Only in the feed of changes, and only when true: the visit is gone." }
+        zone_properties: { $ref: "#/components/schemas/ZoneProperties" }
     VisitChangePage:
       type: object
       required: [visits, cursor, caught_up]
@@ -1304,6 +1311,7 @@ components:
         zones: { type: array, items: { type: string } }
         tags: { type: array, items: { type: string } }
         devices: { type: array, items: { type: string } }
+        include: { type: array, items: { type: string, enum: [zone] }, description: Adds `zone_properties` to each alert. }
         from: { type: string, description: "A feed cursor, a time, `start`, or by default `now`." }
     Sink:
       type: object
@@ -1325,6 +1333,7 @@ components:
         zones: { type: array, items: { type: string } }
         tags: { type: array, items: { type: string } }
         devices: { type: array, items: { type: string } }
+        include: { type: array, items: { type: string } }
         paused: { type: string, description: Why nothing is being sent. }
         status: { $ref: "#/components/schemas/SinkStatus" }
     SinkStatus:

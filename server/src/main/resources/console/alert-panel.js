@@ -4,6 +4,7 @@ import { revisionsOf, session, track, trackQuery, zoneAt } from "./api.js";
 import { button, element, facts } from "./dom.js";
 import { patiently } from "./live.js";
 import { latLng } from "./map.js";
+import { ownProperties } from "./own-properties.js";
 import { actions, link, openPanel } from "./panel.js";
 import { lineage } from "./revisions.js";
 import { go } from "./route.js";
@@ -32,6 +33,7 @@ export async function showAlert(view, alert) {
     ? lineage(await patiently(signal, () => revisionsOf(alert.zone, signal)), alert.revision)
     : [];
   const before = replaced && (await revision(replaced.revision));
+  const properties = await patiently(signal, () => ownProperties(!zone.geometry && before ? before : zone));
   const own = ownMarginMeters(zone);
   const margin = Math.max(own, alert.noise_m ?? 0);
   const source = margin > own ? `widened from ${own} m for this device's noise` : "the zone's own";
@@ -50,6 +52,7 @@ export async function showAlert(view, alert) {
       Unobserved: alert.unobserved_s ? duration(alert.unobserved_s) : undefined,
       Id: element("small", {}, alert.id),
     }),
+    properties ?? "",
     actions(button("The whole visit", () => go(viewOf({ ...alert, entered_at: enteredAt })))),
   );
   const spot = {

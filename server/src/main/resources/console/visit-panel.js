@@ -4,6 +4,7 @@ import { download, pages, Refusal, revisionsOf, track, trackQuery, zoneAt } from
 import { button, facts, quiet, refill } from "./dom.js";
 import { patiently } from "./live.js";
 import { latLng } from "./map.js";
+import { ownProperties } from "./own-properties.js";
 import { actions, link, openPanel } from "./panel.js";
 import { lineage } from "./revisions.js";
 import { boundsOf, EARLIER, marginLayer, SHOWN, zoneLayer } from "./shapes.js";
@@ -36,6 +37,7 @@ export async function showVisit(view, { zone = "", device = "", episode, at = ""
   const [shape, ...earlier] = await patiently(signal, () =>
     Promise.all(shapesDuring(revisions, visit.revision, start).map((each) => zoneAt(zone, each, signal))),
   );
+  const properties = shape && (await patiently(signal, () => ownProperties(shape)));
 
   refill(
     body,
@@ -51,6 +53,7 @@ export async function showVisit(view, { zone = "", device = "", episode, at = ""
       Revision: shape && [shape.revision, ...earlier.map((each) => `${each.revision} dashed`)].join(", "),
       Track: `${more ? "the first " : ""}${count(places.length, "position")}`,
     }),
+    properties,
     places.length === 0 && quiet("No position of that time is kept."),
     completeFrom && quiet(`Retention has dropped positions from before ${moment(completeFrom)}.`),
     actions(button("Download the track", () => download("positions", query))),

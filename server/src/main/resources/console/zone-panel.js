@@ -4,6 +4,7 @@ import { isRefusal, json, pages, Refusal, revisionsOf, session, zoneAt, zonePath
 import { button, element, facts, quiet, refill, table } from "./dom.js";
 import { followEdits } from "./edit-progress.js";
 import { keepCurrent, patiently } from "./live.js";
+import { ownProperties } from "./own-properties.js";
 import { actions, link, openPanel } from "./panel.js";
 import { isToCome, lineage } from "./revisions.js";
 import { go } from "./route.js";
@@ -38,7 +39,13 @@ export async function showZone(view, id, wanted) {
     const other = chosen() ?? line.find((each) => !each.deletes) ?? line[0];
     const zone = present && !chosen() ? present : await zoneAt(id, other.revision, signal);
     const isPresent = zone.revision === present?.revision;
-    about.replaceChildren(describe(zone, present), controls(view, id, isPresent ? present : undefined));
+    const properties = await ownProperties(zone);
+    signal.throwIfAborted();
+    about.replaceChildren(
+      describe(zone, present),
+      properties ?? "",
+      controls(view, id, isPresent ? present : undefined),
+    );
     history.replaceChildren(historyOf(id, revisions));
     layers.clearLayers();
     if (zone.geometry) {

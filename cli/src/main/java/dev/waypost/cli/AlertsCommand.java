@@ -17,11 +17,17 @@ import picocli.CommandLine.Mixin;
     })
 final class AlertsCommand implements Callable<Integer> {
   @Mixin private FeedFlags flags;
+  @Mixin private IncludeOption include;
   @Mixin private OperatorOption operator;
   @Mixin private ClusterOptions cluster;
 
   @Override
   public Integer call() throws IOException {
+    if (include.value() != null) {
+      // The binary feed is the log as it is stored.
+      new HttpFeed("/v1/alerts", "alerts", "alert").print(flags, operator, include, cluster);
+      return 0;
+    }
     try (WaypostClient client = cluster.connect();
         AlertFeed feed = client.alerts(operator.name(), flags.start());
         AlertPrinter out = new AlertPrinter(Output.open())) {

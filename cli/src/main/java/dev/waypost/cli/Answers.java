@@ -1,6 +1,7 @@
 package dev.waypost.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.client.HttpApi;
 import java.io.IOException;
@@ -11,7 +12,12 @@ import java.nio.charset.StandardCharsets;
 
 /// Carries the HTTP API's answers to standard output.
 final class Answers {
-  private static final JsonMapper JSON = new JsonMapper();
+  /// The numbers in a zone's properties keep every digit.
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
 
   private Answers() {}
 

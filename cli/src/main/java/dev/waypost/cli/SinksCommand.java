@@ -63,6 +63,7 @@ final class SinksCommand {
         description = FROM_HELP + " Default: now.")
     private String from;
 
+    @Mixin private IncludeOption include;
     @Mixin private OperatorOption operator;
     @Mixin private ClusterOptions cluster;
 
@@ -70,6 +71,9 @@ final class SinksCommand {
       settings.putAll(
           Map.of("types", types, "causes", causes, "zones", zones, "tags", tags, "from", from));
       settings.put("devices", devices);
+      if (include.value() != null) {
+        settings.put("include", List.of(include.value()));
+      }
       try (var client = cluster.connect()) {
         JsonNode added =
             Answers.post(

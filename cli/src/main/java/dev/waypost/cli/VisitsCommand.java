@@ -52,6 +52,7 @@ final class VisitsCommand implements Callable<Integer> {
   private @Nullable String exitedTo;
 
   @Mixin private PeriodFlags period;
+  @Mixin private IncludeOption include;
   @Mixin private OperatorOption operator;
   @Mixin private ClusterOptions cluster;
 
@@ -71,6 +72,8 @@ final class VisitsCommand implements Callable<Integer> {
             zone,
             "device",
             device,
+            "include",
+            include.value(),
             "episode",
             episode,
             "from",

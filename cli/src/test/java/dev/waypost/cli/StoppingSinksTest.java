@@ -13,6 +13,7 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.server.sink.SinkNetworks;
 import dev.waypost.server.sink.Sinks;
+import dev.waypost.server.sink.ZoneDetails;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ class StoppingSinksTest {
         Node node = Node.start(folder, NodeConfig.of(address, List.of(), JoinSecret.random()))) {
       await().until(() -> !node.shards().local().isEmpty());
       Shard shard = node.shards().local().iterator().next();
-      var sinks = new Sinks(node, vertx, SinkNetworks.PUBLIC_ONLY);
+      var sinks = new Sinks(node, vertx, SinkNetworks.PUBLIC_ONLY, ZoneDetails.NONE);
       assertThat(sinks.undelivered(shard)).isEmpty();
 
       sinks.close();

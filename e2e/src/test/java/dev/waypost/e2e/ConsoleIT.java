@@ -541,6 +541,25 @@ class ConsoleIT {
   }
 
   @Test
+  void anAlertAndItsVisitShowTheLoadOfTheirTime() throws Exception {
+    String depot = ZONES.lines().findFirst().orElseThrow();
+    post("zones", depot.replace("200", "200,\"load_id\":1234567890123456789"));
+    post("positions", stay("truck-7", "2026-03-02T08:00:00Z", 600));
+    await().until(() -> get("alerts").get("alerts").size() == 2);
+    post("zones", depot.replace("200", "200,\"load_id\":\"<i>next</i>\""));
+
+    open(cluster.adminKey(), "");
+    tab.press("alerts", "exit");
+    tab.see("panel", "1234567890123456789");
+    tab.photograph("own-properties");
+    tab.press("panel", "The whole visit");
+    tab.see("panel", "Last seen inside");
+    assertThat(tab.text("panel")).contains("1234567890123456789");
+    tab.press("panel", "Łódź");
+    tab.see("panel", "<i>next</i>");
+  }
+
+  @Test
   void aShapeThatWasNeverInForceIsNotShownAsTheZoneOfThen() throws Exception {
     String key = strictKey();
     String depot = ZONES.lines().findFirst().orElseThrow();

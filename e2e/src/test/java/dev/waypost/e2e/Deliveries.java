@@ -20,9 +20,11 @@ final class Deliveries {
   private final Set<String> ids = new HashSet<>();
   private final Map<String, List<String>> firstByDevice = new HashMap<>();
   private int all;
+  private int withoutZone;
 
   synchronized void add(JsonNode alert) {
     all++;
+    withoutZone += alert.has("zone_properties") ? 0 : 1;
     String id = alert.required("id").asText();
     if (ids.add(id)) {
       firstByDevice
@@ -37,6 +39,11 @@ final class Deliveries {
 
   synchronized int repeats() {
     return all - ids.size();
+  }
+
+  synchronized Deliveries assertEachHasItsZone() {
+    assertThat(withoutZone).isZero();
+    return this;
   }
 
   void assertComeTo(List<Alert> log) {

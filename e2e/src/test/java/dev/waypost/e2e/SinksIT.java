@@ -49,7 +49,9 @@ class SinksIT {
               ADD.formatted("webhook " + batched.url() + " --batch 50")
                   + "\n"
                   + ADD.formatted(
-                      "kafka " + broker.saslAddress() + " alerts --sasl PLAIN --username waypost"));
+                      "kafka "
+                          + broker.saslAddress()
+                          + " alerts --sasl PLAIN --username waypost --include zone"));
       batched.expect(printed.getFirst());
       String singleId = add(http, single, "");
       add(http, filtered, ", \"types\": [\"linger\"], \"zones\": [\"depot\"], \"concurrency\": 1");
@@ -76,7 +78,7 @@ class SinksIT {
       assertThat(filtered.mostAtOnce.get())
           .as("one from each node, and a killed node's")
           .isLessThanOrEqualTo(4);
-      broker.consumeAlerts(log.size()).assertComeTo(log);
+      broker.consumeAlerts(log.size()).assertEachHasItsZone().assertComeTo(log);
       assertThat(List.of(single, batched, filtered, twoTrucks, gone))
           .allSatisfy(receiver -> assertThat(receiver.rejected).isEmpty());
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -31,6 +32,10 @@ final class WebhookReceiver implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
 
   final Deliveries deliveries = new Deliveries();
+
+  /// The first few that were posted.
+  final Queue<String> bodies = new ArrayBlockingQueue<>(100);
+
   final Queue<Exception> rejected = new ConcurrentLinkedQueue<>();
   final LongAccumulator mostAtOnce = new LongAccumulator(Math::max, 0);
   volatile IntSupplier status = () -> 204;
@@ -75,6 +80,7 @@ final class WebhookReceiver implements AutoCloseable {
     try (exchange) {
       mostAtOnce.accumulate(open.incrementAndGet());
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      bodies.offer(body);
       verify(body, exchange.getRequestHeaders());
       String given = exchange.getRequestHeaders().getFirst("Authorization");
       int answer = token == null || Objects.equals(token, given) ? status.getAsInt() : 401;

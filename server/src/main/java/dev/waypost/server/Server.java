@@ -38,6 +38,7 @@ import dev.waypost.server.malformed.MalformedApi;
 import dev.waypost.server.malformed.MalformedCopies;
 import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.mqtt.MqttService;
+import dev.waypost.server.sink.CatalogDetails;
 import dev.waypost.server.sink.Sinks;
 import dev.waypost.server.sink.SinksApi;
 import dev.waypost.server.source.KafkaSources;
@@ -94,7 +95,8 @@ public final class Server implements AutoCloseable {
             node.catalog()::checkedMillis,
             ClusterShards.timer(registry));
     var edits = new Edits(node.catalog(), node.shards());
-    var alerts = new AlertsApi(node.feed(), node.shares().readers());
+    var details = new CatalogDetails(node.catalog());
+    var alerts = new AlertsApi(node.feed(), node.shares().readers(), details);
     ingest = new Ingest(shards, budget, credit);
     ticking =
         new Chore(
@@ -124,7 +126,7 @@ public final class Server implements AutoCloseable {
             node.shards()::hearsOfOutage,
             malformed,
             registry);
-    sinks = new Sinks(node, vertx, options.sinkNetworks());
+    sinks = new Sinks(node, vertx, options.sinkNetworks(), details);
     upkeep =
         new Upkeep(
             node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
@@ -140,9 +142,10 @@ public final class Server implements AutoCloseable {
     new ZoneEditsApi(edits, zoneUploads, node.control()).addTo(routes);
     new EditsApi(edits, node.queries()).addTo(routes);
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
-    new HistoryApi(node.queries(), edits, node.shares().readers(), node.stateFolder())
+    new HistoryApi(node.queries(), edits, node.shares().readers(), node.stateFolder(), details)
         .addTo(routes);
-    new VisitChangesApi(node.feed(), node.control(), node.shares().readers()).addTo(routes);
+    new VisitChangesApi(node.feed(), node.control(), node.shares().readers(), details)
+        .addTo(routes);
     new TrackerApi(ingest, node.stateFolder(), malformed, registry).addTo(routes);
     new MalformedApi(malformedCopies).addTo(routes);
     new SourcesApi(node.control(), sources).addTo(routes);

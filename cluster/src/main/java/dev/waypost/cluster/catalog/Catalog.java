@@ -24,6 +24,7 @@ import dev.waypost.geo.EditRules;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.model.MalformedException;
+import dev.waypost.geo.zone.ZoneRevision;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -282,6 +283,13 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     Optional<Editor> editor = Level.isBeforeV4(control.view()) ? Optional.empty() : asker.editor();
     return store()
         .outcome(commit(asker, editor.map(by -> CatalogRecords.signed(by, record)).orElse(record)));
+  }
+
+  /// A zone's revisions, oldest first, checked against damage. Only if this node has fewer than
+  /// `wanted` does it ask the group for news.
+  public List<ZoneRevision> revisions(String operator, String zone, int wanted) {
+    List<ZoneRevision> known = store().saved().checkedBy(check).revisions(operator, zone);
+    return known.size() >= wanted ? known : checked().revisions(operator, zone);
   }
 
   /// Who made an edit that this node has, if that was recorded.

@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /// The JSON form of an alert, the same on every way out.
 public final class AlertJson {
@@ -43,9 +44,14 @@ public final class AlertJson {
 
   /// One alert alone, in UTF-8, with no line end.
   public static byte[] toBytes(Alert alert) {
+    return toBytes(alert, null);
+  }
+
+  /// The same, with what [#write(Alert, String, JsonGenerator)] adds.
+  public static byte[] toBytes(Alert alert, @Nullable String zoneProperties) {
     var bytes = new ByteArrayOutputStream(512);
     try (JsonGenerator json = generator(bytes)) {
-      write(alert, json);
+      write(alert, zoneProperties, json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -58,6 +64,12 @@ public final class AlertJson {
   }
 
   public static void write(Alert alert, JsonGenerator json) throws IOException {
+    write(alert, null, json);
+  }
+
+  /// @param zoneProperties a JSON object, to go with the alert
+  public static void write(Alert alert, @Nullable String zoneProperties, JsonGenerator json)
+      throws IOException {
     json.writeStartObject();
     text(ID, alert.id(), json);
     text(TYPE, alert.type().label(), json);
@@ -86,6 +98,10 @@ public final class AlertJson {
     flag("presumed", alert.has(Alert.PRESUMED), json);
     flag("late", alert.has(Alert.LATE), json);
     flag("crossed", alert.has(Alert.CROSSED), json);
+    if (zoneProperties != null) {
+      json.writeFieldName("zone_properties");
+      json.writeRawValue(zoneProperties);
+    }
     json.writeEndObject();
   }
 

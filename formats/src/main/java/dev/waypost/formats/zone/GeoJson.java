@@ -7,9 +7,12 @@ import dev.waypost.formats.value.Times;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
@@ -57,6 +60,7 @@ public final class GeoJson {
     if (revision > 0) {
       json.writeNumberField("revision", revision);
     }
+    json.writeFieldName("properties");
     writeProperties(zone, json);
     Shape shape = zone.shape();
     if (shape == null) {
@@ -73,8 +77,19 @@ public final class GeoJson {
     json.writeEndObject();
   }
 
+  /// The `properties` of its Feature.
+  public static String properties(Zone zone) {
+    var text = new ByteArrayOutputStream();
+    try (JsonGenerator json = generator(text)) {
+      writeProperties(zone, json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString(StandardCharsets.UTF_8);
+  }
+
   private static void writeProperties(Zone zone, JsonGenerator json) throws IOException {
-    json.writeObjectFieldStart("properties");
+    json.writeStartObject();
     json.writeStringField(ZoneField.OPERATOR.label(), zone.operator());
     Shape shape = zone.shape();
     if (shape != null && shape.radiusMeters() > 0) {

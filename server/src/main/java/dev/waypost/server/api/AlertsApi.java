@@ -23,6 +23,7 @@ import dev.waypost.server.http.Call;
 import dev.waypost.server.http.ResponseStream;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
+import dev.waypost.server.sink.ZoneDetails;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The alert log for its three kinds of reader: polling, server-sent events and the binary
 /// protocol.
-public record AlertsApi(Feed feed, Readers readers) implements BinaryService.AlertSource {
+public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
+    implements BinaryService.AlertSource {
   private static final int DEFAULT_PAGE = 1_000;
 
   /// With ids of the greatest length, this many still fit a binary frame.
@@ -73,6 +75,7 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
   }
 
   private void answerPage(Call call, Reader reader, int limit) throws IOException {
+    ZoneDetails details = Params.included(call, zones);
     FeedPage page =
         FeedPolls.await(call, feed, (from, seconds) -> read(call, reader, from, limit, seconds));
     try (JsonGenerator json = AlertJson.generator(reader.paced(call.stream("application/json")))) {
@@ -80,7 +83,7 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
       json.writeArrayFieldStart("alerts");
       for (var group = AlertCursor.over(page.groups()); group.next(); ) {
         for (Alert alert : group.alerts()) {
-          AlertJson.write(alert, json);
+          AlertJson.write(alert, details.of(alert), json);
         }
       }
       json.writeEndArray();
@@ -95,6 +98,7 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
     if (call.param("wait") != null) {
       throw Problem.badRequest("a stream of events never ends, so it takes no 'wait'");
     }
+    ZoneDetails details = Params.included(call, zones);
     String resumed = call.request().getHeader("Last-Event-ID");
     FeedCursor from =
         resolve(
@@ -109,7 +113,7 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
     json.writeRaw("retry: 500\n");
     writePlace(from, json);
     while (call.isOpen()) {
-      writeEvents(page, json);
+      writeEvents(page, details, json);
       json.flush();
       out.push();
       page = read(call, reader, page.cursor(), limit, KEEP_ALIVE_SECONDS);
@@ -117,13 +121,15 @@ public record AlertsApi(Feed feed, Readers readers) implements BinaryService.Ale
   }
 
   /// The cursor rides on a page's last event, or alone if the page is empty.
-  private static void writeEvents(FeedPage page, JsonGenerator json) throws IOException {
+  private static void writeEvents(FeedPage page, ZoneDetails details, JsonGenerator json)
+      throws IOException {
     String separator = "";
     for (var group = AlertCursor.over(page.groups()); group.next(); ) {
       for (Alert alert : group.alerts()) {
         json.writeRaw(separator);
         json.writeRaw("data: ");
-        AlertJson.writeLine(alert, json);
+        AlertJson.write(alert, details.of(alert), json);
+        json.writeRaw('\n');
         separator = "\n";
       }
     }

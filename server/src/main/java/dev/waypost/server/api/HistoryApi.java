@@ -16,6 +16,7 @@ import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Routes;
+import dev.waypost.server.sink.ZoneDetails;
 import dev.waypost.store.SegmentId.Kind;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Saved positions, and visits past and open. JSON comes in pages. CSV comes whole unless a `limit`
 /// is given.
-public record HistoryApi(Queries queries, Edits edits, Readers readers, Path stagingFolder) {
+public record HistoryApi(
+    Queries queries, Edits edits, Readers readers, Path stagingFolder, ZoneDetails zones) {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final int JSON_PAGE = 1_000;
   private static final int MAX_PAGE = 50_000;
@@ -38,9 +40,9 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
   /// Roughly, on the heap, with the copies made on the way from its shard.
   private static final long BYTES_PER_POSITION = 128;
 
-  record Visits(List<ShownVisit> visits, @Nullable String next, @Nullable String completeFrom) {}
+  record Visits(List<?> visits, @Nullable String next, @Nullable String completeFrom) {}
 
-  record Occupants(List<ShownVisit> devices, @Nullable String next) {}
+  record Occupants(List<?> devices, @Nullable String next) {}
 
   private interface Rows<T> {
     void write(T items) throws IOException;
@@ -160,11 +162,10 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
   }
 
   private void answerVisits(
-      Call call,
-      Pager.Query<List<Visit>> query,
-      BiFunction<List<ShownVisit>, @Nullable String, Object> json)
+      Call call, Pager.Query<List<Visit>> query, BiFunction<List<?>, @Nullable String, Object> json)
       throws IOException {
     String operator = call.operator();
+    ZoneDetails details = Params.included(call, zones);
     boolean asCsv = call.prefers("csv", "text/csv", "json");
     int limit = limit(call, asCsv ? MAX_PAGE : JSON_PAGE);
     try (var pager = new Pager<>(readers, operator, limit, BYTES_PER_VISIT, List::size, query)) {
@@ -173,17 +174,24 @@ public record HistoryApi(Queries queries, Edits edits, Readers readers, Path sta
         List<Visit> visits = page.items().stream().flatMap(List::stream).toList();
         Json.MAPPER.writeValue(
             pager.paced(call.stream("application/json")),
-            json.apply(ShownVisit.of(operator, visits), page.cursor()));
+            json.apply(DetailedVisit.of(ShownVisit.of(operator, visits), details), page.cursor()));
         return;
       }
       var csv = new CsvWriter(pager.paced(call.export(CSV, stagingFolder)));
-      ShownVisit.writeHeader(csv);
+      boolean plain = details.equals(ZoneDetails.NONE);
+      ShownVisit.writeHeader(csv, plain ? new String[0] : new String[] {DetailedVisit.FIELD});
       writeAll(
           call,
           pager,
           visits -> {
             for (ShownVisit visit : ShownVisit.of(operator, visits)) {
-              visit.writeTo(csv);
+              if (plain) {
+                visit.writeTo(csv);
+              } else {
+                visit.writeTo(
+                    csv,
+                    requireNonNullElse(new DetailedVisit(visit, details).zoneProperties(), ""));
+              }
             }
           });
       csv.flush();

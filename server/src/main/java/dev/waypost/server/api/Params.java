@@ -7,6 +7,7 @@ import dev.waypost.model.Degrees;
 import dev.waypost.model.Ids;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
+import dev.waypost.server.sink.ZoneDetails;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class Params {
     List<String> ids = call.params(name);
     ids.forEach(id -> Ids.encode(name, id));
     return ids;
+  }
+
+  /// The node's details if `include` asks for them, and else none.
+  static ZoneDetails included(Call call, ZoneDetails available) {
+    return ZoneDetails.areAmong(call.params("include")) ? available : ZoneDetails.NONE;
   }
 
   /// False if it is absent.

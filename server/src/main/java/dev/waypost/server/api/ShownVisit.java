@@ -65,32 +65,34 @@ public record ShownVisit(
         removed ? Boolean.TRUE : null);
   }
 
-  public static void writeHeader(CsvWriter csv) throws IOException {
-    csv.row(
-        "operator",
-        "device",
-        "zone",
-        "revision",
-        "episode",
-        "entered_at",
-        "exited_at",
-        "last_inside_at",
-        "dwell_s",
-        "unobserved_s",
-        "amended",
-        "late",
-        "presumed",
-        "crossed",
-        "version",
-        "exit_cause");
+  public static void writeHeader(CsvWriter csv, String... moreColumns) throws IOException {
+    List.of(
+            "operator",
+            "device",
+            "zone",
+            "revision",
+            "episode",
+            "entered_at",
+            "exited_at",
+            "last_inside_at",
+            "dwell_s",
+            "unobserved_s",
+            "amended",
+            "late",
+            "presumed",
+            "crossed",
+            "version",
+            "exit_cause")
+        .forEach(csv::text);
+    csv.row(moreColumns);
   }
 
-  public void writeTo(CsvWriter csv) throws IOException {
+  public void writeTo(CsvWriter csv, String... moreValues) throws IOException {
     csv.text(operator).text(device).text(zone).number(revision).plain(episode);
     csv.plain(enteredAt).plain(Objects.requireNonNullElse(exitedAt, "")).plain(lastInsideAt);
     csv.plain(dwellS.toPlainString()).plain(unobservedS.toPlainString());
     csv.plain(Boolean.toString(amended)).plain(Boolean.toString(late));
     csv.plain(Boolean.toString(presumed)).plain(Boolean.toString(crossed));
-    csv.number(version).plain(Objects.requireNonNullElse(exitCause, "")).endRow();
+    csv.number(version).plain(Objects.requireNonNullElse(exitCause, "")).row(moreValues);
   }
 }

@@ -16,6 +16,7 @@ import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
+import dev.waypost.server.sink.ZoneDetails;
 import dev.waypost.store.Correction;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,11 +24,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /// The feed of visits: each one when it closes, and again whenever it changes.
-public record VisitChangesApi(Feed feed, Control control, Readers readers) {
+public record VisitChangesApi(Feed feed, Control control, Readers readers, ZoneDetails zones) {
   private static final int DEFAULT_PAGE = 1_000;
   private static final int MAX_PAGE = 30_000;
 
-  record Changes(List<ShownVisit> visits, String cursor, boolean caughtUp) {}
+  record Changes(List<?> visits, String cursor, boolean caughtUp) {}
 
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/visits/changes", Scope.READ, this::changes);
@@ -37,6 +38,7 @@ public record VisitChangesApi(Feed feed, Control control, Readers readers) {
     if (Level.isBeforeV4(control.view())) {
       throw Problem.unavailable("the feed of visits begins once every node runs 0.4.0 or later");
     }
+    ZoneDetails details = Params.included(call, zones);
     String operator = call.operatorOrAll();
     int limit =
         readers.pageSize(
@@ -62,7 +64,8 @@ public record VisitChangesApi(Feed feed, Control control, Readers readers) {
       }
       Json.MAPPER.writeValue(
           reader.paced(call.stream("application/json")),
-          new Changes(visits, page.cursor().toString(), page.caughtUp()));
+          new Changes(
+              DetailedVisit.of(visits, details), page.cursor().toString(), page.caughtUp()));
     }
   }
 }

@@ -41,10 +41,12 @@ final class KafkaDestination implements Destination {
   private static final int REPLACE_AFTER_SECONDS = 60;
 
   private final Sink.Kafka settings;
+  private final ZoneDetails details;
   private @Nullable Producer<byte[], byte[]> producer;
   private boolean closed;
 
-  KafkaDestination(Sink.Kafka settings) {
+  KafkaDestination(Sink.Kafka settings, ZoneDetails details) {
+    this.details = details;
     this.settings = settings;
   }
 
@@ -66,7 +68,9 @@ final class KafkaDestination implements Destination {
       for (Alert alert : alerts) {
         var record =
             new ProducerRecord<>(
-                settings.topic(), alert.device().getBytes(UTF_8), AlertJson.toBytes(alert));
+                settings.topic(),
+                alert.device().getBytes(UTF_8),
+                AlertJson.toBytes(alert, details.of(alert)));
         record.headers().add("id", alert.id().getBytes(UTF_8));
         sent.add(
             current.send(

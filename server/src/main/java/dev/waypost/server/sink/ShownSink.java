@@ -28,6 +28,7 @@ record ShownSink(
     Set<String> zones,
     Set<String> tags,
     Set<String> devices,
+    Set<String> include,
     @Nullable String paused,
     @Nullable Status status) {
   /// `partial` is there when some shard's owner did not report.
@@ -55,6 +56,7 @@ record ShownSink(
         filter.zones(),
         filter.tags(),
         filter.devices(),
+        sink.includesZone() ? Set.of("zone") : Set.of(),
         sink.pausedBecause(),
         status == null
             ? null

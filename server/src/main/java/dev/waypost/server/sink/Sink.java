@@ -1,10 +1,12 @@
 package dev.waypost.server.sink;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.waypost.cluster.control.Table;
 import org.jspecify.annotations.Nullable;
 
 /// Where one operator's alerts go. It has a `webhook` or a `kafka`, not both.
 ///
+/// @param includesZone whether alerts go with their [ZoneDetails]
 /// @param from the feed cursor at which delivery began
 /// @param generation rises with each redelivery, which makes all earlier progress void
 /// @param pausedBecause why nothing is being sent, or null. A paused sink misses nothing.
@@ -14,6 +16,7 @@ record Sink(
     @Nullable Webhook webhook,
     @Nullable Kafka kafka,
     AlertFilter filter,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includesZone,
     String from,
     int generation,
     @Nullable String pausedBecause) {
@@ -31,14 +34,16 @@ record Sink(
       @Nullable String password) {}
 
   Sink paused(@Nullable String because) {
-    return new Sink(id, operator, webhook, kafka, filter, from, generation, because);
+    return new Sink(id, operator, webhook, kafka, filter, includesZone, from, generation, because);
   }
 
   Sink with(Webhook changed) {
-    return new Sink(id, operator, changed, kafka, filter, from, generation, pausedBecause);
+    return new Sink(
+        id, operator, changed, kafka, filter, includesZone, from, generation, pausedBecause);
   }
 
   Sink redeliveredFrom(String cursor) {
-    return new Sink(id, operator, webhook, kafka, filter, cursor, generation + 1, null);
+    return new Sink(
+        id, operator, webhook, kafka, filter, includesZone, cursor, generation + 1, null);
   }
 }

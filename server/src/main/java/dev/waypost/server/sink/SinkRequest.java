@@ -38,6 +38,7 @@ record SinkRequest(
     @Nullable List<@Nullable String> zones,
     @Nullable List<@Nullable String> tags,
     @Nullable List<@Nullable String> devices,
+    @Nullable List<@Nullable String> include,
     @Nullable String from) {
   private static final int MAX_BATCH = 1000;
   private static final int USUAL_CONCURRENCY = 32;
@@ -68,6 +69,7 @@ record SinkRequest(
         isKafka() ? null : webhook(networks),
         isKafka() ? kafka() : null,
         filter,
+        include != null && ZoneDetails.areAmong(include),
         cursor,
         0,
         null);

@@ -39,12 +39,14 @@ public final class Sinks implements AutoCloseable {
   private final Vertx vertx;
   private final SinkNetworks networks;
   private final ZoneTags tags;
+  private final ZoneDetails details;
   private final Map<String, Outlet> outlets = new HashMap<>();
   private Map<String, Sink> followedSinks = Map.of();
   private Set<Outlet.Owned> followedShards = Set.of();
   private boolean closed;
 
-  public Sinks(Node node, Vertx vertx, SinkNetworks networks) {
+  public Sinks(Node node, Vertx vertx, SinkNetworks networks, ZoneDetails details) {
+    this.details = details;
     this.node = node;
     this.vertx = vertx;
     this.networks = networks;
@@ -136,14 +138,15 @@ public final class Sinks implements AutoCloseable {
   }
 
   private Outlet open(Sink sink, long controlVersion) {
+    ZoneDetails wanted = sink.includesZone() ? details : ZoneDetails.NONE;
     Destination destination =
         sink.webhook() != null
-            ? new WebhookDestination(sink.webhook(), networks, vertx, this::nowMillis)
-            : new KafkaDestination(Objects.requireNonNull(sink.kafka()));
+            ? new WebhookDestination(sink.webhook(), networks, vertx, this::nowMillis, wanted)
+            : new KafkaDestination(Objects.requireNonNull(sink.kafka()), wanted);
     return new Outlet(
         sink,
         controlVersion,
-        destination,
+        sink.includesZone() ? new InPortions(destination, wanted) : destination,
         tags,
         node.registry(),
         this::nowMillis,

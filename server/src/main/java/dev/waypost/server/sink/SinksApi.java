@@ -74,7 +74,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
             operator,
             readableCursor(operator, requireNonNullElse(request.from(), "now")),
             networks);
-    if (request.headers() != null && !request.headers().isEmpty()) {
+    if (sink.includesZone() || (sink.webhook() != null && !sink.webhook().headers().isEmpty())) {
       requireUpgradedCluster();
     }
     CountedRows.add(
@@ -179,7 +179,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
   private void requireUpgradedCluster() {
     if (Level.isBeforeV4(control.refresh())) {
       throw new Problem(
-          409, "a webhook's headers and a change of its secret need release 0.4.0 on every node");
+          409, "headers, include and a change of secret need release 0.4.0 on every node");
     }
   }
 

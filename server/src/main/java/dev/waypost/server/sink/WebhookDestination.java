@@ -43,12 +43,18 @@ final class WebhookDestination implements Destination {
 
   private final Webhook settings;
   private final LongSupplier clockMillis;
+  private final ZoneDetails details;
   private final WebhookConnections connections;
   private final Semaphore places;
 
   /// @param clockMillis the cluster's time, since receivers refuse a request that is minutes out
   WebhookDestination(
-      Webhook settings, SinkNetworks networks, Vertx vertx, LongSupplier clockMillis) {
+      Webhook settings,
+      SinkNetworks networks,
+      Vertx vertx,
+      LongSupplier clockMillis,
+      ZoneDetails details) {
+    this.details = details;
     this.settings = settings;
     this.clockMillis = clockMillis;
     places = new Semaphore(settings.concurrency(), true);
@@ -103,7 +109,10 @@ final class WebhookDestination implements Destination {
   }
 
   private void send(List<Alert> request, Backoff.Listener listener) throws InterruptedException {
-    byte[] body = settings.batch() == 0 ? AlertJson.toBytes(request.getFirst()) : batchOf(request);
+    byte[] body =
+        settings.batch() == 0
+            ? AlertJson.toBytes(request.getFirst(), details.of(request.getFirst()))
+            : batchOf(request);
     String id =
         settings.batch() == 0
             ? request.getFirst().id()
@@ -121,13 +130,13 @@ final class WebhookDestination implements Destination {
         listener);
   }
 
-  private static byte[] batchOf(List<Alert> alerts) {
+  private byte[] batchOf(List<Alert> alerts) {
     var body = new ByteArrayOutputStream(400 * alerts.size());
     try (JsonGenerator json = AlertJson.generator(body)) {
       json.writeStartObject();
       json.writeArrayFieldStart("alerts");
       for (Alert alert : alerts) {
-        AlertJson.write(alert, json);
+        AlertJson.write(alert, details.of(alert), json);
       }
       json.writeEndArray();
       json.writeEndObject();

@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waypost.formats.zone.KeptProperties;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.model.Alert;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -53,10 +55,17 @@ public final class ZoneTags implements Function<Alert, Set<String>> {
   }
 
   private Set<String> lookUp(Revision wanted) {
-    List<ZoneRevision> all = revisions.apply(wanted.operator(), wanted.zone());
-    List<ZoneRevision> earlier = all.subList(0, Math.min(wanted.number(), all.size())).reversed();
+    return describing(revisions.apply(wanted.operator(), wanted.zone()), wanted.number()).stream()
+        .flatMap(zone -> KeptProperties.of(zone).path("tags").valueStream())
+        .map(JsonNode::asText)
+        .collect(toUnmodifiableSet());
+  }
+
+  /// The zone at a revision or, if that deletes it, as it was in force until then.
+  static Optional<Zone> describing(List<ZoneRevision> all, int number) {
+    List<ZoneRevision> earlier = all.subList(0, Math.min(number, all.size())).reversed();
     if (earlier.isEmpty()) {
-      return Set.of();
+      return Optional.empty();
     }
     ZoneRevision own = earlier.getFirst();
     Long effective = own.zone().effectiveAtMillis();
@@ -64,9 +73,7 @@ public final class ZoneTags implements Function<Alert, Set<String>> {
     return earlier.stream()
         .filter(revision -> !revision.zone().deleted())
         .filter(revision -> revision.number() == own.number() || isDueBy(revision, until))
-        .limit(1)
-        .flatMap(revision -> KeptProperties.of(revision.zone()).path("tags").valueStream())
-        .map(JsonNode::asText)
-        .collect(toUnmodifiableSet());
+        .map(ZoneRevision::zone)
+        .findFirst();
   }
 }

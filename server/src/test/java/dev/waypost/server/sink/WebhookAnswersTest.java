@@ -71,7 +71,11 @@ class WebhookAnswersTest {
     var settings = new Webhook(URI.create("http://127.0.0.1:" + receiver.actualPort()), 0, 1);
     try (var sink =
         new WebhookDestination(
-            settings, new SinkNetworks(List.of("loopback")), vertx, System::currentTimeMillis)) {
+            settings,
+            new SinkNetworks(List.of("loopback")),
+            vertx,
+            System::currentTimeMillis,
+            ZoneDetails.NONE)) {
       sink.deliver(
           List.of(ALERT, ALERT, ALERT),
           failure -> {
@@ -102,7 +106,11 @@ class WebhookAnswersTest {
     var refusal = new CountDownLatch(1);
     try (var sink =
             new WebhookDestination(
-                settings, new SinkNetworks(List.of("loopback")), vertx, System::currentTimeMillis);
+                settings,
+                new SinkNetworks(List.of("loopback")),
+                vertx,
+                System::currentTimeMillis,
+                ZoneDetails.NONE);
         var lanes = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         var _ = lanes.submit(delivery(sink, ALERT, _ -> refusal.countDown()));
@@ -138,7 +146,8 @@ class WebhookAnswersTest {
             settings,
             new SinkNetworks(List.of("127.0.0.1/32")),
             misled,
-            System::currentTimeMillis)) {
+            System::currentTimeMillis,
+            ZoneDetails.NONE)) {
       sink.deliver(
           List.of(ALERT),
           failure -> {

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -81,6 +82,21 @@ class WebhookRequestsTest {
   }
 
   @Test
+  void aBatchOfAlertsWithLongPropertiesGoesInSeveralRequests() throws Exception {
+    String properties = "{\"plan\":\"%s\"}".formatted("x".repeat(1 << 20));
+    ZoneDetails details = (_, _, _) -> properties;
+    var batched = new Webhook(webhook.url(), 1_000, 1);
+    var posts =
+        new WebhookDestination(batched, networks("loopback", "127.0.0.1"), vertx, () -> 0, details);
+    try (var sink = new InPortions(posts, details)) {
+      sink.deliver(Collections.nCopies(5, ALERT), failure -> failures.add(failure.getMessage()));
+    }
+    assertThat(heads)
+        .extracting(head -> Integer.parseInt(head.get("content-length")) >> 20)
+        .containsExactly(2, 2, 1);
+  }
+
+  @Test
   void aBrokenAnswerThatEchoesAHeaderIsNotQuoted() {
     vertx
         .createNetServer()
@@ -125,7 +141,7 @@ class WebhookRequestsTest {
             request -> {
               called.add(address);
               heads.add(request.headers());
-              request.response().setStatusCode(status).end();
+              request.end().onSuccess(_ -> request.response().setStatusCode(status).end());
             })
         .listen(wantedPort, address)
         .await()
@@ -139,7 +155,8 @@ class WebhookRequestsTest {
   }
 
   private void deliver(Webhook settings, SinkNetworks networks, int alerts) throws Exception {
-    try (var sink = new WebhookDestination(settings, networks, vertx, () -> NOW_MILLIS)) {
+    try (var sink =
+        new WebhookDestination(settings, networks, vertx, () -> NOW_MILLIS, ZoneDetails.NONE)) {
       for (int i = 0; i < alerts; i++) {
         sink.deliver(List.of(ALERT), failure -> failures.add(failure.getMessage()));
       }

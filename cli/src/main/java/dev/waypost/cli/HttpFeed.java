@@ -1,0 +1,51 @@
+package dev.waypost.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.waypost.client.HttpApi;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+
+/// A feed that is read in pages of JSON.
+///
+/// @param member the list in each page
+/// @param noun one of its items
+record HttpFeed(String path, String member, String noun) {
+  /// Prints each item as a line.
+  void print(FeedFlags feed, OperatorOption operator, IncludeOption include, ClusterOptions cluster)
+      throws IOException {
+    String cursor = feed.start();
+    long printed = 0;
+    try (var client = cluster.connect();
+        OutputStream out = Output.open()) {
+      JsonNode page;
+      // A retry would take 'now' for a later moment, so the first request never waits.
+      Duration wait = Duration.ZERO;
+      do {
+        String request =
+            HttpApi.path(
+                path,
+                "operator",
+                operator.name(),
+                "include",
+                include.value(),
+                "cursor",
+                cursor,
+                "limit",
+                include.value() == null ? "10000" : "1000",
+                "wait",
+                Long.toString(wait.toSeconds()));
+        page = Answers.parse(client.http().get(request));
+        for (JsonNode item : page.required(member)) {
+          out.write((item + "\n").getBytes(StandardCharsets.UTF_8));
+          printed++;
+        }
+        out.flush();
+        cursor = page.required("cursor").asText();
+        wait = feed.patience();
+      } while (feed.passed(cursor, page.required("caught_up").asBoolean()));
+    }
+    FeedFlags.report(printed, noun, cursor);
+  }
+}

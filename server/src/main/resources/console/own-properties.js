@@ -1,0 +1,22 @@
+// The properties that a zone's owner has added, such as a customer or a load.
+
+import { verbatimZoneAt } from "./api.js";
+import { element, facts } from "./dom.js";
+
+/** The panels show these in their own ways, or have no need to. */
+const KNOWN = ["operator", "name", "radius_m", "linger_s", "exit_margin_m", "effective_at"];
+const MAX_SHOWN = 50;
+const MAX_CHARS = 500;
+
+/** As they were at this revision, with every digit of their numbers. @param {Zone} zone */
+export async function ownProperties(zone) {
+  if (Object.keys(zone.properties).every((name) => KNOWN.includes(name))) return undefined;
+  const { properties } = await verbatimZoneAt(zone.id, zone.revision ?? 0);
+  const own = Object.entries(properties).filter(([name]) => !KNOWN.includes(name));
+  const shown = own.slice(0, MAX_SHOWN).map(([name, value]) => {
+    const text = typeof value === "string" ? value : JSON.stringify(value);
+    return [name, text.length > MAX_CHARS ? `${text.slice(0, MAX_CHARS)}…` : text];
+  });
+  const title = own.length > MAX_SHOWN ? `The zone's first ${MAX_SHOWN} properties` : "The zone's properties";
+  return element("div", { className: "own" }, element("h3", {}, title), facts(Object.fromEntries(shown)));
+}
