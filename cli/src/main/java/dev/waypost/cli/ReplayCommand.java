@@ -168,7 +168,7 @@ final class ReplayCommand implements Callable<Integer> {
     var options = PositionOptions.actingFor(operator.name()).asFile((_, _) -> false);
     AlertWriter alerts = new AlertWriter();
     try (PositionReader reader = positionFlags.open(file, options, times.times());
-        ReadAhead batches = readAhead(reader, replay);
+        BatchesAhead batches = readAhead(reader, replay);
         HeldRows held = new HeldRows();
         AlertPrinter out = new AlertPrinter(sink)) {
       IORunnable drain =
@@ -210,7 +210,7 @@ final class ReplayCommand implements Callable<Integer> {
     return file.complaints();
   }
 
-  private ReadAhead readAhead(PositionReader reader, Replay replay) {
+  private BatchesAhead readAhead(PositionReader reader, Replay replay) {
     exported = reader.hasClusterTimes() || leftFirstRelease != null;
     if (exported) {
       replay.startIn(new LegacyEngine(catalog.catalog(), Spill.HEAP));
@@ -219,7 +219,7 @@ final class ReplayCommand implements Callable<Integer> {
               ? Long.MIN_VALUE
               : times.times().boundMillis(leftFirstRelease, "--left-0.1.0"));
     }
-    return new ReadAhead(reader.forReplay());
+    return new BatchesAhead(reader.forReplay());
   }
 
   private void report(Replay replay, long refused) {

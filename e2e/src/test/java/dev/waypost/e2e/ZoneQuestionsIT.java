@@ -100,9 +100,12 @@ class ZoneQuestionsIT {
       String add = "waypost sinks add webhook --operator jobs --include zone ";
       receiver.expect(shell.lines(add + receiver.url()).getFirst());
       for (int load = 1; load <= 2; load++) {
-        http.post("/v1/zones?operator=jobs", """
+        http.post(
+            "/v1/zones?operator=jobs",
+            """
             {"type":"Feature","id":"job","geometry":{"type":"Point","coordinates":[21,52]},
-             "properties":{"radius_m":100,"load_id":"L-%d","rate":1.10}}""".formatted(load));
+             "properties":{"radius_m":100,"load_id":"L-%d","rate":1.10}}"""
+                .formatted(load));
         http.post(
             "/v1/positions?operator=jobs", "device,seq,lat,lon\nvan-%d,1,52,21".formatted(load));
       }

@@ -7,10 +7,10 @@ import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.server.api.ActivityApi;
 import dev.waypost.server.api.AlertsApi;
+import dev.waypost.server.api.CatalogAccess;
 import dev.waypost.server.api.ClusterApi;
 import dev.waypost.server.api.Console;
 import dev.waypost.server.api.DevicesApi;
-import dev.waypost.server.api.Edits;
 import dev.waypost.server.api.EditsApi;
 import dev.waypost.server.api.HealthApi;
 import dev.waypost.server.api.HistoryApi;
@@ -94,7 +94,7 @@ public final class Server implements AutoCloseable {
             node.control(),
             node.catalog()::checkedMillis,
             ClusterShards.timer(registry));
-    var edits = new Edits(node.catalog(), node.shards());
+    var edits = new CatalogAccess(node.catalog(), node.shards());
     var details = new CatalogDetails(node.catalog());
     var alerts = new AlertsApi(node.feed(), node.shares().readers(), details);
     ingest = new Ingest(shards, budget, credit);

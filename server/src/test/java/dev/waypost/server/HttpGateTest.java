@@ -10,7 +10,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
-import dev.waypost.server.http.Json;
+import dev.waypost.server.http.ApiJson;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.testing.Seeds;
 import io.vertx.core.http.HttpMethod;
@@ -350,6 +350,6 @@ class HttpGateTest {
 
   private static JsonNode json(HttpResponse<String> response, int status) throws IOException {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
-    return Json.MAPPER.readTree(response.body());
+    return ApiJson.MAPPER.readTree(response.body());
   }
 }

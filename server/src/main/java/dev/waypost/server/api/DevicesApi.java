@@ -13,8 +13,8 @@ import dev.waypost.formats.value.Times;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.Degrees;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.ApiJson;
 import dev.waypost.server.http.Call;
-import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 import java.io.IOException;
@@ -111,7 +111,7 @@ public record DevicesApi(Queries queries, Readers readers) {
       DeviceStatus status =
           queries.device(call.operator(), id).orElseThrow(() -> unknown(call.operator(), id));
       reader.hold(status.episodes().size() * Queries.BYTES_PER_VISIT);
-      Json.MAPPER.writeValue(reader.paced(call.stream(JSON)), shown(status));
+      ApiJson.MAPPER.writeValue(reader.paced(call.stream(JSON)), shown(status));
     }
   }
 
@@ -139,7 +139,7 @@ public record DevicesApi(Queries queries, Readers readers) {
         new Pager<>(readers, operator, limit, Queries.BYTES_PER_VISIT, List::size, query)) {
       Page<List<List<DevicePlace>>> page = pager.page(call.param("cursor"), limit);
       List<Place> places = page.items().stream().flatMap(List::stream).map(Place::of).toList();
-      Json.MAPPER.writeValue(
+      ApiJson.MAPPER.writeValue(
           pager.paced(call.stream(JSON)), new Places(places, page.cursor() != null, page.cursor()));
     }
   }

@@ -12,7 +12,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 
 /// `/v1/edits`: how far an edit has got with the caller's devices.
-public record EditsApi(Edits edits, Queries queries) {
+public record EditsApi(CatalogAccess edits, Queries queries) {
   record Status(String edit, boolean inForce, long reclassified, long awaited) {}
 
   public void addTo(Routes routes) {

@@ -13,8 +13,8 @@ import dev.waypost.formats.position.PositionJson;
 import dev.waypost.formats.text.CsvWriter;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.ApiJson;
 import dev.waypost.server.http.Call;
-import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.sink.ZoneDetails;
 import dev.waypost.store.SegmentId.Kind;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /// Saved positions, and visits past and open. JSON comes in pages. CSV comes whole unless a `limit`
 /// is given.
 public record HistoryApi(
-    Queries queries, Edits edits, Readers readers, Path stagingFolder, ZoneDetails zones) {
+    Queries queries, CatalogAccess edits, Readers readers, Path stagingFolder, ZoneDetails zones) {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final int JSON_PAGE = 1_000;
   private static final int MAX_PAGE = 50_000;
@@ -132,7 +132,7 @@ public record HistoryApi(
   }
 
   private void visits(Call call) throws IOException {
-    var filter = new VisitFilter(call, edits);
+    var filter = new VisitCriteria(call, edits);
     Selection selection =
         filter.narrow(
             select(call, call.operator())
@@ -172,7 +172,7 @@ public record HistoryApi(
       if (!asCsv) {
         Page<List<List<Visit>>> page = pager.page(call.param("cursor"), limit);
         List<Visit> visits = page.items().stream().flatMap(List::stream).toList();
-        Json.MAPPER.writeValue(
+        ApiJson.MAPPER.writeValue(
             pager.paced(call.stream("application/json")),
             json.apply(DetailedVisit.of(ShownVisit.of(operator, visits), details), page.cursor()));
         return;

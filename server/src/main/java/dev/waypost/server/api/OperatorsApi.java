@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /// `/v1/operators`. All is for the admin key, but that an operator may read its own rules, and set
 /// its default accuracy.
-public record OperatorsApi(Edits edits, Keys keys, Queries queries) {
+public record OperatorsApi(CatalogAccess edits, Keys keys, Queries queries) {
   record Wanted(@Nullable String name, boolean strict) {}
 
   record Rules(boolean strict) {}

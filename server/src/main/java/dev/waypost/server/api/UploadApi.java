@@ -8,8 +8,8 @@ import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.ApiJson;
 import dev.waypost.server.http.Call;
-import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.malformed.MalformedList;
@@ -51,7 +51,7 @@ public record UploadApi(
       @Nullable List<int[]> moreMalformedLines,
       @Nullable List<String> warnings) {}
 
-  private static final byte[] ONE_SAVED = Json.write(new Answer(1, List.of(), null, null));
+  private static final byte[] ONE_SAVED = ApiJson.write(new Answer(1, List.of(), null, null));
 
   /// @param head the start of the body, if it has malformed rows
   private record Parsed(PositionWriter rows, byte[] head, Answer answer) {}
@@ -81,7 +81,9 @@ public record UploadApi(
       throw Problem.badRequest("the body holds no JSON position");
     }
     byte[] answer =
-        rows.rows() == 1 ? ONE_SAVED : Json.write(new Answer(rows.rows(), List.of(), null, null));
+        rows.rows() == 1
+            ? ONE_SAVED
+            : ApiJson.write(new Answer(rows.rows(), List.of(), null, null));
     return ingest.submit(caller, rows).thenApply(_ -> answer);
   }
 

@@ -12,8 +12,8 @@ import dev.waypost.cluster.limit.Readers;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.http.ApiJson;
 import dev.waypost.server.http.Call;
-import dev.waypost.server.http.Json;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.ZoneDetails;
@@ -62,7 +62,7 @@ public record VisitChangesApi(Feed feed, Control control, Readers readers, ZoneD
       for (var group = AlertCursor.over(page.groups()); group.next(); ) {
         visits.add(ShownVisit.of(Correction.at(group)));
       }
-      Json.MAPPER.writeValue(
+      ApiJson.MAPPER.writeValue(
           reader.paced(call.stream("application/json")),
           new Changes(
               DetailedVisit.of(visits, details), page.cursor().toString(), page.caughtUp()));

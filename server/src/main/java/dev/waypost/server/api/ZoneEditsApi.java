@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/zones`: saving and deleting zones.
-public record ZoneEditsApi(Edits edits, ZoneUploads uploads, Control control) {
+public record ZoneEditsApi(CatalogAccess edits, ZoneUploads uploads, Control control) {
 
   private static final Pattern ENTITY_TAG = Pattern.compile("(?:W/)?\"?([0-9]{1,9})\"?");
 
@@ -97,7 +97,7 @@ public record ZoneEditsApi(Edits edits, ZoneUploads uploads, Control control) {
               .formatted(limit),
           false);
     }
-    return reason == NO_SUCH_ZONE ? Edits.noSuchZone(call) : mismatch(call, reason - 1);
+    return reason == NO_SUCH_ZONE ? CatalogAccess.noSuchZone(call) : mismatch(call, reason - 1);
   }
 
   private void saveMany(Call call, boolean counted) {

@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// `/v1/zones`: reading zones and their revisions.
-public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
+public record ZonesApi(CatalogAccess edits, Readers readers, Path stagingFolder) {
   /// A vertex takes 4 bytes when stored, and about a hundred on its way to JSON.
   private static final int BYTES_PER_STORED_BYTE = 25;
 
@@ -126,7 +126,7 @@ public record ZonesApi(Edits edits, Readers readers, Path stagingFolder) {
 
   private void get(Call call) throws IOException {
     SavedZones saved = edits.catalog().checked();
-    List<ZoneRevision> history = Edits.history(call, saved);
+    List<ZoneRevision> history = CatalogAccess.history(call, saved);
     int number = call.intParam("revision", 0, 1, Integer.MAX_VALUE);
     if (number > history.size()) {
       throw Problem.notFound("that zone has no revision " + number);

@@ -258,7 +258,7 @@ public final class Call implements Request {
     if (json.length > MAX_JSON_BYTES) {
       throw new Problem(413, "this request may hold 1 MiB at most");
     }
-    return Json.read(json, type);
+    return ApiJson.read(json, type);
   }
 
   /// Runs `parser`, which reads [#body()]: at once if that is small, else in its operator's turn at

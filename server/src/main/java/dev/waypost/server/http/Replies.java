@@ -21,7 +21,7 @@ public final class Replies {
   private Replies() {}
 
   public static void json(HttpServerResponse response, int status, Object value) {
-    send(response.setStatusCode(status), JSON, Buffer.buffer(Json.write(value)));
+    send(response.setStatusCode(status), JSON, Buffer.buffer(ApiJson.write(value)));
   }
 
   /// Answers with a problem document, or with its detail alone to a client that prefers plain text.
@@ -73,7 +73,7 @@ public final class Replies {
     boolean plain = accept != null && accept.startsWith("text/plain");
     headers.set(
         HttpHeaders.CONTENT_TYPE, plain ? "text/plain; charset=utf-8" : "application/problem+json");
-    return plain ? (problem.detail() + "\n").getBytes(UTF_8) : Json.write(problem.document());
+    return plain ? (problem.detail() + "\n").getBytes(UTF_8) : ApiJson.write(problem.document());
   }
 
   static void send(HttpServerResponse response, CharSequence contentType, Buffer body) {

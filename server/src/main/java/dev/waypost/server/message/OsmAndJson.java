@@ -18,7 +18,7 @@ import dev.waypost.formats.position.PositionBuilder;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.server.http.Json;
+import dev.waypost.server.http.ApiJson;
 import dev.waypost.server.problem.Problem;
 import java.io.Closeable;
 import java.io.IOException;
@@ -69,7 +69,7 @@ public final class OsmAndJson implements Closeable {
 
   public OsmAndJson(byte[] message, PositionOptions options, Consumer<String> refused)
       throws StreamConstraintsException {
-    this(() -> Json.MAPPER.createParser(message), options, refused);
+    this(() -> ApiJson.MAPPER.createParser(message), options, refused);
   }
 
   /// Reads the message once to its end, since the device may be named after the fixes.
@@ -101,7 +101,7 @@ public final class OsmAndJson implements Closeable {
       return false;
     }
     boolean hasFixes = false;
-    try (JsonParser in = Json.MAPPER.createParser(message)) {
+    try (JsonParser in = ApiJson.MAPPER.createParser(message)) {
       in.nextToken();
       for (String name; (name = in.nextFieldName()) != null; in.skipChildren()) {
         boolean nested = in.nextToken().isStructStart();

@@ -12,7 +12,7 @@ import org.yaml.snakeyaml.Yaml;
 /// What generators of clients need from each request that is added to the OpenAPI file.
 class OpenApiFileTest {
   private final JsonNode file =
-      Json.MAPPER.valueToTree(new Yaml().load(getClass().getResourceAsStream("/openapi.yaml")));
+      ApiJson.MAPPER.valueToTree(new Yaml().load(getClass().getResourceAsStream("/openapi.yaml")));
   private final List<JsonNode> operations = file.get("paths").findParents("responses");
 
   @Test

@@ -3,7 +3,7 @@ package dev.waypost.server.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.waypost.server.http.Json;
+import dev.waypost.server.http.ApiJson;
 import java.net.InetAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,7 @@ class SinkRequestTest {
   @Test
   void aLoopbackWebhookNeedsThatLeave() throws Exception {
     SinkRequest request =
-        Json.MAPPER.readValue("{\"url\": \"http://127.0.0.1:9/hook\"}", SinkRequest.class);
+        ApiJson.MAPPER.readValue("{\"url\": \"http://127.0.0.1:9/hook\"}", SinkRequest.class);
     assertThat(request.toSink("id", "acme", "start", LOOPBACK).webhook().secret())
         .startsWith("whsec_");
     assertThatThrownBy(() -> request.toSink("id", "acme", "start", SinkNetworks.PUBLIC_ONLY))
@@ -84,7 +84,7 @@ class SinkRequestTest {
   @MethodSource("wrongHeaders")
   void aHeaderThatIsNotSafeIsRefusedWithoutItsValue(String members) throws Exception {
     SinkRequest request =
-        Json.MAPPER.readValue(
+        ApiJson.MAPPER.readValue(
             "{\"url\": \"http://127.0.0.1/\", \"headers\": {" + members + "}}", SinkRequest.class);
     assertThatThrownBy(() -> request.toSink("id", "acme", "start", LOOPBACK))
         .hasMessageContaining("header")
@@ -113,7 +113,7 @@ class SinkRequestTest {
           {"type": "kafka", "brokers": "b:1", "topic": "t", "tls": true, "ca": "ca.pem"} | certificates in PEM
           """)
   void aWrongBodyIsRefusedWithItsCause(String body, String cause) throws Exception {
-    SinkRequest request = Json.MAPPER.readValue(body, SinkRequest.class);
+    SinkRequest request = ApiJson.MAPPER.readValue(body, SinkRequest.class);
     assertThatThrownBy(() -> request.toSink("id", "acme", "start", LOOPBACK))
         .hasMessageContaining(cause);
   }

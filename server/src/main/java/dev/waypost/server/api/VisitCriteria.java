@@ -13,7 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// What `/v1/visits` picks by, beyond the [Selection] that shards apply.
-final class VisitFilter {
+final class VisitCriteria {
   private final String operator;
   private final @Nullable ZoneTags zoneTags;
   private final List<String> tags;
@@ -22,7 +22,7 @@ final class VisitFilter {
   private final @Nullable Long exitedFromMillis;
   private final @Nullable Long exitedToMillis;
 
-  VisitFilter(Call call, Edits edits) {
+  VisitCriteria(Call call, CatalogAccess edits) {
     operator = call.operator();
     tags = Params.ids(call, "tag");
     SavedZones saved = tags.isEmpty() ? null : edits.saved();

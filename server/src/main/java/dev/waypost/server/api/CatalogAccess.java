@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 
 /// The catalog as the API sees it: what is saved, and whether the shards have caught up with it.
-public record Edits(Catalog catalog, Shards shards) {
+public record CatalogAccess(Catalog catalog, Shards shards) {
   /// Long enough to outlast a shard's failover.
   private static final Duration IN_FORCE_WAIT = Duration.ofSeconds(5);
 

@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /// Parses the next batch of positions on another thread while the caller works on the last.
-final class ReadAhead implements AutoCloseable {
+final class BatchesAhead implements AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
 
   private final PositionReader reader;
@@ -18,7 +18,7 @@ final class ReadAhead implements AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
   private CompletableFuture<PositionWriter> coming;
 
-  ReadAhead(PositionReader reader) {
+  BatchesAhead(PositionReader reader) {
     this.reader = reader;
     coming = CompletableFuture.supplyAsync(this::read, thread);
   }

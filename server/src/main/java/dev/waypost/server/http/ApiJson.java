@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /// How the API's records become JSON: names in snake case, enums in lower case, nulls left out.
-public final class Json {
+public final class ApiJson {
   public static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -32,7 +32,7 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .build();
 
-  private Json() {}
+  private ApiJson() {}
 
   public static byte[] write(Object value) {
     try {
