@@ -7,3 +7,4 @@
 - **Wrong guesses:** A catalog record of a newer kind was weighed and not built: a node can make a pack before that record reaches it, and it would shift the version numbers.
 - **Cost:** 0.1.0 says only "Is a directory". A folder that this release has never opened is not protected.
 - **Test:** `RaftGroupTest.aReplicaWithACheckpointHasNoTermFileThatTheFirstReleaseCouldRead`, which fails without the fix. The script is right afterwards.
+- **Later:** The guard was deleted as code that served only old programs, and the script lost the shard again. It protects stored data, so it is back.

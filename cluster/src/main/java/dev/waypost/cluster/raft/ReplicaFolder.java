@@ -105,8 +105,12 @@ final class ReplicaFolder {
   void syncNames() throws IOException {
     // Without this file, Ratis would delete the folder and make another, whose name is not synced.
     Path unused = DurableFiles.createDirectories(log()).resolve("raft-meta");
-    // Releases up to 0.3.0 left a folder of this name, which serves as well.
-    if (!Files.exists(unused)) {
+    if (Files.exists(checkpoint()) && !Files.isDirectory(unused)) {
+      // Guards the data against release 0.1.0, should someone start it here. It reads its term from
+      // this file, and stops at a folder. If it went on, it would take the segments for damage.
+      Files.deleteIfExists(unused);
+      Files.createDirectory(unused);
+    } else if (!Files.exists(unused)) {
       Files.createFile(unused);
     }
     for (String folder : List.of(groupId + "/current", groupId.toString(), ".", "..", "../..")) {
