@@ -87,6 +87,8 @@ interface Visit extends Stay {
   late: boolean;
   presumed: boolean;
   crossed: boolean;
+  version: number;
+  exit_cause?: "movement" | "zone_edit" | "retired";
 }
 
 interface EditStatus {

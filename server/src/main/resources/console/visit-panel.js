@@ -22,7 +22,10 @@ export function viewOf({ zone, device, episode, entered_at: at }) {
 
 /** @param {Visit} visit */
 export function remarks(visit) {
-  return /** @type {const} */ (["amended", "late", "presumed", "crossed"]).filter((flag) => visit[flag]).join(", ");
+  const flags = /** @type {const} */ (["amended", "late", "presumed", "crossed"]).filter((flag) => visit[flag]);
+  const cause = { movement: "", zone_edit: "ended by a zone edit", retired: "ended by retiring" };
+  const version = visit.version > 1 ? `version ${visit.version}` : "";
+  return [...flags, cause[visit.exit_cause ?? "movement"], version].filter(Boolean).join(", ");
 }
 
 /** @param {import("./map.js").MapView} view @param {Route} route */

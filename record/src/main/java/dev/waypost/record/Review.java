@@ -62,6 +62,7 @@ final class Review {
     long liveMillis = Present.judgedMillis(status);
     long lastMillis = Math.max(dossier.fromMillis(), dossier.toMillis());
     long leadMillis = present.place() == null ? 0 : liveMillis - present.nowMillis();
+    Window last = null;
     for (long reach = firstReachMillis(status, care);
         ;
         reach = reach < WARM_UP_MILLIS ? WARM_UP_MILLIS : reach * REACH_GROWTH) {
@@ -74,7 +75,17 @@ final class Review {
               .withDevice(dossier.device())
               .between(
                   dossier.fromMillis() - reach, toPresent ? Long.MAX_VALUE : lastMillis + reach);
-      Window window = Window.read(archive, period, leadMillis);
+      Window window;
+      try {
+        window = Window.read(archive, period, leadMillis);
+      } catch (UnreviewableException tooLong) {
+        Verdict best = last == null ? null : new Review(archive, present, care, last.asLongest(), true).verdict();
+        if (best == null) {
+          throw tooLong;
+        }
+        return best;
+      }
+      last = window;
       Verdict verdict =
           new Review(archive, present, care, window, reach >= WARM_UP_MILLIS).verdict();
       if (verdict != null) {

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import java.util.function.Predicate;
 import dev.waypost.engine.query.Questions;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.record.Dossier.Need;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class Reviewer {
   private static final Logger LOG = LoggerFactory.getLogger(Reviewer.class);
   private static final String EVERYONE = "";
+  private static final int MOST_COUNTED = 10_000;
 
   /// A shard between two entries.
   ///
@@ -86,16 +88,23 @@ public final class Reviewer {
   /// How many devices, of one operator or of all, may have visits that their saved positions do not
   /// bear out. Those that could wait are made due.
   public int unsettled(@Nullable String operator) {
-    List<Dossier> all =
-        host.dossiers().of(operator).values().stream().map(Dossier::fromBytes).toList();
-    long count = all.stream().filter(dossier -> dossier.need() == Need.REVIEW).count();
+    long count = countAmong(operator, dossier -> dossier.need() == Need.REVIEW);
     if (count == 0) {
-      count = all.stream().filter(each -> host.betweenEntries(now -> hasNews(each, now))).count();
+      count =
+          countAmong(operator, each -> each.need() != Need.NOTHING && host.betweenEntries(now -> hasNews(each, now)));
       if (count > 0) {
         hurried.add(operator == null ? EVERYONE : operator);
       }
     }
     return (int) count;
+  }
+
+  private long countAmong(@Nullable String operator, Predicate<Dossier> test) {
+    return host.dossiers().of(operator).values().stream()
+        .map(Dossier::fromBytes)
+        .filter(test)
+        .limit(MOST_COUNTED)
+        .count();
   }
 
   private static boolean hasNews(Dossier dossier, Moment now) {

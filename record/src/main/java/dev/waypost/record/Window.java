@@ -74,6 +74,11 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
     return rows;
   }
 
+  /// For when no more can be read.
+  Window asLongest() {
+    return new Window(period, fromStamp, true, rows);
+  }
+
   boolean isFromFirstPosition() {
     return period.fromMillis() == Long.MIN_VALUE;
   }

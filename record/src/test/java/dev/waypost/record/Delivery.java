@@ -9,12 +9,41 @@ import java.util.Random;
 /// A position, and when it arrives.
 record Delivery(Position position, long millis) {
   private static final long LATENCY_MILLIS = 150;
+  private static final long[] CLOCK_ERRORS = {7_000, 3_600_000, 1_799_999_999_000L, 80_000_000_000_000L};
   private static final long[] LONGEST_DELAYS = {8_000, 100_000, 1_200_000, 7_200_000, 80_000_000};
 
   static List<Delivery> timely(List<Position> positions) {
     return positions.stream()
         .map(each -> new Delivery(each, each.timeMillis() + LATENCY_MILLIS))
         .toList();
+  }
+
+  /// The same, after the counter and the clock have gone wrong in a few places.
+  static List<Delivery> garbled(List<Delivery> deliveries, Random random) {
+    List<Delivery> all = new ArrayList<>(deliveries);
+    for (int faults = random.nextInt(1, 4); faults > 0; faults--) {
+      int from = random.nextInt(all.size());
+      int to = Math.min(all.size(), from + new int[] {1, 6, 100, all.size()}[random.nextInt(4)]);
+      long shift = (random.nextBoolean() ? 1 : -1) * CLOCK_ERRORS[random.nextInt(CLOCK_ERRORS.length)];
+      int kind = random.nextInt(6);
+      for (int i = from; i < to; i++) {
+        Position was = all.get(i).position;
+        boolean hasTime = was.timeMillis() != Position.ABSENT;
+        long seq = was.seq() == Position.ABSENT || kind != 0 ? was.seq() : 7;
+        long millis =
+            switch (kind) {
+              case 1 -> seq == Position.ABSENT ? was.timeMillis() : Position.ABSENT;
+              case 2 -> Town.START_MILLIS;
+              default -> hasTime && kind != 0 ? was.timeMillis() + shift : was.timeMillis();
+            };
+        Position is =
+            kind == 3
+                ? Position.of(was.operator(), was.device(), seq, millis, 0, 0)
+                : Position.of(was.operator(), was.device(), seq, millis, was.latE7() / 1e7, was.lonE7() / 1e7);
+        all.set(i, new Delivery(is, all.get(i).millis));
+      }
+    }
+    return all;
   }
 
   /// One position in a thousand misses its wait by a few seconds.

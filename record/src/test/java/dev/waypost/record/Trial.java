@@ -56,7 +56,7 @@ final class Trial {
               }
             });
     System.out.println(wrong.size() + " trips are wrong. " + counts);
-    wrong.forEach((trip, how) -> System.out.println("Trip " + trip + " " + how));
+    wrong.entrySet().stream().limit(20).forEach(trip -> System.out.println("Trip " + trip));
     return this;
   }
 

@@ -24,6 +24,13 @@ class TroubledTripsTest {
     assertThat(trial.wrong).isEmpty();
   }
 
+  /// Their visits are not promised to be right, so the trial's own checks are all that hold.
+  @Test
+  void withUnsoundTimesTheyStillSettleAndTheFeedAddsUp() {
+    Trial trial = new Trial(folder, (trip, random) -> Delivery.garbled(Delivery.troubled(trip, random), random), _ -> {}).run(IntStream.range(FIRST, FIRST + TRIPS / 2));
+    assertThat(trial.counts).containsKeys("JUDGED", "GIVEN_UP");
+  }
+
   /// The rates in `docs/visits.md`.
   @Test
   void aBusyNodeDismissesMostStragglersAndSeldomOneThatMatters() {

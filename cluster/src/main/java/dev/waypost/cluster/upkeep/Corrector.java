@@ -43,6 +43,9 @@ public final class Corrector implements AutoCloseable {
   /// Verdicts are logged this often, since each lapses if its device raises an alert first.
   private static final long SLICE_MILLIS = 50;
 
+  /// Listing what is due reads every dossier, so the next comes this many times its length later.
+  private static final int LISTING_PAUSES = 30;
+
   private static final int SLICES_PER_ROUND = 20;
   private static final int CORRECTIONS_PER_ENTRY = 5_000;
 
@@ -68,6 +71,7 @@ public final class Corrector implements AutoCloseable {
   private @Nullable EditIndex edits;
   private double slackMillis = MOST_SLACK_MILLIS;
   private long roundMillis;
+  private long nextListingMillis;
   private volatile int due;
   private volatile boolean closed;
 
@@ -81,6 +85,7 @@ public final class Corrector implements AutoCloseable {
     this.turns = turns;
     this.steadyMillis = steadyMillis;
     roundMillis = steadyMillis.getAsLong();
+    nextListingMillis = roundMillis;
     for (Reviewer.Outcome outcome : Reviewer.Outcome.values()) {
       reviews.put(
           outcome,
@@ -126,24 +131,29 @@ public final class Corrector implements AutoCloseable {
 
   /// Works for about a second at most, and returns whether anything is still due.
   public boolean round() throws Exception {
+    long now = steadyMillis.getAsLong();
+    slackMillis = Math.min(MOST_SLACK_MILLIS, slackMillis + THOROUGH_SHARE * (now - roundMillis));
+    roundMillis = now;
+    if (now >= nextListingMillis) {
+      listJobs(now);
+      nextListingMillis = now + LISTING_PAUSES * (steadyMillis.getAsLong() - now);
+    }
+    for (int slice = 0; slice < SLICES_PER_ROUND && !rota.isEmpty(); slice++) {
+      turns.run(ACCOUNT, this::slice).forEach(this::log);
+    }
+    return !rota.isEmpty();
+  }
+
+  private void listJobs(long nowMillis) {
     List<Shard> owned = local.get().stream().filter(Shard::isOwner).toList();
     reviewers.keySet().retainAll(owned);
     List<Job> jobs = new ArrayList<>();
     for (Shard shard : owned) {
       Reviewer reviewer = reviewerOf(shard);
-      reviewer
-          .due(steadyMillis.getAsLong())
-          .forEach(device -> jobs.add(new Job(shard, reviewer, device)));
+      reviewer.due(nowMillis).forEach(device -> jobs.add(new Job(shard, reviewer, device)));
     }
     due = jobs.size();
-    long now = steadyMillis.getAsLong();
-    slackMillis = Math.min(MOST_SLACK_MILLIS, slackMillis + THOROUGH_SHARE * (now - roundMillis));
-    roundMillis = now;
     rota.refill(jobs, job -> job.device.operator());
-    for (int slice = 0; slice < SLICES_PER_ROUND && !rota.isEmpty(); slice++) {
-      turns.run(ACCOUNT, this::slice).forEach(this::log);
-    }
-    return !rota.isEmpty();
   }
 
   private Map<Shard, List<Verdict>> slice() {

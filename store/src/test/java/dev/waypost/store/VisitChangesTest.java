@@ -1,0 +1,123 @@
+package dev.waypost.store;
+
+import static dev.waypost.model.Position.ABSENT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionBatch;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VisitChangesTest {
+  private static final String OPERATOR = "acme";
+
+  @TempDir Path folder;
+
+  private ShardHistory history;
+
+  @BeforeEach
+  void open() throws IOException {
+    history = open(Manifest.empty(SlotRange.ALL));
+  }
+
+  @Test
+  void whatEarlierReleasesAmendedIsPartOfTheFirstVersion() throws IOException {
+    Visit logged = exit(1_000, 9_000, "yard").getFirst();
+    history.amend(
+        history.lastStamp() + 1,
+        new Amendment(OPERATOR, "van", "yard", logged.episode(), 1_000, ABSENT, 5_000, 4_000, 0));
+    append(new byte[0]);
+    history.cut();
+    history = open(history.checkpoint().join());
+
+    assertThat(changes(9)).singleElement().isEqualTo(visits(Selection.of(OPERATOR)).getFirst());
+    assertThat(changes(9).getFirst())
+        .extracting(Visit::exitedAtMillis, Visit::version, Visit::amended)
+        .containsExactly(5_000L, 1, true);
+  }
+
+  @Test
+  void aVisitIsFoundWhereItsNewestVersionLiesAfterARestart() throws IOException {
+    Visit logged = exit(1_000, 2_000, "yard").getFirst();
+    Correction second = moved(Correction.first(Correction.Kind.STANDS, OPERATOR, logged), 5_000);
+    history.cut();
+    moved(second, 9_000);
+    history = open(history.checkpoint().join());
+    history.cut();
+
+    Selection all = Selection.of(OPERATOR);
+    assertThat(visits(all.between(0, 8_000))).isEmpty();
+    assertThat(visits(all.between(8_000, 20_000).withZone("yard").withDevice("van")))
+        .extracting(Visit::version)
+        .containsExactly(3);
+    assertThat(visits(all.withEpisode(logged.episode()))).hasSize(1);
+    assertThat(visits(all.withEpisode("another"))).isEmpty();
+    assertThat(changes(1)).extracting(Visit::version).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void pagesMayEndAmongOnePositionsExits() throws IOException {
+    List<Visit> logged = exit(1_000, 2_000, "a", "b", "c", "d", "e");
+    assertThat(changes(2)).containsExactlyInAnyOrderElementsOf(logged);
+  }
+
+  private ShardHistory open(Manifest manifest) throws IOException {
+    return ShardHistory.open(new SegmentFolder(folder), SlotRange.ALL, manifest, Runnable::run);
+  }
+
+  private List<Visit> exit(long enteredMillis, long exitedMillis, String... zones) {
+    var alerts = new AlertWriter();
+    alerts.beginGroup(DeviceKey.of(OPERATOR, "van"), 0, 0, 9, 9, exitedMillis, 1, 1);
+    for (String zone : zones) {
+      byte[] id = zone.getBytes(UTF_8);
+      alerts.stay(Alert.Type.EXIT, id, 0, id.length, 1, 0, 1, 0, 2, enteredMillis, enteredMillis, 0);
+    }
+    alerts.endGroup();
+    append(alerts.toByteArray());
+    return alerts.cursor().drain().stream().map(Visit::endedBy).toList();
+  }
+
+  private Correction moved(Correction last, long millis) {
+    var truth = new Visit("van", "yard", 1, "", millis, millis + 1_000, millis, 0, 0, true, 1);
+    Correction next = last.next(Correction.Kind.STANDS, truth);
+    var group = new ByteWriter();
+    next.writeTo(group);
+    append(group.toByteArray());
+    return next;
+  }
+
+  private void append(byte[] groups) {
+    var none = new PositionBatch().decode(new byte[0], 0, 0);
+    history.append(history.lastStamp() + 1, none, groups, groups.length);
+  }
+
+  private List<Visit> visits(Selection selection) throws IOException {
+    return history.visits().read(selection, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 9).visits();
+  }
+
+  private List<Visit> changes(int pageSize) throws IOException {
+    List<Visit> all = new ArrayList<>();
+    AlertPlace at = AlertPlace.START;
+    for (boolean more = true; more; ) {
+      AlertLog.Page page = history.visits().changes(OPERATOR, SlotRange.ALL, at, Long.MAX_VALUE, pageSize);
+      for (var group = AlertCursor.over(page.groups()); group.next(); ) {
+        all.add(Correction.at(group).visit());
+      }
+      at = page.next();
+      more = !page.complete();
+    }
+    return all;
+  }
+}
