@@ -79,7 +79,10 @@ final class Review {
       try {
         window = Window.read(archive, period, leadMillis);
       } catch (UnreviewableException tooLong) {
-        Verdict best = last == null ? null : new Review(archive, present, care, last.asLongest(), true).verdict();
+        Verdict best =
+            last == null
+                ? null
+                : new Review(archive, present, care, last.asLongest(), true).verdict();
         if (best == null) {
           throw tooLong;
         }

@@ -1,6 +1,5 @@
 package dev.waypost.record;
 
-import java.util.function.Predicate;
 import dev.waypost.engine.query.Questions;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.record.Dossier.Need;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +91,10 @@ public final class Reviewer {
     long count = countAmong(operator, dossier -> dossier.need() == Need.REVIEW);
     if (count == 0) {
       count =
-          countAmong(operator, each -> each.need() != Need.NOTHING && host.betweenEntries(now -> hasNews(each, now)));
+          countAmong(
+              operator,
+              each ->
+                  each.need() != Need.NOTHING && host.betweenEntries(now -> hasNews(each, now)));
       if (count > 0) {
         hurried.add(operator == null ? EVERYONE : operator);
       }

@@ -6,6 +6,8 @@ import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /// One device's saved positions, each once and in the order in which they were taken. Its own times
@@ -56,23 +58,34 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
     return row.seq() == ABSENT || goesOn(last.seq(), row.seq());
   }
 
-  /// Where a clock was set back, or one time is wild, two counts are mixed: the counter leaves off
-  /// and returns. With no counter, two places have one time.
+  /// Where a clock was set back, stuck or wild, a count leaves off at one time and goes on at
+  /// another that is not the next. With no counter, two places have one time.
   private static long lastUnsound(List<SavedRow> sorted) {
+    List<SavedRow> rows = sorted.stream().filter(SavedRow::hasFix).toList();
     long unsound = Long.MIN_VALUE;
-    long leftOff = ABSENT;
-    SavedRow last = null;
-    for (SavedRow row : sorted) {
-      if (!row.hasFix()) {
+    List<SavedRow> starts = new ArrayList<>();
+    NavigableMap<Long, SavedRow> ends = new TreeMap<>();
+    for (int i = 0; i <= rows.size(); i++) {
+      SavedRow last = i == 0 ? null : rows.get(i - 1);
+      SavedRow row = i == rows.size() ? null : rows.get(i);
+      if (last != null
+          && row != null
+          && (row.seq() == last.seq() || goesOn(last.seq(), row.seq()))) {
+        boolean clash = row.seq() == ABSENT && row.isCopyOf(last) && !row.isAt(last);
+        unsound = clash ? row.timeMillis() : unsound;
         continue;
       }
-      if (last != null && row.seq() == ABSENT && row.isCopyOf(last) && !row.isAt(last)) {
-        unsound = row.timeMillis();
-      } else if (last != null && row.seq() != last.seq() && !goesOn(last.seq(), row.seq())) {
-        unsound = goesOn(leftOff, row.seq()) ? row.timeMillis() : unsound;
-        leftOff = last.seq();
+      if (last != null) {
+        ends.put(last.seq(), last);
       }
-      last = row;
+      if (row != null && row.seq() != ABSENT) {
+        starts.add(row);
+      }
+    }
+    for (SavedRow start : starts) {
+      for (SavedRow end : ends.subMap(start.seq() - STEP, start.seq()).values()) {
+        unsound = Math.max(unsound, Math.max(start.timeMillis(), end.timeMillis()));
+      }
     }
     return unsound;
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
+import dev.waypost.model.AlertIds;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
@@ -199,6 +200,23 @@ class CorrectionTest {
     List<String> before = visits();
     send(1500, 1600);
     assertThat(visits()).hasSize(2).isEqualTo(before);
+  }
+
+  @Test
+  void aStayThatIsAddedAgainAfterItsRemovalHasANewEpisode() throws IOException {
+    at(OUT, 100).at(IN, 200).at(OUT, 400).at(IN, 500).sendWithout(50, 350);
+    shard.reviewing = false;
+    send(50, 350);
+    var van = new Reviewer.Case(OPERATOR, "van");
+    long millis = START_MILLIS + 100_000;
+    String first = AlertIds.episode(OPERATOR, "van", "depot", 0, -1, millis);
+    var gone = new Visit("van", "depot", 1, first, millis, millis, 0, 0, 0, true, 1);
+    shard.record.log(
+        Verdict.of(
+            shard.record.dossiers().get(OPERATOR, "van"),
+            List.of(Correction.first(Correction.Kind.REMOVED, OPERATOR, gone))));
+    shard.record.log(shard.reviewer.review(van, 0, false).orElseThrow().verdict());
+    assertThat(shard.visits()).map(Visit::episode).hasSize(2).doesNotContain(first);
   }
 
   @Test

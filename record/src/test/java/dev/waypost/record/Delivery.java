@@ -9,7 +9,9 @@ import java.util.Random;
 /// A position, and when it arrives.
 record Delivery(Position position, long millis) {
   private static final long LATENCY_MILLIS = 150;
-  private static final long[] CLOCK_ERRORS = {7_000, 3_600_000, 1_799_999_999_000L, 80_000_000_000_000L};
+  private static final long[] CLOCK_ERRORS = {
+    7_000, 3_600_000, 1_799_999_999_000L, 80_000_000_000_000L
+  };
   private static final long[] LONGEST_DELAYS = {8_000, 100_000, 1_200_000, 7_200_000, 80_000_000};
 
   static List<Delivery> timely(List<Position> positions) {
@@ -24,7 +26,8 @@ record Delivery(Position position, long millis) {
     for (int faults = random.nextInt(1, 4); faults > 0; faults--) {
       int from = random.nextInt(all.size());
       int to = Math.min(all.size(), from + new int[] {1, 6, 100, all.size()}[random.nextInt(4)]);
-      long shift = (random.nextBoolean() ? 1 : -1) * CLOCK_ERRORS[random.nextInt(CLOCK_ERRORS.length)];
+      long shift =
+          (random.nextBoolean() ? 1 : -1) * CLOCK_ERRORS[random.nextInt(CLOCK_ERRORS.length)];
       int kind = random.nextInt(6);
       for (int i = from; i < to; i++) {
         Position was = all.get(i).position;
@@ -39,7 +42,13 @@ record Delivery(Position position, long millis) {
         Position is =
             kind == 3
                 ? Position.of(was.operator(), was.device(), seq, millis, 0, 0)
-                : Position.of(was.operator(), was.device(), seq, millis, was.latE7() / 1e7, was.lonE7() / 1e7);
+                : Position.of(
+                    was.operator(),
+                    was.device(),
+                    seq,
+                    millis,
+                    was.latE7() / 1e7,
+                    was.lonE7() / 1e7);
         all.set(i, new Delivery(is, all.get(i).millis));
       }
     }

@@ -27,7 +27,12 @@ class TroubledTripsTest {
   /// Their visits are not promised to be right, so the trial's own checks are all that hold.
   @Test
   void withUnsoundTimesTheyStillSettleAndTheFeedAddsUp() {
-    Trial trial = new Trial(folder, (trip, random) -> Delivery.garbled(Delivery.troubled(trip, random), random), _ -> {}).run(IntStream.range(FIRST, FIRST + TRIPS / 2));
+    Trial trial =
+        new Trial(
+                folder,
+                (trip, random) -> Delivery.garbled(Delivery.troubled(trip, random), random),
+                _ -> {})
+            .run(IntStream.range(FIRST, FIRST + TRIPS / 2));
     assertThat(trial.counts).containsKeys("JUDGED", "GIVEN_UP");
   }
 

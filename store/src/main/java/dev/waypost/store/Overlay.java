@@ -43,9 +43,8 @@ final class Overlay {
   }
 
   /// The newest version of a visit, given its first.
-  Correction newest(String operator, Visit first) {
-    Correction later = newest.get(first.episode());
-    return later != null ? later : Correction.first(Correction.Kind.STANDS, operator, first);
+  Correction newest(Correction first) {
+    return newest.getOrDefault(first.visit().episode(), first);
   }
 
   /// The period in which to look for first versions: a later one may have moved into the real one.

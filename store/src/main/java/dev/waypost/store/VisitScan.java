@@ -58,16 +58,20 @@ final class VisitScan implements AlertRecords.Visitor {
     }
     if (group.isAttachment()) {
       Correction correction = Correction.at(group);
-      return correction.kind() != Correction.Kind.STANDS
+      return correction.kind() == Correction.Kind.VOIDS_EXIT
           || correction.visit().version() != 1
-          || offer(correction.visit(), record, 0);
+          || offer(correction, record, 0);
     }
     int skip = record.stamp() == from.stamp() && record.group() == from.group() ? from.alert() : 0;
     AlertItems item = group.items();
     for (int number = 0; item.nextStay(); number++) {
       if (number >= skip && isCandidate(item, record.bytes())) {
         Visit first = overlay.firstVersion(Visit.endedBy(item.toAlert()));
-        if (first != null && !offer(first, record, number)) {
+        if (first != null
+            && !offer(
+                Correction.first(Correction.Kind.STANDS, logged.operator(), first),
+                record,
+                number)) {
           return false;
         }
       }
@@ -89,11 +93,10 @@ final class VisitScan implements AlertRecords.Visitor {
                 item.zoneOffset() + item.zoneLength()));
   }
 
-  private boolean offer(Visit first, AlertRecords.Stored record, int number) {
-    return !logged.picks(first)
+  private boolean offer(Correction first, AlertRecords.Stored record, int number) {
+    return !logged.picks(first.visit())
         || !slots.contains(group.slot())
         || taker.take(
-            overlay.newest(logged.operator(), first),
-            new AlertPlace(record.stamp(), record.group(), number));
+            overlay.newest(first), new AlertPlace(record.stamp(), record.group(), number));
   }
 }

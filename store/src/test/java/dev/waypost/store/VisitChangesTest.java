@@ -82,7 +82,8 @@ class VisitChangesTest {
     alerts.beginGroup(DeviceKey.of(OPERATOR, "van"), 0, 0, 9, 9, exitedMillis, 1, 1);
     for (String zone : zones) {
       byte[] id = zone.getBytes(UTF_8);
-      alerts.stay(Alert.Type.EXIT, id, 0, id.length, 1, 0, 1, 0, 2, enteredMillis, enteredMillis, 0);
+      alerts.stay(
+          Alert.Type.EXIT, id, 0, id.length, 1, 0, 1, 0, 2, enteredMillis, enteredMillis, 0);
     }
     alerts.endGroup();
     append(alerts.toByteArray());
@@ -104,14 +105,18 @@ class VisitChangesTest {
   }
 
   private List<Visit> visits(Selection selection) throws IOException {
-    return history.visits().read(selection, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 9).visits();
+    return history
+        .visits()
+        .read(selection, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 9)
+        .visits();
   }
 
   private List<Visit> changes(int pageSize) throws IOException {
     List<Visit> all = new ArrayList<>();
     AlertPlace at = AlertPlace.START;
     for (boolean more = true; more; ) {
-      AlertLog.Page page = history.visits().changes(OPERATOR, SlotRange.ALL, at, Long.MAX_VALUE, pageSize);
+      AlertLog.Page page =
+          history.visits().changes(OPERATOR, SlotRange.ALL, at, Long.MAX_VALUE, pageSize);
       for (var group = AlertCursor.over(page.groups()); group.next(); ) {
         all.add(Correction.at(group).visit());
       }
