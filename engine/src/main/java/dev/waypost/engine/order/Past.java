@@ -30,8 +30,11 @@ final class Past {
   /// With so many runs that do not simply follow each other, part of a batch would mislead.
   private static final int DISORDER = 3;
 
-  /// So many costs take as long as an alert.
-  private static final int COSTS_PER_WORK = 8;
+  /// Meanwhile more than so many are taken to be in the order of their times.
+ private static final int MOST_PLACED_EARLY = 6;
+
+ /// So many costs take as long as an alert.
+  private static final int COSTS_PER_WORK = 16;
 
   private final World world;
   private final LateVisits lateVisits;
@@ -67,6 +70,9 @@ final class Past {
         ledger.unsettledAt = unsettledAt;
         ledger.letGoAt = now + Rhythm.BURST_MILLIS;
         ledger.mayBeLate = runs.stream().anyMatch(run -> !run.seen);
+        if (runs.size() > MOST_PLACED_EARLY) {
+          return runs.stream().filter(run -> !run.seen && !run.isBlind()).toList();
+        }
         place(device, ledger, runs, ahead);
         return ahead.runs;
       }

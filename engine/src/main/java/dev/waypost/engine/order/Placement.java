@@ -1,5 +1,9 @@
 package dev.waypost.engine.order;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.sequence.Run;
@@ -12,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// Runs that go on from each other are put in together where that [Costs] least, and each run then
 /// moves for as long as that lowers the sum.
 final class Placement {
-  private static final int PASSES = 3;
+  private static final int PASSES = 2;
 
   /// Room between two judged runs, before the first or after the last.
   static final class Slot {
@@ -44,7 +48,11 @@ final class Placement {
   /// Those that are copies, or wild.
   final List<Run> aside = new ArrayList<>();
 
-  /// How many costs were worked out.
+  // The costs so far, by the numbers of two runs.
+ private final Map<Run, Integer> numbers = new IdentityHashMap<>();
+ private final Int2IntMap known = new Int2IntOpenHashMap();
+
+ /// How many costs were looked at.
   int work;
 
   /// Of two slots that do equally well, the earlier is taken.
@@ -216,10 +224,24 @@ final class Placement {
     return cost;
   }
 
-  private int cost(@Nullable Run before, @Nullable Run after) {
+private int cost(@Nullable Run before, @Nullable Run after) {
+    if (before == null || after == null) {
+      return 0;
+    }
+    int pair = numberOf(before) << Short.SIZE | numberOf(after);
+    int cost = known.getOrDefault(pair, Integer.MIN_VALUE);
+    if (cost == Integer.MIN_VALUE) {
+      cost = costs.between(before, after);
+      known.put(pair, cost);
+    }
     work++;
-    return before == null || after == null ? 0 : costs.between(before, after);
+    return cost;
   }
+
+private int numberOf(Run run) {
+ Integer number = numbers.putIfAbsent(run, numbers.size());
+ return number == null ? numbers.size() - 1 : number;
+}
 
   private static int positions(List<Run> strand) {
     return (int) Math.min(Integer.MAX_VALUE, strand.stream().mapToLong(run -> run.size).sum());
