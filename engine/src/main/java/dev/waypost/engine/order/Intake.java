@@ -84,10 +84,17 @@ final class Intake {
       return judge(device, ledger, fix, position, false);
     }
     Taken taken = sort(device, ledger, fix, position, source);
-    if (taken.isAlone() && UselessCounter.isShown(ledger, costs.rhythm())) {
+    if (taken.isAlone() && UselessCounter.isShown(ledger, costs.rhythm(), costs.isCurrent(position))) {
       return ignoreCounter(device, ledger, taken);
     }
     return taken;
+  }
+
+  /// Ignores the counter if the held positions, which have stopped coming, show it to be no use.
+  void reviewCounter(Device device, Ledger ledger) {
+    if (UselessCounter.isShown(ledger, past.costs(device, ledger).rhythm(), true)) {
+      ignoreCounter(device, ledger, Taken.DROPPED);
+    }
   }
 
   /// Whether a position with no `seq` is timed within a gap that is open.
@@ -122,10 +129,8 @@ final class Intake {
       world.count(Counter.DUPLICATES);
       return Taken.DROPPED;
     }
-    if (!near.countsOn(position)
-        && source != null
-        && Copies.fitsInto(source, position, ledger.front(), rhythm)) {
-      past.dropCopy(device, ledger, fix, source);
+    if (!near.countsOn(position) && source != null && Copies.fitsInto(source, position, ledger.front(), rhythm) && !Past.countsOnFromLate(device, position, rhythm)) {
+past.dropCopy(device, ledger, fix, source);
       return Taken.DROPPED;
     }
     if (position.seen
@@ -140,7 +145,7 @@ final class Intake {
     position.loose = rhythm.skips();
     position.gap = new Gap(Gap.Kind.SMALL, fix.arrivedAt, device.has(Device.BEHIND_BACKLOG));
     position.keep(fix, world.spill);
-    if (near.isEmpty() && !position.seen && past.extendLate(device, fix, position, rhythm)) {
+    if (near.isEmpty() && (!position.seen || Past.countsOnFromLate(device, position, rhythm)) && past.extendLate(device, fix, position, rhythm)) {
       return Taken.DROPPED;
     }
     return hold(ledger, position, near, rhythm);
@@ -235,8 +240,8 @@ final class Intake {
   private Taken ignoreCounter(Device device, Ledger ledger, Taken taken) {
     ledger.ignoresCounter = true;
     List<Fix> fixes = new ArrayList<>();
-    for (Run run : ledger.nearest()) {
-      if (run.isTimed()
+    for (Run run : ledger.held.all()) {
+ if (run.isTimed()
           && !run.byTime
           && (run.size < Patience.RELAPSE_POSITIONS || run.firstSeq == run.lastSeq)) {
         ledger.held.remove(run);

@@ -94,7 +94,7 @@ record Neighbours(@Nullable Run below, @Nullable Run around, @Nullable Run above
         if (before.lastSeq + 1 == wild.firstSeq
             && wild.firstSeq + 1 == after.firstSeq
             && isOneApart(before, after, rhythm)
-            && isFarOut(wild, some)) {
+            && isFarOut(wild, before, some)) {
           runs.remove(wild);
           runs.remove(after);
           wild.forgetTimes();
@@ -108,8 +108,8 @@ record Neighbours(@Nullable Run below, @Nullable Run around, @Nullable Run above
   }
 
   /// Whether a position is timed well outside all longer runs, and so is of no other count.
-  private static boolean isFarOut(Run wild, List<Run> runs) {
-    List<Run> longer = runs.stream().filter(run -> run.size > 1 && run.isTimed()).toList();
+  private static boolean isFarOut(Run wild, Run before, List<Run> runs) {
+    List<Run> longer = runs.stream().filter(run -> (run.size > 1 || run == before) && run.isTimed()).toList();
     return !wild.isTimed()
         || longer.stream().allMatch(run -> wild.toMillis < run.fromMillis - WILD_MILLIS)
         || longer.stream().allMatch(run -> wild.toMillis > run.toMillis + WILD_MILLIS);

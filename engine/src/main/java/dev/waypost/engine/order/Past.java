@@ -49,9 +49,9 @@ final class Past {
   }
 
   /// The held runs that are ahead of the front, in order. If they are many, those in the middle are
-  /// left out. `arriving` says that a position has just come, which others may follow at once. If
+  /// left out. `arriving` is the run of a position that has just come, which others may follow at once. If
   /// the runs are in disorder, the ledger is then left unsettled.
-  List<Run> sort(Device device, Ledger ledger, long now, boolean arriving) {
+  List<Run> sort(Device device, Ledger ledger, long now, @Nullable Run arriving) {
     long unsettledAt = Math.min(ledger.unsettledAt, now);
     ledger.unsettledAt = Limits.NEVER;
     while (true) {
@@ -66,15 +66,18 @@ final class Past {
         continue;
       }
       Slot ahead = new Slot(ledger.front(), null);
-      if (arriving && runs.size() >= DISORDER && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS) {
+      if (arriving != null && mayMislead(device, ledger, arriving, costs) && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS) {
         ledger.unsettledAt = unsettledAt;
         ledger.letGoAt = now + Rhythm.BURST_MILLIS;
         ledger.mayBeLate = runs.stream().anyMatch(run -> !run.seen);
         if (runs.size() > MOST_PLACED_EARLY) {
           return runs.stream().filter(run -> !run.seen && !run.isBlind()).toList();
         }
-        place(device, ledger, runs, ahead);
-        return ahead.runs;
+        if (!takeIfPlainlyLate(device, ledger, place(device, ledger, runs, ahead))) {
+          return ahead.runs;
+        }
+        ledger.unsettledAt = Limits.NEVER;
+        continue;
       }
       List<Run> passed = runs.stream().filter(run -> isPassed(ledger.front(), run, costs)).toList();
       if (!passed.isEmpty()) {
@@ -83,6 +86,34 @@ final class Past {
         return ahead.runs;
       }
     }
+  }
+
+  /// Whether the rest of a batch may yet change what the held runs seem to be. A live position comes
+  /// alone, and one that is next is judged whatever its time unless there is a hole for it.
+  private static boolean mayMislead(Device device, Ledger ledger, Run arriving, Costs costs) {
+    if (ledger.held.count() >= DISORDER) {
+      return true;
+    }
+    boolean next = ledger.held.positions() == 1 && ledger.front() != null && !device.has(Device.OUTAGES) && isNextByNumber(ledger.held.last(), costs);
+    return !next && !costs.isCurrent(arriving);
+  }
+
+  private static boolean isNextByNumber(Run run, Costs costs) {
+    Run front = requireNonNull(costs.front());
+    return !run.byTime && !front.byTime && run.firstSeq == front.lastSeq + 1;
+  }
+
+  /// Lets go of a run that surely fits a hole, and returns whether there was one.
+  private boolean takeIfPlainlyLate(Device device, Ledger ledger, Placement placement) {
+ for (Slot hole : placement.slots) {
+      for (Run run : hole.after == null ? List.<Run>of() : placement.placedIn(hole)) {
+        if (isSure(device, placement, hole, run)) {
+          takeLate(device, ledger, run, hole);
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean arePlain(@Nullable Run front, List<Run> runs, Costs costs) {
@@ -123,7 +154,8 @@ final class Past {
           && Pace.laterMillis(front.pace, run.pace) > Pace.slackMillis(rhythm.intervalMillis());
     }
     boolean older = run.isTimed() ? run.toMillis <= front.toMillis : run.seen;
-    return older && !costs.isCurrent(run) && !(counts && run.size > 1);
+    boolean together = costs.hasArrivals() && front.arrivedAt - run.arrivedAt < Rhythm.BURST_MILLIS;
+ return older && !together && !costs.isCurrent(run) && !(counts && run.size > 1);
   }
 
   /// Places runs in the holes and, if there is a slot for that, ahead of the front.
@@ -148,14 +180,11 @@ final class Past {
   /// Lets go of the runs that are not ahead, if that is sure or they have stopped growing. Returns
   /// whether there were any.
   private boolean letGo(Device device, Ledger ledger, Placement placement, long now) {
-    Costs costs = costs(device, ledger);
-    int held = ledger.held.count();
+ int held = ledger.held.count();
     for (Slot hole : placement.slots) {
       for (Run run : hole.after == null ? List.<Run>of() : placement.placedIn(hole)) {
-        if (endOf(device, run) <= now
-            || (isSure(run, placement.costOf(hole, run), costs)
-                && !mayBeLive(device, hole.before(run), run))) {
-          takeLate(device, ledger, run, hole);
+        if (endOf(device, run) <= now || isSure(device, placement, hole, run)) {
+takeLate(device, ledger, run, hole);
         } else {
           ledger.letGoAt = Math.min(ledger.letGoAt, endOf(device, run));
           ledger.mayBeLate = true;
@@ -187,20 +216,19 @@ final class Past {
         && ledger.nearest().stream().anyMatch(other -> !other.seen && other.spans(run));
   }
 
-  /// With no `seq`, a clock that is set back may fit a hole by chance, and then comes live.
-  private static boolean isSure(Run run, int cost, Costs costs) {
-    boolean paced = Pace.arrivals(run.pace) > 1 || costs.isCurrent(run);
-    return !paced
-        && run.isTimed()
-        && (run.byTime
-            ? cost <= 0 && run.size >= Limits.RESET_POSITIONS
-            : cost <= Costs.LARGE_GAP && !isNextOfFront(run, costs));
+/// With no `seq`, a clock that is set back may fit a hole by chance, and then comes live.
+  private boolean isSure(Device device, Placement placement, Slot hole, Run run) {
+    Costs costs = costs(device, device.ledger());
+    if (!run.isTimed() || Pace.arrivals(run.pace) > 1 || mayBeLive(device, hole.before(run), run) || costs.isCurrent(run)) {
+      return false;
+    }
+    int cost = placement.costOf(hole, run);
+    return run.byTime
+        ? cost <= 0 && run.size >= Limits.RESET_POSITIONS
+        : cost <= Costs.LARGE_GAP && !(run.size == 1 && isNextByNumber(run, costs));
   }
 
-  private static boolean isNextOfFront(Run run, Costs costs) {
-    Run front = requireNonNull(costs.front());
-    return Costs.isNextNumber(costs.rhythm().link(front, run), front, run) && run.size == 1;
-  }
+
 
   private static List<Slot> holesFor(Ledger ledger, List<Run> runs) {
     List<Slot> holes = new ArrayList<>();
@@ -240,6 +268,15 @@ final class Past {
     if (!lateVisits.collect(device, run, hole.before, requireNonNull(hole.after))) {
       spend(ledger, run);
     }
+  }
+
+  /// Whether a position has the next number of a late run, at the next time.
+  static boolean countsOnFromLate(Device device, Run position, Rhythm rhythm) {
+    return !position.byTime
+        && position.isTimed()
+        && !rhythm.skips()
+        && device.has(Device.OUTAGES)
+        && device.outages().active.stream().anyMatch(outage -> Neighbours.of(position, outage.late, rhythm).countsOn(position));
   }
 
   /// Adds a position to a late run that it goes on from, leads up to or lies in, if there is one.

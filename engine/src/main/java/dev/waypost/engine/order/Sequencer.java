@@ -74,7 +74,7 @@ public final class Sequencer {
     if (ledger.interrupted == null
         && !ledger.held.isEmpty()
         && (taken.isNew() || floor != ABSENT)) {
-      List<Run> line = past.sort(device, ledger, device.now(), true);
+      List<Run> line = past.sort(device, ledger, device.now(), taken.run() == null ? ledger.front() : taken.run());
       Gaps.note(device, ledger, line, taken, floor, past.costs(device, ledger));
       Run run = taken.run();
       boolean waited = run != null && line.contains(run);
@@ -84,7 +84,7 @@ public final class Sequencer {
       advance(device, ledger, line, device.now());
       world.count(Counter.WAITED, waited && ledger.waiting > 0 ? 1 : 0);
     } else if (ledger.held.isEmpty()) {
-      advance(device, ledger, past.sort(device, ledger, device.now(), false), device.now());
+      advance(device, ledger, past.sort(device, ledger, device.now(), null), device.now());
     }
     Ledgers.close(device, ledger);
   }
@@ -101,7 +101,8 @@ public final class Sequencer {
   public void attend(Device device, long now) {
     Ledger ledger = Ledgers.open(device);
     boolean going = ledger.interrupted == null || front.resume(device, ledger);
-    advance(device, ledger, going ? past.sort(device, ledger, now, false) : List.of(), now);
+ intake.reviewCounter(device, ledger);
+    advance(device, ledger, going ? past.sort(device, ledger, now, null) : List.of(), now);
     Ledgers.close(device, ledger);
   }
 
@@ -119,7 +120,7 @@ public final class Sequencer {
       return false;
     }
     Ledger ledger = device.ledger();
-    List<Run> line = past.sort(device, ledger, device.now(), false);
+    List<Run> line = past.sort(device, ledger, device.now(), null);
     Run last = requireNonNull(ledger.front());
     Costs costs = past.costs(device, ledger);
     boolean believed =
@@ -156,7 +157,7 @@ public final class Sequencer {
       deadline = Limits.NEVER;
       ledger.awaited = Awaited.NOTHING;
       release(device, ledger, line);
-      line = ledger.interrupted == null ? past.sort(device, ledger, now, unsettled) : List.of();
+      line = ledger.interrupted == null ? past.sort(device, ledger, now, unsettled ? ledger.front() : null) : List.of();
     }
     boolean waits = deadline != Limits.NEVER || ledger.interrupted != null;
     ledger.waitEnd = deadline;

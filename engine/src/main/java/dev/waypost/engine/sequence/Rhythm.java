@@ -112,7 +112,7 @@ public record Rhythm(
 
   /// Whether a counter that restarted could have reached a number, even at twice its usual rate.
   public boolean hasTimeToCountTo(long seq, long millis) {
-    return measured && millis / intervalMillis > seq / 2 + Limits.QUIET_INTERVALS;
+    return measured && millis > Math.max(2.5, seq / 2.0 + 1) * intervalMillis;
   }
 
   /// Nobody knows how far the old count went, so only the time tells what is missing of it.
