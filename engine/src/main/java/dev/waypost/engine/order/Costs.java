@@ -160,6 +160,11 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals) {
         && !(Pace.isOurs(after.pace, CLOCK_TOLERANCE_MILLIS) && !Pace.isOurs(live, marginMillis));
   }
 
+  /// Whether a lone position is in the future of the front's clock, and another run is not.
+  boolean isWildBeside(Run lone, Run other) {
+    return front != null && lone.size == 1 && runsAhead(front, lone) && !runsAhead(front, other);
+  }
+
   /// Whether one run begins further from the end of another than the device usually gets.
   boolean areApart(Run before, Run after) {
     return ofPlaces(rhythm.link(before, after), before, after) > 0;
@@ -171,7 +176,8 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals) {
     }
     double meters = meters(before.toPlace, after.fromPlace);
     double steps = link.missing() + 1.0;
-    double millis = Math.max((double) link.stepMillis(), steps * Math.max(SECOND, rhythm.intervalMillis()));
+    double millis =
+        Math.max((double) link.stepMillis(), steps * Math.max(SECOND, rhythm.intervalMillis()));
     if (meters > GLITCH_METERS + IMPOSSIBLE_MPS * millis / SECOND) {
       return OUT_OF_REACH;
     }
@@ -265,7 +271,7 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals) {
             || backMillis > Limits.WILD_TIME_MILLIS;
     Link link = rhythm.link(run, first);
     boolean restarted = !run.byTime && !first.rough && !link.keepsEpoch();
-    set |= link.stepMillis() > Limits.WILD_TIME_MILLIS;
+    set |= link.stepMillis() < 0 || link.stepMillis() > Limits.WILD_TIME_MILLIS;
     return BEFORE_FIRST + (set ? SET_CLOCK : 0) + (restarted ? RESTART : 0);
   }
 

@@ -84,7 +84,8 @@ final class Intake {
       return judge(device, ledger, fix, position, false);
     }
     Taken taken = sort(device, ledger, fix, position, source);
-    if (taken.isAlone() && UselessCounter.isShown(ledger, costs.rhythm(), costs.isCurrent(position))) {
+    if (taken.isAlone()
+        && UselessCounter.isShown(ledger, costs.rhythm(), costs.isCurrent(position))) {
       return ignoreCounter(device, ledger, taken);
     }
     return taken;
@@ -117,7 +118,15 @@ final class Intake {
     Run last = ledger.interrupted == null ? ledger.front() : null;
     Neighbours near = Neighbours.of(position, ledger.held, rhythm);
     if (last != null && position.byTime && !rhythm.measured()) {
-      near = near.onSideOf(position, last.toMillis);
+      near =
+          near.only(
+              other -> (other.fromMillis > last.toMillis) == (position.fromMillis > last.toMillis));
+    }
+    if (last != null && position.byTime) {
+      near =
+          near.only(
+              other ->
+                  !costs.isWildBeside(position, other) && !costs.isWildBeside(other, position));
     }
     if (last != null
         && rhythm.adjoins(last, position)
@@ -129,8 +138,11 @@ final class Intake {
       world.count(Counter.DUPLICATES);
       return Taken.DROPPED;
     }
-    if (!near.countsOn(position) && source != null && Copies.fitsInto(source, position, ledger.front(), rhythm) && !Past.countsOnFromLate(device, position, rhythm)) {
-past.dropCopy(device, ledger, fix, source);
+    if (!near.countsOn(position)
+        && source != null
+        && Copies.fitsInto(source, position, ledger.front(), rhythm)
+        && !Past.countsOnFromLate(device, position, rhythm)) {
+      past.dropCopy(device, ledger, fix, source);
       return Taken.DROPPED;
     }
     if (position.seen
@@ -145,7 +157,9 @@ past.dropCopy(device, ledger, fix, source);
     position.loose = rhythm.skips();
     position.gap = new Gap(Gap.Kind.SMALL, fix.arrivedAt, device.has(Device.BEHIND_BACKLOG));
     position.keep(fix, world.spill);
-    if (near.isEmpty() && (!position.seen || Past.countsOnFromLate(device, position, rhythm)) && past.extendLate(device, fix, position, rhythm)) {
+    if (near.isEmpty()
+        && (!position.seen || Past.countsOnFromLate(device, position, rhythm))
+        && past.extendLate(device, fix, position, rhythm)) {
       return Taken.DROPPED;
     }
     return hold(ledger, position, near, rhythm);
@@ -241,7 +255,7 @@ past.dropCopy(device, ledger, fix, source);
     ledger.ignoresCounter = true;
     List<Fix> fixes = new ArrayList<>();
     for (Run run : ledger.held.all()) {
- if (run.isTimed()
+      if (run.isTimed()
           && !run.byTime
           && (run.size < Patience.RELAPSE_POSITIONS || run.firstSeq == run.lastSeq)) {
         ledger.held.remove(run);

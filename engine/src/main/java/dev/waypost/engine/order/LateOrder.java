@@ -81,7 +81,8 @@ final class LateOrder {
     }
     // So far each has the number of breaks after it.
     long first = outage.from == null ? epoch : outage.after.epoch();
-    int most = breaks + (outage.from == null || rhythm.link(outage.from, after).keepsEpoch() ? 0 : 1);
+    int most =
+        breaks + (outage.from == null || rhythm.link(outage.from, after).keepsEpoch() ? 0 : 1);
     for (Run part : reading.rest) {
       long later = part.judgedEpoch;
       part.judgedEpoch =

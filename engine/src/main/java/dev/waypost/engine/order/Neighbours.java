@@ -7,6 +7,7 @@ import dev.waypost.engine.sequence.Runs;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// The runs of a set that another goes on from, lies within, or leads up to.
@@ -56,11 +57,11 @@ record Neighbours(@Nullable Run below, @Nullable Run around, @Nullable Run above
     return below == null && around == null && above == null;
   }
 
-  /// Those that are on the same side of a time as the run.
-  Neighbours onSideOf(Run run, long millis) {
-    return run.fromMillis > millis
-        ? new Neighbours(below != null && below.toMillis > millis ? below : null, around, above)
-        : new Neighbours(below, around, above != null && above.fromMillis <= millis ? above : null);
+  Neighbours only(Predicate<Run> wanted) {
+    return new Neighbours(
+        below != null && wanted.test(below) ? below : null,
+        around != null && wanted.test(around) ? around : null,
+        above != null && wanted.test(above) ? above : null);
   }
 
   Neighbours withAround(@Nullable Run other) {
@@ -109,7 +110,8 @@ record Neighbours(@Nullable Run below, @Nullable Run around, @Nullable Run above
 
   /// Whether a position is timed well outside all longer runs, and so is of no other count.
   private static boolean isFarOut(Run wild, Run before, List<Run> runs) {
-    List<Run> longer = runs.stream().filter(run -> (run.size > 1 || run == before) && run.isTimed()).toList();
+    List<Run> longer =
+        runs.stream().filter(run -> (run.size > 1 || run == before) && run.isTimed()).toList();
     return !wild.isTimed()
         || longer.stream().allMatch(run -> wild.toMillis < run.fromMillis - WILD_MILLIS)
         || longer.stream().allMatch(run -> wild.toMillis > run.toMillis + WILD_MILLIS);

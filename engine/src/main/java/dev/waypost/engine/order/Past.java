@@ -31,9 +31,9 @@ final class Past {
   private static final int DISORDER = 3;
 
   /// Meanwhile more than so many are taken to be in the order of their times.
- private static final int MOST_PLACED_EARLY = 6;
+  private static final int MOST_PLACED_EARLY = 6;
 
- /// So many costs take as long as an alert.
+  /// So many costs take as long as an alert.
   private static final int COSTS_PER_WORK = 16;
 
   private final World world;
@@ -49,8 +49,8 @@ final class Past {
   }
 
   /// The held runs that are ahead of the front, in order. If they are many, those in the middle are
-  /// left out. `arriving` is the run of a position that has just come, which others may follow at once. If
-  /// the runs are in disorder, the ledger is then left unsettled.
+  /// left out. `arriving` is the run of a position that has just come, which others may follow at
+  /// once. If the runs are in disorder, the ledger is then left unsettled.
   List<Run> sort(Device device, Ledger ledger, long now, @Nullable Run arriving) {
     long unsettledAt = Math.min(ledger.unsettledAt, now);
     ledger.unsettledAt = Limits.NEVER;
@@ -66,7 +66,9 @@ final class Past {
         continue;
       }
       Slot ahead = new Slot(ledger.front(), null);
-      if (arriving != null && mayMislead(device, ledger, arriving, costs) && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS) {
+      if (arriving != null
+          && mayMislead(device, ledger, arriving, costs)
+          && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS) {
         ledger.unsettledAt = unsettledAt;
         ledger.letGoAt = now + Rhythm.BURST_MILLIS;
         ledger.mayBeLate = runs.stream().anyMatch(run -> !run.seen);
@@ -88,13 +90,17 @@ final class Past {
     }
   }
 
-  /// Whether the rest of a batch may yet change what the held runs seem to be. A live position comes
-  /// alone, and one that is next is judged whatever its time unless there is a hole for it.
+  /// Whether the rest of a batch may yet change what the held runs seem to be. A live position
+  /// comes alone, and one that is next is judged whatever its time unless there is a hole for it.
   private static boolean mayMislead(Device device, Ledger ledger, Run arriving, Costs costs) {
     if (ledger.held.count() >= DISORDER) {
       return true;
     }
-    boolean next = ledger.held.positions() == 1 && ledger.front() != null && !device.has(Device.OUTAGES) && isNextByNumber(ledger.held.last(), costs);
+    boolean next =
+        ledger.held.positions() == 1
+            && ledger.front() != null
+            && !device.has(Device.OUTAGES)
+            && isNextByNumber(ledger.held.last(), costs);
     return !next && !costs.isCurrent(arriving);
   }
 
@@ -105,7 +111,7 @@ final class Past {
 
   /// Lets go of a run that surely fits a hole, and returns whether there was one.
   private boolean takeIfPlainlyLate(Device device, Ledger ledger, Placement placement) {
- for (Slot hole : placement.slots) {
+    for (Slot hole : placement.slots) {
       for (Run run : hole.after == null ? List.<Run>of() : placement.placedIn(hole)) {
         if (isSure(device, placement, hole, run)) {
           takeLate(device, ledger, run, hole);
@@ -155,7 +161,7 @@ final class Past {
     }
     boolean older = run.isTimed() ? run.toMillis <= front.toMillis : run.seen;
     boolean together = costs.hasArrivals() && front.arrivedAt - run.arrivedAt < Rhythm.BURST_MILLIS;
- return older && !together && !costs.isCurrent(run) && !(counts && run.size > 1);
+    return older && !together && !costs.isCurrent(run) && !(counts && run.size > 1);
   }
 
   /// Places runs in the holes and, if there is a slot for that, ahead of the front.
@@ -180,11 +186,11 @@ final class Past {
   /// Lets go of the runs that are not ahead, if that is sure or they have stopped growing. Returns
   /// whether there were any.
   private boolean letGo(Device device, Ledger ledger, Placement placement, long now) {
- int held = ledger.held.count();
+    int held = ledger.held.count();
     for (Slot hole : placement.slots) {
       for (Run run : hole.after == null ? List.<Run>of() : placement.placedIn(hole)) {
         if (endOf(device, run) <= now || isSure(device, placement, hole, run)) {
-takeLate(device, ledger, run, hole);
+          takeLate(device, ledger, run, hole);
         } else {
           ledger.letGoAt = Math.min(ledger.letGoAt, endOf(device, run));
           ledger.mayBeLate = true;
@@ -213,13 +219,17 @@ takeLate(device, ledger, run, hole);
 
   private static boolean liesInHeld(Ledger ledger, Run run) {
     return run.byTime
-        && ledger.nearest().stream().anyMatch(other -> !other.seen && other.spans(run));
+        && ledger.nearest().stream()
+            .anyMatch(other -> other != run && !other.seen && other.spans(run));
   }
 
-/// With no `seq`, a clock that is set back may fit a hole by chance, and then comes live.
+  /// With no `seq`, a clock that is set back may fit a hole by chance, and then comes live.
   private boolean isSure(Device device, Placement placement, Slot hole, Run run) {
     Costs costs = costs(device, device.ledger());
-    if (!run.isTimed() || Pace.arrivals(run.pace) > 1 || mayBeLive(device, hole.before(run), run) || costs.isCurrent(run)) {
+    if (!run.isTimed()
+        || Pace.arrivals(run.pace) > 1
+        || mayBeLive(device, hole.before(run), run)
+        || costs.isCurrent(run)) {
       return false;
     }
     int cost = placement.costOf(hole, run);
@@ -227,8 +237,6 @@ takeLate(device, ledger, run, hole);
         ? cost <= 0 && run.size >= Limits.RESET_POSITIONS
         : cost <= Costs.LARGE_GAP && !(run.size == 1 && isNextByNumber(run, costs));
   }
-
-
 
   private static List<Slot> holesFor(Ledger ledger, List<Run> runs) {
     List<Slot> holes = new ArrayList<>();
@@ -276,7 +284,8 @@ takeLate(device, ledger, run, hole);
         && position.isTimed()
         && !rhythm.skips()
         && device.has(Device.OUTAGES)
-        && device.outages().active.stream().anyMatch(outage -> Neighbours.of(position, outage.late, rhythm).countsOn(position));
+        && device.outages().active.stream()
+            .anyMatch(outage -> Neighbours.of(position, outage.late, rhythm).countsOn(position));
   }
 
   /// Adds a position to a late run that it goes on from, leads up to or lies in, if there is one.

@@ -1,14 +1,13 @@
 package dev.waypost.engine.order;
 
-import java.util.IdentityHashMap;
-import java.util.Map;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.sequence.Run;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +48,10 @@ final class Placement {
   final List<Run> aside = new ArrayList<>();
 
   // The costs so far, by the numbers of two runs.
- private final Map<Run, Integer> numbers = new IdentityHashMap<>();
- private final Int2IntMap known = new Int2IntOpenHashMap();
+  private final IdentityHashMap<Run, Integer> numbers = new IdentityHashMap<>();
+  private final Int2IntMap known = new Int2IntOpenHashMap();
 
- /// How many costs were looked at.
+  /// How many costs were looked at.
   int work;
 
   /// Of two slots that do equally well, the earlier is taken.
@@ -215,16 +214,18 @@ final class Placement {
     return slots.getLast().after == null && !slots.getLast().runs.isEmpty();
   }
 
-  /// What a run adds to the cost of the slot that it is in.
+  /// What a run would add to the cost of the slot that it is in, if no other had been put there.
   int costOf(Slot slot, Run run) {
-    int index = slot.runs.indexOf(run);
-    slot.runs.remove(index);
-    int cost = costAt(slot, index, List.of(run));
-    slot.runs.add(index, run);
-    return cost;
+    Slot alone = new Slot(slot.before, slot.after);
+    slot.runs.stream()
+        .filter(other -> other == run || !placed.contains(other))
+        .forEach(alone.runs::add);
+    int index = alone.runs.indexOf(run);
+    alone.runs.remove(index);
+    return costAt(alone, index, List.of(run));
   }
 
-private int cost(@Nullable Run before, @Nullable Run after) {
+  private int cost(@Nullable Run before, @Nullable Run after) {
     if (before == null || after == null) {
       return 0;
     }
@@ -238,10 +239,10 @@ private int cost(@Nullable Run before, @Nullable Run after) {
     return cost;
   }
 
-private int numberOf(Run run) {
- Integer number = numbers.putIfAbsent(run, numbers.size());
- return number == null ? numbers.size() - 1 : number;
-}
+  private int numberOf(Run run) {
+    Integer number = numbers.putIfAbsent(run, numbers.size());
+    return number == null ? numbers.size() - 1 : number;
+  }
 
   private static int positions(List<Run> strand) {
     return (int) Math.min(Integer.MAX_VALUE, strand.stream().mapToLong(run -> run.size).sum());

@@ -74,7 +74,9 @@ public final class Sequencer {
     if (ledger.interrupted == null
         && !ledger.held.isEmpty()
         && (taken.isNew() || floor != ABSENT)) {
-      List<Run> line = past.sort(device, ledger, device.now(), taken.run() == null ? ledger.front() : taken.run());
+      List<Run> line =
+          past.sort(
+              device, ledger, device.now(), taken.run() == null ? ledger.front() : taken.run());
       Gaps.note(device, ledger, line, taken, floor, past.costs(device, ledger));
       Run run = taken.run();
       boolean waited = run != null && line.contains(run);
@@ -101,7 +103,7 @@ public final class Sequencer {
   public void attend(Device device, long now) {
     Ledger ledger = Ledgers.open(device);
     boolean going = ledger.interrupted == null || front.resume(device, ledger);
- intake.reviewCounter(device, ledger);
+    intake.reviewCounter(device, ledger);
     advance(device, ledger, going ? past.sort(device, ledger, now, null) : List.of(), now);
     Ledgers.close(device, ledger);
   }
@@ -157,7 +159,10 @@ public final class Sequencer {
       deadline = Limits.NEVER;
       ledger.awaited = Awaited.NOTHING;
       release(device, ledger, line);
-      line = ledger.interrupted == null ? past.sort(device, ledger, now, unsettled ? ledger.front() : null) : List.of();
+      line =
+          ledger.interrupted == null
+              ? past.sort(device, ledger, now, unsettled ? ledger.front() : null)
+              : List.of();
     }
     boolean waits = deadline != Limits.NEVER || ledger.interrupted != null;
     ledger.waitEnd = deadline;

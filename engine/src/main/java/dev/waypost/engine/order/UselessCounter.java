@@ -19,17 +19,18 @@ final class UselessCounter {
   private UselessCounter() {}
 
   /// Whether the counter breaks twice in a row among a few held positions. Once is enough just
-  /// after another restart. Until they have `settled`, a part of a shuffled backlog may
- /// look the same, so they must have one number.
+  /// after another restart. Until they have `settled`, a part of a shuffled backlog may look the
+  /// same, so they must have one number.
   static boolean isShown(Ledger ledger, Rhythm rhythm, boolean settled) {
- if (ledger.held.count() < 2 || ledger.ignoresCounter) {
+    if (ledger.held.count() < 2 || ledger.ignoresCounter) {
       return false;
     }
     Run front = ledger.front();
     boolean young =
         front != null
             && ledger.judged.size() > 1
-            && rhythm.link(ledger.judged.get(ledger.judged.size() - 2), front).kind() == Link.Kind.RESTARTS
+            && rhythm.link(ledger.judged.get(ledger.judged.size() - 2), front).kind()
+                == Link.Kind.RESTARTS
             && front.lastSeq - front.firstSeq < Patience.RELAPSE_POSITIONS;
     int breaks = 0;
     Run before = null;
@@ -39,7 +40,13 @@ final class UselessCounter {
               && run.isTimed()
               && !run.byTime
               && !run.seen;
-      breaks = few && before != null && (settled || before.lastSeq == run.firstSeq) && breaks(before, run, rhythm) ? breaks + 1 : 0;
+      breaks =
+          few
+                  && before != null
+                  && (settled || before.lastSeq == run.firstSeq)
+                  && breaks(before, run, rhythm)
+              ? breaks + 1
+              : 0;
       if (breaks >= (young ? 1 : 2)) {
         return true;
       }
