@@ -41,6 +41,10 @@ The first entry that most clocks bear out closes it, and bounds the error by its
 
 When an owner comes to believe a leap forward, it notes the 3 s before as in doubt, which covers rows that came before its followers had told it.
 
+On three real nodes, two days passed for two of them while all were down, and the third came back with one of those. Of 80 positions sent then, under a retention
+of a day, 0.3.0 had 20 left soon after the last node returned. This design kept all 80. Two days later 60 were gone, and the rest probably lay on shards owned by the slow
+node, which goes by its own clock if that is earlier.
+
 ## What is left
 
 - Rows that came in the 150 ms before a leap of most clocks get no note if their owner is replaced within the 1.5 s in which the leap settles.

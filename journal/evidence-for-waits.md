@@ -81,3 +81,18 @@ These were ruled out on paper:
 
 A node that is silent for over 15 s is taken to hold nothing, since its senders have gone elsewhere by then. One that waits longer for such a node, and never
 retries, can miss its wait. Holding on would let a machine that has vanished stop every HTTP operator's waits until somebody removes it.
+
+## On real nodes
+
+These are all the runs of the fault test that were made with this rule, each on three nodes that shared four cores of a very busy machine with the load.
+Promises 1 to 4 and 6 held in each. The first two came before links were given [the time that their bytes need](bugs/slow-link-large-post-always-503.md).
+
+| Seed | Options | Positions | Slowest alert |
+|---|---|---|---|
+| 36101 | `--only slow-links,starve,rollout --count 9 --scale 0.0002` | 92,058 | 15.8 s |
+| 36100 | `--upgrade-from` 0.3.0, `--only pause,kill,cut --count 3 --scale 0.0001` | 25,455 | 1.9 s |
+| 36102 | `--only slow-links,starve,rollout,kill,pause,cut,cut-one-way,drop --count 12` | 167,822 | 4.9 s |
+| 36103 | `--also slow-links,starve,rollout --count 19 --scale 0.0002` | 98,601 | 21.1 s |
+
+The fault test sends by the Java client, which names itself and goes straight to owners. So it leans less on word between nodes than HTTP senders do, and the
+new kinds were not run against 0.3.0 to see them fail.
