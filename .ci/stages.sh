@@ -32,6 +32,10 @@ stage_overload() { built -pl server -am test -Dtest=OverloadSimulationTest -Dway
 
 stage_faults() { WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --count 16 --scale 0.0001; }
 
+stage_slowness() {
+  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --only slow-links,starve,rollout --count 3 --scale 0.0001
+}
+
 stage_audit() {
   WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --tamper
 }
