@@ -35,6 +35,9 @@ final class ExpectedFailure implements InvocationInterceptor {
     } catch (AssertionError expected) {
       throw new TestAbortedException("the known bug " + bug + " is still there", expected);
     }
-    fail("The known bug " + bug + " is gone. Remove its mark, and its line in the README.");
+    fail(
+        "The known bug "
+            + bug
+            + " is gone. Remove its mark, and its line in docs/known-issues.md.");
   }
 }
