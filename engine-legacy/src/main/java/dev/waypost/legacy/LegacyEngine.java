@@ -147,6 +147,11 @@ public final class LegacyEngine implements ShardEngine {
   }
 
   @Override
+  public List<byte[]> takeDoubtedClocks() {
+    return List.of();
+  }
+
+  @Override
   public List<Reclassification> takeReclassifications() {
     return frozen.takeReclassifications();
   }

@@ -169,6 +169,11 @@ public final class Engine implements ShardEngine {
   }
 
   @Override
+  public List<byte[]> takeDoubtedClocks() {
+    return world.late.takeDoubted();
+  }
+
+  @Override
   public List<Reclassification> takeReclassifications() {
     return take(world.reclassifications);
   }

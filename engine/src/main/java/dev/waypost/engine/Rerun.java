@@ -43,15 +43,11 @@ public final class Rerun {
 
   /// Has a position arrive, and returns false if that made the engine doubt a time or an order.
   public boolean add(Position position, long millis, long catalogVersion) {
-    long doubts = doubts();
+    long late = engine.count(Counter.LATE);
     passEdits(millis, catalogVersion);
     row.add(position);
     tick(millis, catalogVersion);
-    return doubts() == doubts;
-  }
-
-  private long doubts() {
-    return engine.count(Counter.DOUBTED_TIMES) + engine.count(Counter.LATE);
+    return engine.takeDoubtedClocks().isEmpty() && engine.count(Counter.LATE) == late;
   }
 
   /// Lets time pass with no position. Neither the time nor the version ever goes back.

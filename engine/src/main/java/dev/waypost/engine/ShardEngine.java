@@ -67,6 +67,9 @@ public interface ShardEngine {
   /// The positions since the last call that were not judged in their place, and may be no copies.
   List<LateStretch> takeLate();
 
+  /// The keys of the devices whose own times it has not gone by, since the last call.
+  List<byte[]> takeDoubtedClocks();
+
   /// The devices that [#reclassify] has reached since the last call.
   List<Reclassification> takeReclassifications();
 

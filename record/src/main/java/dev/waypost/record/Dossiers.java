@@ -31,6 +31,7 @@ public final class Dossiers {
   private static final String PREFIX = "dossier/";
 
   private final NavigableMap<String, byte[]> notes;
+  final ClockDoubts doubts;
 
   /// How many dossiers have each hash of a device's key. It spares most alerts a look at the notes.
   private final Long2IntOpenHashMap hashes = new Long2IntOpenHashMap();
@@ -38,6 +39,7 @@ public final class Dossiers {
   /// Drops the dossiers of devices that are not among `slots`, as after a split.
   public Dossiers(NavigableMap<String, byte[]> notes, SlotRange slots) {
     this.notes = notes;
+    doubts = new ClockDoubts(notes);
     for (byte[] note : List.copyOf(of(null).values())) {
       Dossier dossier = Dossier.fromBytes(note);
       if (slots.contains(dossier.slot())) {
@@ -59,6 +61,7 @@ public final class Dossiers {
     if (engine.rules().isBeforeV4()) {
       engine.takeAmendments().forEach(amendment -> history.amend(stamp, amendment));
     } else {
+      doubts.follow(history.lastStamp(), stamp, engine.takeDoubtedClocks());
       follow(stamp, alerts, engine.takeAmendments(), engine.takeLate(), verdicts);
     }
   }

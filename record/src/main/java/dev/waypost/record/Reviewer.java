@@ -173,6 +173,7 @@ public final class Reviewer {
         now.engine.device(device.operator, device.device).orElse(null),
         now.stamp,
         now.catalogVersion,
+        host.dossiers().doubts.lastStamp(device.operator, device.device),
         now.isEnd);
   }
 }

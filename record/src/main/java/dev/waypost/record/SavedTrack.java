@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.sequence.Times;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.tick.Limits;
@@ -25,22 +26,23 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
           .thenComparing(row -> !row.hasFix())
           .thenComparingInt(SavedRow::number);
 
-  /// `saved` is in order of arrival.
-  static SavedTrack of(List<SavedRow> saved) {
+  /// @param saved in order of arrival
+  /// @param doubtMillis the engine did not go by the time of some position that had come by then
+  static SavedTrack of(List<SavedRow> saved, long doubtMillis) {
     List<SavedRow> events = new ArrayList<>();
     List<SavedRow> timed = new ArrayList<>();
-    long unsound = Long.MIN_VALUE;
+    long doubted = doubtMillis;
     for (SavedRow row : saved) {
       if (!row.isPosition()) {
         events.add(row);
       } else if (row.timeMillis() != ABSENT) {
         timed.add(row);
       } else if (row.hasFix()) {
-        unsound = Math.max(unsound, row.arrivalMillis());
+        doubted = Math.max(doubted, row.arrivalMillis());
       }
     }
     timed.sort(AS_TAKEN);
-    long soundFrom = Math.max(unsound, lastUnsound(timed));
+    long soundFrom = Math.max(lastBy(doubted, timed), lastUnsound(timed));
     List<SavedRow> rows = new ArrayList<>();
     for (SavedRow row : timed) {
       SavedRow last = rows.isEmpty() ? null : rows.getLast();
@@ -51,6 +53,17 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
       }
     }
     return new SavedTrack(rows, events, soundFrom);
+  }
+
+  /// The latest time of those that had come by a moment of doubt, and of the first at least.
+  private static long lastBy(long doubtMillis, List<SavedRow> sorted) {
+    long last = Long.MIN_VALUE;
+    for (SavedRow row : doubtMillis == Long.MIN_VALUE ? List.<SavedRow>of() : sorted) {
+      if (row.hasFix() && (last == Long.MIN_VALUE || row.arrivalMillis() <= doubtMillis)) {
+        last = row.timeMillis();
+      }
+    }
+    return last;
   }
 
   /// Whether a position with no fix has its place in the sequence where its time puts it.
@@ -68,9 +81,10 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
     for (int i = 0; i <= rows.size(); i++) {
       SavedRow last = i == 0 ? null : rows.get(i - 1);
       SavedRow row = i == rows.size() ? null : rows.get(i);
-      if (last != null
-          && row != null
-          && (row.seq() == last.seq() || goesOn(last.seq(), row.seq()))) {
+      if (last != null && row != null && Times.isWild(last.timeMillis(), row.timeMillis())) {
+        unsound = last.timeMillis();
+      }
+      if (last != null && row != null && (row.seq() == last.seq() || goesOn(last.seq(), row.seq()))) {
         boolean clash = row.seq() == ABSENT && row.isCopyOf(last) && !row.isAt(last);
         unsound = clash ? row.timeMillis() : unsound;
         continue;

@@ -56,6 +56,9 @@ public final class Tracker {
   }
 
   public void offer(Device device, Fix fix) {
+    if (fix.ownTime && !fix.trusted && !isUnusable(device, fix)) {
+      world.late.doubtClock(device);
+    }
     if (device.has(Device.SUSPECTS)) {
       addToSuspects(device, fix);
       return;
@@ -299,6 +302,7 @@ public final class Tracker {
 
   /// Carries the device over to a clock that is `shiftMillis` ahead and now reads `nowMillis`.
   public void resetClock(Device device, long shiftMillis, long nowMillis) {
+    world.late.doubtClock(device);
     if (device.has(Device.SUSPECTS) && device.has(Device.PINS)) {
       review(device, loadSuspects(device), true, 0);
     } else if (device.has(Device.SUSPECTS)) {

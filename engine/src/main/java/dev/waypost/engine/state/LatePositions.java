@@ -1,5 +1,8 @@
 package dev.waypost.engine.state;
 
+import dev.waypost.engine.sequence.Times;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LateStretch;
@@ -14,6 +17,7 @@ import java.util.Map;
 /// visits. They are a result, like alerts, and no part of the engine's state.
 public final class LatePositions {
   private final Map<ByteBuffer, LateStretch> byDevice = new LinkedHashMap<>();
+  private final Set<ByteBuffer> doubted = new LinkedHashSet<>();
   private final boolean wanted;
 
   /// They are not wanted of a world that only tries things out.
@@ -23,9 +27,14 @@ public final class LatePositions {
 
   /// `fix` has the time that it was sent with.
   public void add(Device device, Fix fix) {
-    if (wanted && fix.ownTime && Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {
+    if (wanted && fix.ownTime && !isWild(device, fix) && Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {
       add(device.key(), 0, fix.timeMillis, fix.latE7, fix.lonE7);
     }
+  }
+
+  /// A receiver that has yet to learn the date says nothing about its device's past.
+  private static boolean isWild(Device device, Fix fix) {
+    return Times.isFirstDated(device.timeMillis(), fix.timeMillis);
   }
 
   /// The same for a position with a fix and a time, whose [DeviceKey] is at `offset`.
@@ -40,6 +49,23 @@ public final class LatePositions {
     if (wanted && fix.ownTime) {
       add(device.key(), fix.timeMillis, List.of());
     }
+  }
+
+  /// For a device that is judged at another time than it gave, or has moved to a new clock.
+  public void doubtClock(Device device) {
+    if (wanted) {
+      doubted.add(ByteBuffer.wrap(device.key()));
+    }
+  }
+
+  /// The [DeviceKey]s of those, since the last call.
+  public List<byte[]> takeDoubted() {
+    if (doubted.isEmpty()) {
+      return List.of();
+    }
+    List<byte[]> taken = doubted.stream().map(ByteBuffer::array).toList();
+    doubted.clear();
+    return taken;
   }
 
   private void add(byte[] key, long millis, List<LateStretch.Spot> spots) {
