@@ -13,7 +13,9 @@ record Present(
     Dossier dossier,
     @Nullable DeviceStatus status,
     long stamp,
-    long catalogVersion, long doubtStamp, boolean isEnd) {
+    long catalogVersion,
+    long doubtStamp,
+    boolean isEnd) {
   private static final long NO_PLACE = -1;
   private static final long LONGEST_DEFERRAL_MILLIS = 90_000;
 

@@ -114,7 +114,12 @@ final class Review {
     this.mayStayCold = mayStayCold;
     dossier = present.dossier();
     liveMillis = Present.judgedMillis(present.status());
-    SavedTrack saved = SavedTrack.of(window.rows(), present.doubtStamp() < window.fromStamp() ? Long.MIN_VALUE : present.doubtStamp() / 1000);
+    SavedTrack saved =
+        SavedTrack.of(
+            window.rows(),
+            present.doubtStamp() < window.fromStamp()
+                ? Long.MIN_VALUE
+                : present.doubtStamp() / 1000);
     isOvertaken =
         archive.history().lastStamp() > present.stamp()
             && saved.rows().stream().anyMatch(this::mayBeNewer);

@@ -3,6 +3,7 @@ package dev.waypost.record;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -13,6 +14,7 @@ import dev.waypost.model.PositionCursor;
 /// @param version the catalog's. Exports and old releases tell only the time
 record SavedRow(
     Position position, ClusterEvent event, int number, long arrivalMillis, long version) {
+  private static final double NOISE_METERS = 30;
 
   static SavedRow at(PositionCursor row, int number, ZoneCatalog catalog) {
     boolean logged = row.loggedAtMillis() != ABSENT;
@@ -56,7 +58,10 @@ record SavedRow(
     return timeMillis() == other.timeMillis() && seq() == other.seq();
   }
 
+  /// Whether only noise sets the two apart.
   boolean isAt(SavedRow other) {
-    return position.latE7() == other.position.latE7() && position.lonE7() == other.position.lonE7();
+    Position there = other.position;
+    return Ground.meters(position.lonE7(), position.latE7(), there.lonE7(), there.latE7())
+        < NOISE_METERS;
   }
 }

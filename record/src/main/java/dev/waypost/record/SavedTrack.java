@@ -1,8 +1,8 @@
 package dev.waypost.record;
 
-import dev.waypost.engine.sequence.Times;
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -84,7 +84,9 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
       if (last != null && row != null && Times.isWild(last.timeMillis(), row.timeMillis())) {
         unsound = last.timeMillis();
       }
-      if (last != null && row != null && (row.seq() == last.seq() || goesOn(last.seq(), row.seq()))) {
+      if (last != null
+          && row != null
+          && (row.seq() == last.seq() || goesOn(last.seq(), row.seq()))) {
         boolean clash = row.seq() == ABSENT && row.isCopyOf(last) && !row.isAt(last);
         unsound = clash ? row.timeMillis() : unsound;
         continue;

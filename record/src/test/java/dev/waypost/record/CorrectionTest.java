@@ -79,6 +79,35 @@ class CorrectionTest {
   }
 
   @Test
+  void aRecordingWithNoCounterIsCorrectedByZonesThatAreNewerThanIt() throws IOException {
+    zones.edit(
+        START_MILLIS + 3_000_000, List.of(Zone.of(OPERATOR, "yard", Town.box(-50, -50, 50, 50))));
+    shard.passUntil(START_MILLIS + 3_000_500);
+    List<Delivery> deliveries = new ArrayList<>();
+    for (int s = 0; s <= 3_000; s += 30) {
+      double east = 10 * Math.clamp(Math.min(s - 600, 2_400 - s), 0, 500);
+      var position =
+          Position.of(
+              OPERATOR,
+              "van",
+              Position.ABSENT,
+              START_MILLIS + 1000L * s,
+              Town.lat(0),
+              Town.lon(east));
+      deliveries.add(
+          new Delivery(
+              position, START_MILLIS + (s < 540 ? 3_001_000 : s == 3_000 ? 3_005_000 : 3_013_000)));
+    }
+    // The buffer ends with the live position again, as the receiver has refined it.
+    var copy =
+        Position.of(
+            OPERATOR, "van", Position.ABSENT, START_MILLIS + 3_000_000, Town.lat(2), Town.lon(0));
+    deliveries.add(new Delivery(copy, START_MILLIS + 3_013_000));
+    shard.deliver(deliveries).settle();
+    assertThat(visits()).containsExactly("0-630", "0-630", "2400-", "2400-");
+  }
+
+  @Test
   void aSecondVisitIsAddedThoughItCanHaveNoAlerts() throws IOException {
     at(OUT, 200).at(IN, 300).at(OUT, 600).at(IN, 700).at(OUT, 900).sendWithout(150, 400);
     send(150, 400);

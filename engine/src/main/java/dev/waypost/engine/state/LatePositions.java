@@ -1,17 +1,17 @@
 package dev.waypost.engine.state;
 
-import dev.waypost.engine.sequence.Times;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Times;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Position;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /// The positions that were not judged in their place and may be no copies, for whoever corrects
 /// visits. They are a result, like alerts, and no part of the engine's state.
@@ -27,7 +27,10 @@ public final class LatePositions {
 
   /// `fix` has the time that it was sent with.
   public void add(Device device, Fix fix) {
-    if (wanted && fix.ownTime && !isWild(device, fix) && Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {
+    if (wanted
+        && fix.ownTime
+        && !isWild(device, fix)
+        && Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {
       add(device.key(), 0, fix.timeMillis, fix.latE7, fix.lonE7);
     }
   }
