@@ -51,6 +51,22 @@ class ResetTest {
   }
 
   @Test
+  void theTimeThatARestartTakesIsUnobserved() {
+    trip.stay(IN, 20).seq = 1;
+    trip.stay(IN, 6).stay(OUT, 6);
+    assertThat(trip.alerts().getLast().unobservedMillis()).isEqualTo(5_000);
+  }
+
+  @Test
+  void aPositionWithNoEpochIsOfAny() {
+    List<Position> bare = trip.strict().record(OUT, 6);
+    List<Position> backlog = join(trip.record(IN, 6), trip.record(OUT, 6));
+    List<Position> named = join(bare, backlog).stream().map(each -> each.withEpoch(7)).toList();
+    trip.live(bare).stay(OUT, 2).send(named).stay(IN, 1).seconds(100);
+    trip.expect("enter A 7", "exit A 13", "enter A 21");
+  }
+
+  @Test
   void aReplayFromTheOldEpochStaysOld() {
     List<Position> old = trip.record(IN, 40);
     trip.live(old).seq = 1;

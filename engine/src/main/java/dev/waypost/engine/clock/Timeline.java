@@ -130,7 +130,7 @@ public final class Timeline {
     if (!link.isClosed()) {
       outages.givenUp(device, device.lastMark(), fix, link);
     }
-    long missing = link.missing();
+    long missing = Math.max(link.missing(), link.rebooted() ? 1 : 0);
     long skipped =
         fix.byTime || fix.epoch != device.epoch()
             ? missing

@@ -4,7 +4,12 @@ package dev.waypost.engine.sequence;
 ///
 /// @param missing how many positions lie between them, as far as that can be told
 /// @param stepMillis how far the clock goes on between them, or 0 if either has no time
-public record Link(Kind kind, long missing, long stepMillis, Hole hole) {
+/// @param rebooted whether the device began a new count, and so was not watching in between
+public record Link(Kind kind, long missing, long stepMillis, Hole hole, boolean rebooted) {
+  public Link(Kind kind, long missing, long stepMillis, Hole hole) {
+    this(kind, missing, stepMillis, hole, false);
+  }
+
   /// Between two positions that follow each other as they should.
   public static final Link NEXT = new Link(Kind.COUNTS_ON, 0, 0, Hole.NONE);
 

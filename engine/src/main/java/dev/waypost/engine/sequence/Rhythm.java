@@ -124,7 +124,7 @@ public record Rhythm(
     boolean lasted = spanMillis >= SMALL_GAP_SPAN_MILLIS;
     boolean outage = skipped > SMALL_GAP_POSITIONS && lasted && !skips;
     boolean possible = stepMillis < 0 || missing > SMALL_GAP_POSITIONS || (missing > 0 && lasted);
-    return new Link(kind, missing, stepMillis, hole(outage, possible));
+    return new Link(kind, missing, stepMillis, hole(outage, possible), kind != Kind.RELAPSES);
   }
 
   private Link byTime(Run before, Run after, boolean timed, long stepMillis) {
