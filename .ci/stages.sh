@@ -3,6 +3,9 @@
 
 PARALLEL=junit.jupiter.execution.parallel
 
+# How many test classes, and how many of the manual's examples, run at once. A lane sees only some of the machine's cores.
+if (($(nproc) >= 32)); then FORKS=2 EXAMPLES=3; else FORKS=1 EXAMPLES=1; fi
+
 # The one build, which every stage but `verify` uses.
 build() { mvn -B -q -T1C -Dquick -Parchive -DskipTests -DskipITs package; }
 
@@ -23,12 +26,12 @@ stage_lint() {
 # The README's command, from nothing, so that the formatter, Error Prone and NullAway see every file.
 stage_verify() {
   rm -rf -- */target
-  mvn -B verify -Dit.forks=2
+  mvn -B verify -Dit.forks=$FORKS
 }
 
 stage_schedules() { built -pl cluster -am test -Dtest=FaultSchedulesTest -Dwaypost.long; }
 
-stage_overload() { built -pl server -am test -Dtest=OverloadSimulationTest -Dwaypost.long; }
+stage_overload() { built -pl server -am test -Dtest=OverloadSimulationTest,WaitsSimulationTest -Dwaypost.long; }
 
 stage_faults() { WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --count 16 --scale 0.0001; }
 
@@ -43,13 +46,14 @@ stage_audit() {
 # Every long test that has no stage of its own.
 stage_long() {
   local tests
+  (cd server && npm ci --silent) # ConnectorsIT reads the feed with a client from there.
   tests=$(cd e2e/src/test/java/dev/waypost/e2e && grep -lF waypost.long -- *IT.java | grep -vE 'Abuse|Manual|ManyNodes|OperatorFaults' | paste -sd,)
-  long_tests -Dit.test="${tests//.java/}" -Dit.forks=2
+  long_tests -Dit.test="${tests//.java/}" -Dit.forks=$FORKS
 }
 
-stage_manual() { long_tests -Dit.test='ManualIT#eachCommandRuns' -Dwaypost.abreast=3; }
+stage_manual() { long_tests -Dit.test='ManualIT#eachCommandRuns' -Dwaypost.abreast=$EXAMPLES; }
 
-stage_builds() { long_tests -Dit.test='ManualIT#eachBuildRuns' -Dwaypost.abreast=4; }
+stage_builds() { long_tests -Dit.test='ManualIT#eachBuildRuns' -Dwaypost.abreast=$EXAMPLES; }
 
 stage_nodes() { long_tests -Dit.test=ManyNodesIT; }
 

@@ -35,7 +35,10 @@ It ran at idle priority beside other work, so these are upper bounds. Every stag
 I had put `long` after `verify`, on a guess that `verify` was short, and that lane alone set the total. I had also taken `stacked`, at 1,304 s in an earlier run, for the floor. Its pace
 follows how busy its nodes' cores are, so it keeps cores of its own and nothing is queued behind it.
 
-Splitting the 20 shared cores into fixed sets was the first layout. The lanes' needs come in bursts, such as a cluster's start, so one set stood idle while another was short. They now share all 20.
+Splitting the 20 shared cores into fixed sets was the first layout. The lanes' needs come in bursts, such as a cluster's start, so one set stood idle while another was short. They now share them, by priority. The abusers' own
+processes keep first call on four, since a starved abuser would offer less abuse.
+
+A second reader found that the copies had silently dropped a test: one in `ConnectorsIT` skips itself without the npm packages that `lint` used to leave in the common tree.
 
 ## What was not done
 
