@@ -80,6 +80,18 @@ Each ownerless shard was then looked up every 40 ms on the heartbeats' own conne
 
 The changes were measured together, so their shares are unknown. An earlier trial of slower retries with look-ups off the control connection, and nothing else, fell to 44 owned shards of 160.
 
+`faults --url` for 60 s against 160 shards, with nodes and load on four cores of a busy machine, sampled every 10 s:
+
+| Run | Seed | Fewest owned | Slowest alert | Ended after | Promises but 5 |
+|---|---|---|---|---|---|
+| 1 | 1 | 159 | | Stopped by the script at 215 s, while it read the positions back | No verdict |
+| 2 | 1 | 157 | 189 s | 309 s | Held |
+| 3 | 2 | 154 | 295 s | 415 s | Held |
+| 4 | 3 | 160 | 58 s | 273 s | Held |
+| 5 | 4 | 160 | 50 s | 286 s | Held |
+
+Saving never stopped. Runs 4 and 5 also had the new batching of senders and the new word of delays. After a kill, with 12 shards, a post was saved in 0.96 to 1.08 s, and after a freeze in 1.04 s.
+
 What the time-out should follow was the hard part:
 
 | Measure | Why not |

@@ -8,4 +8,4 @@
 - **Undone since:** The vote stays undecidable, but A [saves the positions again](../overruled-entries.md) when it returns. Those that a checkpoint has passed are still lost.
 - **Wrong guesses:** None.
 - **Cost:** After a start, a node's first election waits for one heartbeat's answer. A stop takes one more sync, and up to a second longer while a neighbour is frozen.
-- **Test:** `MembershipTest.noVoteIsCastWithANeighbourBeforeItHasSaidWhatItRemembers`, which fails without the fix. `aDiskThatWentBackByAShortRunIsNoticed` failed in one of two runs without its fix, as a heartbeat may fall in the run by chance. `ComingBackIT` starts the rolled-back node first. `RescueTest` has both situations, and `anAcknowledgedPositionComesBackFromACheckpoint` in it is expected to fail.
+- **Test:** `MembershipTest.noVoteIsCastWithANeighbourBeforeItHasSaidWhatItRemembers`, which fails without the fix. `aDiskThatWentBackByAShortRunIsNoticed` failed in one of two runs without its fix, as a heartbeat may fall in the run by chance. `ComingBackIT` starts the rolled-back node first. `RescueTest` has both situations, and `anAcknowledgedPositionComesBackFromACheckpoint` in it is expected to fail. The earlier mark, `MembershipTest.aDiskThatWentBackWhileOnlyAStoppedNodeKnewLosesNothing`, is gone: it asked B and C to have the entry before A returns, which no rule can give, and in real time it could pass by luck. `RescueTest` has no node identities, so it does not cover C being distrusted on A's return, nor the control and catalog groups. The first was tried once on real processes: all 40 lost positions came back, and the cluster was healthy.

@@ -7,4 +7,4 @@
 - **Wrong guesses:** None.
 - **Cost:** None known.
 - **Test:** `RaftGroupTest.votersThatHaveStoppedStandingAreRestarted`, which fails without the fix. `aLeaderGoesOnAfterHandingOverToAFollowerThatHasJustDied` needs a race inside Ratis, and passed in one run without the fix.
-- **Still open:** with about forty replicas and a real cluster on four cores, new groups in the tests elected nobody for 30 s, with terms rising. It looks as if each round outlasts its fixed second there. Rounds that grow longer were not tried.
+- **Later:** with about forty replicas and a real cluster on four cores, new groups in the tests elected nobody for 30 s, with terms rising. Their rounds lasted only 150 to 500 ms, and now [grow](../elections.md#elections-that-fed-themselves). `SlowVotesTest` fails without that.

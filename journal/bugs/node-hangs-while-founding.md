@@ -5,4 +5,4 @@
 - **Fix:** None. 69 more clusters of three one-core nodes, on the same build, all started. So did 149 on a later build, with `-XX:ActiveProcessorCount=1`. By reading, that stretch hands a task to one virtual thread, and otherwise waits only for Ratis's own threads. No cycle of locks was found.
 - **Wrong guesses:** None yet.
 - **Cost:** None.
-- **Test:** None. To catch it, found such clusters in a loop, and take `jcmd Thread.dump_to_file` of a node that is late.
+- **Test:** None. To catch it, found such clusters in a loop. A node that is two minutes late writes its threads to `slow-start.txt`.
