@@ -103,8 +103,13 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("model-differs-on-late-visits")
   void soIsOneThatFollowsAnExitWhichIsDatedToBeforeTheOutage() {
+    forEach(LongStream.of(300_191), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  @KnownBug("model-differs-on-late-visits")
+  void theEngineLogsEveryLateVisitThatTheModelDoes() {
     forEach(LongStream.of(300_753), SimulationTest::compareWithModel);
   }
 
