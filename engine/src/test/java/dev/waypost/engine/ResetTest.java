@@ -392,6 +392,35 @@ class ResetTest {
   }
 
   @Test
+  void norDoesOneThatWasJudgedAloneHideARecordingFromElsewhere() {
+    trip.strict().send(Trip.withoutSeq(at(Trip.FAR, 0, timeOf(1) + 2 * TEN_YEARS))).seconds(5);
+    trip.timeMillis -= ofDays(300).toMillis();
+    List<Position> all = join(trip.record(OUT, 6), trip.record(IN, 6), trip.record(OUT, 6));
+    trip.send(all.stream().map(Trip::withoutSeq).toList()).seconds(10);
+    trip.expect("enter A 1:" + all.get(6).timeMillis(), "exit A 1:" + all.get(12).timeMillis());
+  }
+
+  @Test
+  void norDoesOneAmidAFirstUploadComeFirst() {
+    trip.strict().timeMillis -= ofDays(300).toMillis();
+    List<Position> all = join(trip.record(IN, 9), trip.record(OUT, 6));
+    all.add(7, at(IN, 0, timeOf(1) + TEN_YEARS));
+    trip.send(all.stream().map(Trip::withoutSeq).toList()).seconds(10);
+    trip.expect(
+        "enter A " + all.get(0).timeMillis() + " first_seen", "exit A " + all.get(10).timeMillis());
+  }
+
+  @Test
+  void withNoSeqAnUploadOnOurTimeFollowsOneFromOurFuture() {
+    trip.strict().timeMillis += ofHours(9).toMillis();
+    trip.send(trip.record(OUT, 8).stream().map(Trip::withoutSeq).toList()).seconds(5);
+    trip.timeMillis = trip.wallMillis - 55_000;
+    List<Position> all = join(trip.record(IN, 6), trip.record(OUT, 6));
+    trip.send(all.stream().map(Trip::withoutSeq).toList()).seconds(10);
+    trip.expect("enter A 1:" + all.get(0).timeMillis(), "exit A 1:" + all.get(6).timeMillis());
+  }
+
+  @Test
   void withNoSeqOneWildTimeMovesNothing() {
     List<Position> all = join(trip.record(IN, 6), trip.record(OUT, 6));
     all.add(6, at(IN, 0, timeOf(6) + TEN_YEARS));

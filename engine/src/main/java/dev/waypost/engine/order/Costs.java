@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param front the last run that was judged
 /// @param hasArrivals whether our clock says anything of how positions came
-record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals) {
+record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallMillis) {
   static final int SMALL_GAP = 2;
   static final int LARGE_GAP = 3;
   private static final int ROLL_OVER = 1;
@@ -106,6 +106,14 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals) {
     if (stepMillis < 0) {
       boolean leaves = showsOurTime(before) && !isCurrent(after) && after.rows != null;
       boolean comes = !showsOurTime(before) && showsOurTime(after) && after.rows != null;
+      if (isInOurFuture(before)
+          && !after.seen
+          && after.rows != null
+          && after.toMillis <= wallMillis + CLOCK_TOLERANCE_MILLIS) {
+        // Such a clock has to come back. But a few such positions that still wait are wild.
+        return CLOCK_STEP
+            + (before.rows == null || before.size >= Limits.RESET_POSITIONS ? -OUR_TIME : OUR_TIME);
+      }
       return CLOCK_STEP + (leaves ? OUR_TIME : comes ? -OUR_TIME : 0);
     }
     if (stepMillis > Limits.WILD_TIME_MILLIS
@@ -136,6 +144,10 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals) {
     }
     Link link = rhythm.link(front, run);
     return link.kind() == Link.Kind.COUNTS_ON && link.stepMillis() > 0 && isInRhythm(link);
+  }
+
+  private boolean isInOurFuture(Run run) {
+    return hasArrivals && run.toMillis > wallMillis + TIME_ZONE_MILLIS;
   }
 
   private boolean showsOurTime(Run run) {
@@ -171,7 +183,9 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals) {
   }
 
   private int ofPlaces(Link link, Run before, Run after) {
-    if (!Run.isKnown(before.toPlace) || !Run.isKnown(after.fromPlace)) {
+    if (rhythm.intervalMillis() == 0
+        || !Run.isKnown(before.toPlace)
+        || !Run.isKnown(after.fromPlace)) {
       return 0;
     }
     double meters = meters(before.toPlace, after.fromPlace);

@@ -32,7 +32,7 @@ final class LateOrder {
     List<Run> runs = outage.late.all();
     Run to = requireNonNull(outage.to);
     return runs.size() > 1 && outage.late.areFew()
-        ? Placement.between(outage.from, runs, to, new Costs(rhythm, null, false))
+        ? Placement.between(outage.from, runs, to, new Costs(rhythm, null, false, 0))
         : runs;
   }
 

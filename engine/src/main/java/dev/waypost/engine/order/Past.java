@@ -45,7 +45,8 @@ final class Past {
   }
 
   Costs costs(Device device, Ledger ledger) {
-    return new Costs(Habits.rhythm(device, ledger), ledger.front(), world.hasTrueClock);
+    return new Costs(
+        Habits.rhythm(device, ledger), ledger.front(), world.hasTrueClock, world.wallMillis);
   }
 
   /// The held runs that are ahead of the front, in order. If they are many, those in the middle are
