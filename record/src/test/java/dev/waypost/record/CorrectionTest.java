@@ -8,6 +8,7 @@ import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
@@ -19,6 +20,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -263,6 +266,19 @@ class CorrectionTest {
     shard.record.log(fresh);
     shard.record.log(fresh);
     assertThat(changes()).containsExactly("v1 100-800", "v2 100-300", "v1 500-800");
+  }
+
+  @Test
+  void onlyTheHalfOfASplitThatHasTheDeviceKeepsItsDossier() throws IOException {
+    at(OUT, 100).at(IN, 300).at(OUT, 500).at(IN, 800).sendWithout(250, 600);
+    shard.reviewing = false;
+    send(250, 600);
+    Map<String, byte[]> notes = shard.record.dossiers().of(null);
+    int slot = DeviceKey.slot(OPERATOR, "van");
+    for (SlotRange half : SlotRange.ALL.split(2)) {
+      assertThat(new Dossiers(new TreeMap<>(notes), half).get(OPERATOR, "van").isEmpty())
+          .isEqualTo(!half.contains(slot));
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.waypost.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,16 @@ class TroubledTripsTest {
     Trial trial =
         new Trial(folder, Delivery::troubled, _ -> {}).run(IntStream.range(FIRST, FIRST + TRIPS));
     assertThat(trial.wrong).isEmpty();
+  }
+
+  @Test
+  @KnownBug("sound-backlog-taken-for-a-new-clock")
+  void alsoIfTheEngineTakesTheirBacklogForANewClock() {
+    IntStream trips =
+        IntStream.of(
+            229, 690, 755, 868, 1255, 1458, 1588, 1621, 1655, 1744, 1786, 1826, 1947, 10095, 10478,
+            10501, 10550, 10569, 10773, 10810, 10816, 10989, 11107, 11522, 11694);
+    assertThat(new Trial(folder, Delivery::troubled, _ -> {}).run(trips).wrong).isEmpty();
   }
 
   /// Their visits are not promised to be right, so the trial's own checks are all that hold.

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /// Reads visits from the alert log. An exit holds the whole of its visit, so there is no second
 /// copy to keep in step, and each [Amendment] and [Correction] is applied on reading.
 public final class VisitLog {
+  /// Nothing indexes episodes, so a search for one goes on in another page after so many others.
+  private static final int MOST_PASSED = 100_000;
+
   /// `next` is null once there are no more. Its `alert` counts a group's alerts in stored order.
   public record Page(List<Visit> visits, @Nullable AlertPlace next) {}
 
@@ -92,18 +95,21 @@ public final class VisitLog {
       throws IOException {
     List<Visit> visits = new ArrayList<>();
     List<AlertPlace> next = new ArrayList<>(1);
+    int[] passed = {0};
     scan(
         selection,
         slots,
         from,
         throughStamp,
         (newest, place) -> {
-          if (newest.kind() == Correction.Kind.STANDS && newest.visit().overlaps(selection)) {
-            if (visits.size() == limit) {
-              next.add(place);
-            } else {
-              visits.add(newest.visit());
-            }
+          boolean wanted =
+              newest.kind() == Correction.Kind.STANDS
+                  && selection.picks(newest.visit())
+                  && newest.visit().overlaps(selection);
+          if (wanted ? visits.size() == limit : ++passed[0] > MOST_PASSED) {
+            next.add(place);
+          } else if (wanted) {
+            visits.add(newest.visit());
           }
           return next.isEmpty();
         });

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class VisitScan implements AlertRecords.Visitor {
   @FunctionalInterface
   interface Taker {
-    /// Takes a visit's newest version, and returns whether to go on.
+    /// Takes the newest version of a visit of any episode, and returns whether to go on.
     boolean take(Correction newest, AlertPlace place);
   }
 
@@ -37,7 +37,7 @@ final class VisitScan implements AlertRecords.Visitor {
       long throughStamp,
       Overlay overlay,
       Taker taker) {
-    this.logged = logged;
+    this.logged = logged.withEpisode(null);
     zone = logged.zone() == null ? null : logged.zone().getBytes(UTF_8);
     key = logged.device() == null ? null : DeviceKey.of(logged.operator(), logged.device());
     this.slots = slots;

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +72,20 @@ class VisitChangesTest {
   void pagesMayEndAmongOnePositionsExits() throws IOException {
     List<Visit> logged = exit(1_000, 2_000, "a", "b", "c", "d", "e");
     assertThat(changes(2)).containsExactlyInAnyOrderElementsOf(logged);
+  }
+
+  @Test
+  void aSearchForAnEpisodeTakesManyShortStepsAndFindsIt() throws IOException {
+    String[] zones = IntStream.range(0, 60_000).mapToObj(zone -> "z" + zone).toArray(String[]::new);
+    exit(1_000, 2_000, zones);
+    exit(3_000, 4_000, zones);
+    Visit last = exit(5_000, 6_000, "yard").getFirst();
+    Selection one = Selection.of(OPERATOR).withEpisode(last.episode());
+    VisitLog log = history.visits();
+    VisitLog.Page first = log.read(one, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 9);
+    assertThat(first.visits()).isEmpty();
+    assertThat(log.read(one, SlotRange.ALL, first.next(), Long.MAX_VALUE, 9).visits())
+        .containsExactly(last);
   }
 
   private ShardHistory open(Manifest manifest) throws IOException {

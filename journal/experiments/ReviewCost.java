@@ -1,0 +1,63 @@
+// Run it with the jar on the class path, after `waypost simulate day --scale 0.005 --duration 50m --out DIR`.
+package dev.waypost.record;
+
+import dev.waypost.catalog.UnsavedZones;
+import dev.waypost.engine.Replay;
+import dev.waypost.formats.position.*;
+import dev.waypost.formats.zone.*;
+import dev.waypost.model.*;
+import java.lang.management.ManagementFactory;
+import java.nio.file.*;
+import java.util.*;
+
+/// Plays a folder from `waypost simulate --out` with an owner's reviews, and prints what they cost.
+/// Segments are cut each minute, as on a shard at full load. Arguments: the folder, and whether to spare.
+public class ReviewCost {
+  public static void main(String[] args) throws Exception {
+    var zones = UnsavedZones.create();
+    zones.edit(0, ZoneReader.readAll(Files.newInputStream(Path.of(args[0], "zones.ndjson")), ZoneOptions.DEFAULT, _ -> {}));
+    var replay = new Replay(zones.catalog());
+    Path folder = Files.createTempDirectory("cost");
+    var record = new LocalRecord(zones.catalog(), replay::engine, folder);
+    replay.setListener(record);
+    var reviewer = new Reviewer(record);
+    var history = record.archive().history();
+    var cpu = ManagementFactory.getThreadMXBean();
+    var out = new AlertWriter();
+    Map<String, long[]> seen = new TreeMap<>();
+    long second = 0, first = 0, lateBefore = 0;
+    try (var reader = PositionReader.open(Files.newInputStream(Path.of(args[0], "positions.csv")), PositionOptions.DEFAULT, _ -> {})) {
+      var rows = new PositionWriter();
+      for (reader.fill(rows, 4096); rows.rows() > 0; reader.fill(rows, 4096)) {
+        replay.add(rows.array(), 0, rows.size(), out);
+        rows.clear();
+        out.clear();
+        long now = history.lastStamp() / 1000;
+        first = first == 0 ? now : first;
+        if (now / 1000 == second) continue;
+        if (now / 60_000 != second / 60) history.cut();
+        second = now / 1000;
+        if (now - first < 25 * 60_000) {
+          seen.clear();
+          lateBefore = replay.engine().count(dev.waypost.engine.tick.Counter.LATE);
+        }
+        for (var device : reviewer.due(now)) {
+          Dossier d = record.dossiers().get(device.operator(), device.device());
+          long began = cpu.getCurrentThreadCpuTime();
+          var result = reviewer.review(device, now, Boolean.parseBoolean(args[1]));
+          String kind = result.map(r -> r.outcome().name()).orElse("put off") + " " + d.need()
+              + (!d.stragglers().isEmpty() ? " stragglers" : d.lateStamp() != Dossier.NONE ? " late" : "");
+          long[] sums = seen.computeIfAbsent(kind, _ -> new long[3]);
+          sums[0]++;
+          sums[1] += cpu.getCurrentThreadCpuTime() - began;
+          sums[2] += result.map(r -> r.verdict().corrections()).orElse(0);
+          result.ifPresent(r -> record.log(r.verdict()));
+        }
+      }
+    }
+    long late = replay.engine().count(dev.waypost.engine.tick.Counter.LATE) - lateBefore;
+    seen.forEach((kind, s) -> System.out.printf("%-32s %7d x %7.1f us, %d corrections%n", kind, s[0], s[1] / 1e3 / s[0], s[2]));
+    System.out.printf("%d late positions, %.0f us each%n", late, seen.values().stream().mapToLong(s -> s[1]).sum() / 1e3 / late);
+    DurableFiles.deleteTree(folder);
+  }
+}
