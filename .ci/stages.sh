@@ -3,7 +3,7 @@
 
 PARALLEL=junit.jupiter.execution.parallel
 
-# How many test classes, and how many of the manual's examples, run at once. A lane sees only some of the machine's cores.
+# How many modules or test classes, and how many of the manual's examples, run at once. A lane sees only some of the machine's cores.
 if (($(nproc) >= 32)); then FORKS=2 EXAMPLES=3; else FORKS=1 EXAMPLES=1; fi
 
 # The one build, which every stage but `verify` uses.
@@ -26,7 +26,7 @@ stage_lint() {
 # The README's command, from nothing, so that the formatter, Error Prone and NullAway see every file.
 stage_verify() {
   rm -rf -- */target
-  mvn -B verify -Dit.forks=$FORKS
+  mvn -B verify -T$FORKS -Dit.forks=$FORKS
 }
 
 stage_schedules() { built -pl cluster -am test -Dtest=FaultSchedulesTest -Dwaypost.long; }
