@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// `send --wait` of a device's history, after its live positions.
+/// `send --wait` of two devices' history, after their live positions. They share one file, since a
+/// node waits a minute for more of a late backlog.
 class OldHistoryTest {
   @TempDir Path folder;
 
@@ -26,30 +27,31 @@ class OldHistoryTest {
               "id,lat,lon,radius_m,effective_at\ndepot,52,21,100,2020-01-01T00:00:00Z\n");
       assertThat(nodes.run("zones", "import", zones.toString(), "--operator", "acme").exitCode())
           .isZero();
-      assertThat(send(nodes, Duration.ofSeconds(70), 7).exitCode()).isZero();
+      Duration now = Duration.ofSeconds(70);
+      assertThat(send(nodes, rows("van", now, 7) + rows("bus", now, 7)).exitCode()).isZero();
 
-      assertThat(send(nodes, Duration.ofDays(20), 300).exitCode()).isZero();
-      assertThat(nodes.get("visits?format=json").path("visits")).hasSize(1);
+      Outcome history =
+          send(
+              nodes,
+              rows("van", Duration.ofDays(20), 300) + rows("bus", Duration.ofDays(100), 260_000));
 
-      Outcome tooLong = send(nodes, Duration.ofDays(100), 260_000);
-      assertThat(tooLong.exitCode()).isOne();
-      assertThat(tooLong.err()).contains("'van' has about 260,000 positions");
+      assertThat(nodes.get("visits?format=json&device=van").path("visits")).hasSize(1);
+      assertThat(history.exitCode()).isOne();
+      assertThat(history.err()).contains("'bus' has about 260,000 positions").doesNotContain("van");
     }
   }
 
-  /// A van that reports every 10 s, and is at the depot from its 100th position to its 200th.
-  private Outcome send(InProcessNodes nodes, Duration ago, int rows) throws IOException {
+  /// A device that reports every 10 s, and is at the depot from its 100th position to its 200th.
+  private static String rows(String device, Duration ago, int count) {
     long start = Instant.now().minus(ago).getEpochSecond();
-    String csv =
-        IntStream.range(0, rows)
-            .mapToObj(
-                i -> "van," + (start + 10L * i) + "," + (i / 100 == 1 ? 52 : 52.002) + ",21\n")
-            .collect(joining("", "device,time,lat,lon\n", ""));
-    return nodes.run(
-        "send",
-        Files.writeString(folder.resolve("rows.csv"), csv).toString(),
-        "--wait",
-        "--operator",
-        "acme");
+    return IntStream.range(0, count)
+        .mapToObj(
+            i -> device + "," + (start + 10L * i) + "," + (i / 100 == 1 ? 52 : 52.002) + ",21\n")
+        .collect(joining());
+  }
+
+  private Outcome send(InProcessNodes nodes, String rows) throws IOException {
+    Path file = Files.writeString(folder.resolve("rows.csv"), "device,time,lat,lon\n" + rows);
+    return nodes.run("send", file.toString(), "--wait", "--operator", "acme");
   }
 }
