@@ -42,3 +42,6 @@ restart that was still in doubt and that the end of the file decided.
 The first build put the export's own time in its first row. Then no two exports were alike, and a user could no longer compare one with that of a restored
 backup. A closing row in every export would have broken scripts that count lines. So there is a closing row only if the cluster presumed a linger or an
 edit after all the other rows, and it bears the time of that alert.
+
+`OperatorFaultsIT` failed on the closing row. It requires every line of an export from before a backup to be in the restored cluster's, and the closing row had gone, since later positions
+followed that alert. The test now leaves out that one row. It still compares every saved row and every alert, the presumed one included.

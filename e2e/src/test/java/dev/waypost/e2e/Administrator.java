@@ -147,7 +147,10 @@ final class Administrator implements AutoCloseable {
             .readTree(shell.lines("waypost alerts").getFirst())
             .required("operator")
             .asText();
-    everything = "waypost alerts; waypost positions --operator " + operator;
+    // An export's closing row is not saved data. It dates the last presumed alert, which is
+    // compared.
+    everything =
+        "waypost alerts; waypost positions --operator " + operator + " | sed '${/Z,presumed,/d}'";
     beforeBackup = Set.copyOf(shell.lines(everything));
     runAmongAFault("waypost backup saved", saboteur);
   }
