@@ -30,9 +30,6 @@ final class ReferenceLateVisits {
     int lastUnreadAt;
     boolean filled;
 
-    /// A small gap is remembered only for a minute.
-    int expiresAt = Integer.MAX_VALUE;
-
     /// The first exit that had to wait for a verdict.
     long deferredIndex = Long.MAX_VALUE;
 
@@ -69,13 +66,8 @@ final class ReferenceLateVisits {
     return heard.arrival().index();
   }
 
-  void giveUp(Heard after, Heard next, ReferenceModel device, int now) {
-    boolean small = !ReferenceModel.isOutage(after, next);
-    if (small && !lost.isEmpty() && !lost.getLast().filled && awaitsFollowing(lost.getLast())) {
-      return;
-    }
+  void giveUp(Heard after, Heard next, ReferenceModel device) {
     lost.add(new Lost(after, next, twins.get().copy(device)));
-    lost.getLast().expiresAt = small ? now + 60 : Integer.MAX_VALUE;
   }
 
   void follow(Heard heard) {
@@ -96,7 +88,7 @@ final class ReferenceLateVisits {
     return outage.equals(lost.getLast()) && outage.following.size() < 4;
   }
 
-  /// Keeps a position of a gap that is still remembered, and returns whether that is an outage.
+  /// Returns whether a position is of an outage that is still remembered.
   boolean collect(Heard heard, int now) {
     for (Lost outage : lost) {
       if (index(heard) > index(outage.after)
@@ -106,7 +98,7 @@ final class ReferenceLateVisits {
         outage.lastUnreadAt = now;
         outage.firstUnreadAt = outage.firstUnreadAt < 0 ? now : outage.firstUnreadAt;
         outage.early = isNew && outage.backlog.size() == outage.missing();
-        return ReferenceModel.isOutage(outage.after, outage.next);
+        return true;
       }
     }
     return false;
@@ -127,7 +119,9 @@ final class ReferenceLateVisits {
       if (outage.firstUnreadAt >= 0 && (outage.early || now >= outage.lastUnreadAt + 60)) {
         outage.firstUnreadAt = -1;
         outage.deferredIndex = Long.MAX_VALUE;
-        outage.filled = outage.backlog.size() == outage.missing();
+        outage.filled =
+            outage.backlog.size() == outage.missing()
+                && outage.after.arrival().epoch() == outage.next.arrival().epoch();
         outage.filled &=
             outage.next.position().latE7() != 0
                 || !outage.following.isEmpty()
@@ -137,7 +131,6 @@ final class ReferenceLateVisits {
         outage.early = false;
         outage.filled &= outage.deferredIndex == Long.MAX_VALUE;
       }
-      outage.filled |= outage.firstUnreadAt < 0 && now >= outage.expiresAt;
     }
   }
 

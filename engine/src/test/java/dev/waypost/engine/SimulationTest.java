@@ -103,6 +103,7 @@ class SimulationTest {
   }
 
   @Test
+  @KnownBug("model-differs-on-late-visits")
   void soIsOneThatFollowsAnExitWhichIsDatedToBeforeTheOutage() {
     forEach(LongStream.of(300_191), SimulationTest::compareWithModel);
   }

@@ -1,2 +1,3 @@
-/// Gives each position a sane time, once it has its place in the sequence.
+/// Makes sense of counters and clocks. `Counters` gives each position its place before it is put in
+/// order, and `Timeline` gives it a sane time after.
 package dev.waypost.engine.clock;

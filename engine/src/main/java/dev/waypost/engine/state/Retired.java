@@ -13,18 +13,12 @@ import org.jspecify.annotations.Nullable;
 /// An operator's retired devices: a hash of each one's key, and where its sequence stood.
 public final class Retired {
   /// The flags, and the parts of the extras, that tell an old position from a new one.
-  public static final int SEQUENCE_EXTRAS = Device.LEDGER | Device.FORMER_TIMES | Device.OUTAGES;
+  public static final int SEQUENCE_EXTRAS = Device.EPOCHS | Device.FORMER_TIMES | Device.REPEATS;
 
   private static final int SEQUENCE_FLAGS =
-      Device.STARTED
-          | Device.BY_TIME
-          | Device.STEADY
-          | Device.KEEPS_TIME
-          | Device.BUSY
-          | Device.BLIND
-          | SEQUENCE_EXTRAS;
+      Device.STARTED | Device.BY_TIME | Device.STEADY | Device.KEEPS_TIME | SEQUENCE_EXTRAS;
 
-  /// The numbers are those of its row that the order stage goes by.
+  /// `traits`, `intervals` and `heardAt` are the words of its row that `Repeats` goes by.
   private record End(
       Mark last,
       long viewTimeMillis,
@@ -33,16 +27,13 @@ public final class Retired {
       long traits,
       long intervals,
       long heardAt,
-      long undatedVersion,
-      int firstSeq,
-      int firstPlace,
-      int missed) {
+      long undatedVersion) {
     long extraBytes() {
       return extras == null ? 0 : extras.heapBytes();
     }
   }
 
-  private static final int END_BYTES = 176;
+  private static final int END_BYTES = 160;
 
   /// Senders can choose these hashes, and this kind of map stays fast when they collide.
   private final Map<Long, End> ends = new HashMap<>();
@@ -62,6 +53,17 @@ public final class Retired {
 
   /// Remembers a device that has no extras but [#SEQUENCE_EXTRAS] and its [PairTimes].
   public void add(Device device) {
+    if (device.has(Device.REPEATS)) {
+      device.repeats().forgetPlaces();
+    }
+    if (device.believedSeq() == device.seq()) {
+      Trait.TOP_PLACE.set(device, Fingerprint.placeHash(device.latE7(), device.lonE7()));
+    }
+    keep(device);
+  }
+
+  /// The same for one that was resumed and has sent nothing new. It may have strays too.
+  void keep(Device device) {
     keep(DeviceKey.hash(device.key(), 0), device);
   }
 
@@ -73,15 +75,12 @@ public final class Retired {
           new End(
               device.lastMark(),
               device.viewTimeMillis(),
-              device.flags() & (SEQUENCE_FLAGS | Device.PINS),
+              device.flags() & (SEQUENCE_FLAGS | Device.STRAYS | Device.BLIND | Device.PINS),
               device.rows.extras[device.index()],
               device.traits(),
               device.intervals(),
               device.heardAt(),
-              device.viewUndatedVersion(),
-              device.firstSeq(),
-              device.firstPlace(),
-              device.missed()));
+              device.viewUndatedVersion()));
     }
   }
 
@@ -98,8 +97,6 @@ public final class Retired {
       device.setTraits(end.traits);
       device.setIntervals(end.intervals);
       device.setHeardAt(end.heardAt);
-      device.setFirst(end.firstSeq, end.firstPlace);
-      device.setMissed(end.missed);
       device.setView(0, end.undatedVersion, end.viewTimeMillis);
       device.unplace();
       // It has times but no pins, so its view need not move on to our present.
@@ -123,11 +120,7 @@ public final class Retired {
           out.optional(end.extras, extras -> extras.writeTo(out));
 
           out.bytes.i64(end.traits).i64(end.intervals).signed(end.heardAt);
-          out.bytes
-              .varint(end.undatedVersion)
-              .varint(end.firstSeq)
-              .varint(end.firstPlace)
-              .i32(end.missed);
+          out.bytes.varint(end.undatedVersion);
         });
   }
 
@@ -147,10 +140,7 @@ public final class Retired {
                   bytes.i64(),
                   bytes.i64(),
                   bytes.signed(),
-                  bytes.varint(),
-                  bytes.count(),
-                  bytes.count(),
-                  bytes.i32()));
+                  bytes.varint()));
         });
   }
 }

@@ -39,15 +39,15 @@ public final class Outages {
   public final List<Outage> active = new ArrayList<>(0);
 
   /// The newest, until the positions after it have been judged.
-  public @Nullable Outage fresh;
+  private @Nullable Outage fresh;
 
   /// The rest, oldest first, each after its length.
-  public byte[] dormant = NONE;
+  private byte[] dormant = NONE;
 
   private int dormantCount;
 
   /// For each zone, the last outage since whose start the device has had an episode there.
-  public ZoneNotes visitedSince = new ZoneNotes(1);
+  private ZoneNotes visitedSince = new ZoneNotes(1);
 
   /// For each zone, the number of the revision that its last late visit ended under.
   public final ZoneNotes lateRevisions = new ZoneNotes(1);
@@ -56,9 +56,9 @@ public final class Outages {
   public final ZoneNotes lateExits = new ZoneNotes(3);
 
   /// By [#edgesKey], the edges that an outage has no room for: each episode and its times.
-  public final SortedMap<Integer, ZoneNotes> moreEdges = new TreeMap<>();
+  private final SortedMap<Integer, ZoneNotes> moreEdges = new TreeMap<>();
 
-  public int serials;
+  private int serials;
 
   /// Whether some backlog is yet to be looked through, and the earliest deadline. See [#refresh].
   public boolean unread;
@@ -180,12 +180,12 @@ public final class Outages {
     return in.wrap(dormant, in.position(), length);
   }
 
-  public int endOf(int offset) {
+  private int endOf(int offset) {
     ByteReader entry = entryAt(offset);
     return entry.position() + entry.remaining();
   }
 
-  public Outage decode(int offset) {
+  private Outage decode(int offset) {
     return Outage.readFrom(
         new StateReader(entryAt(offset), Collections.emptyIterator(), Spill.HEAP));
   }
