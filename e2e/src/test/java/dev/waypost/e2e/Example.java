@@ -64,7 +64,7 @@ record Example(String page, String kind, String text) {
 
   /// Whether it builds, lints or tests code that reads no clock, so that it may be made to wait.
   boolean onlyComputes() {
-    return text.strip().matches("npm .*|mvn package|mvn .* -pl engine .*");
+    return text.strip().matches("npm .*|mvn package|mvn( .*)? -pl engine .*");
   }
 
   /// The text as one small machine can run it. Placeholders are filled in, loads are shrunk, hosts
