@@ -45,3 +45,8 @@ A second reader found that the copies had silently dropped a test: one in `Conne
 - The manual's HTTP examples still start a node each, and no node has an ahead-of-time cache. Neither was needed.
 - Tests that draw a new seed at each run still do, so any run can find an old bug. The failure's summary now names the seed of each.
 - The only limit that changed is the 600 s for the manual's examples that merely build or compute. They now wait beneath everything else, and have 30 minutes.
+
+## With the machine to itself
+
+The first run at normal priority took 26 minutes, with a day's new tests added. `verify` (1,425 s) and `manual` followed by `slowness` were the longest lanes. Two changes followed. `verify` builds two
+modules at a time, so that the small ones overlap the engine's tests. And the manual's 500 seeds of `SimulationTest` joined `builds`: my pattern had missed that example, so it was still queued near the end.
