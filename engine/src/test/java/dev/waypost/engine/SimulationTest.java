@@ -103,7 +103,6 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("model-differs-on-late-visits")
   void soIsOneThatFollowsAnExitWhichIsDatedToBeforeTheOutage() {
     forEach(LongStream.of(300_191), SimulationTest::compareWithModel);
   }
