@@ -80,6 +80,9 @@ The failed check was a real bug: a stay that was removed before it closed was no
 The last guard has a price. The new order stage takes about 1 sound trip in 160 for a new clock. Reviews used to repair half of those, and now leave them: 12 wrong trips of 4,000 became 25. I chose not to overrule the engine,
 since its alerts are wrong there too, and a true leap put back into a bill is the worse error. See [the bug](bugs/sound-backlog-taken-for-a-new-clock.md).
 
+With the order stage of 0.3.0, that guard left 11 of the first 2,000 trips wrong. Two changes made it 7: a clock that is set back is left to the checks of the track itself, and a leap is disproved by positions in the time leapt over.
+The second gained nothing by itself. The trips with bad clocks that reviews changed went from 48 to 49 of 1,000, on that stage.
+
 One guard was too strict. With no counter I took two places at one time for a stuck clock, but a buffer often ends with the live position again, a few metres off. They must now be 30 m apart.
 
 ## Cost

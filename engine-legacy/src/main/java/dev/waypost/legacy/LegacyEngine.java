@@ -1,5 +1,6 @@
 package dev.waypost.legacy;
 
+import dev.waypost.model.ClockDoubt;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.Engine;
@@ -147,7 +148,7 @@ public final class LegacyEngine implements ShardEngine {
   }
 
   @Override
-  public List<byte[]> takeDoubtedClocks() {
+  public List<ClockDoubt> takeDoubtedClocks() {
     return List.of();
   }
 

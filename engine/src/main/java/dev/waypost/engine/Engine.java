@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatchUp;
 import dev.waypost.engine.pipeline.Pipeline;
@@ -169,7 +170,7 @@ public final class Engine implements ShardEngine {
   }
 
   @Override
-  public List<byte[]> takeDoubtedClocks() {
+  public List<ClockDoubt> takeDoubtedClocks() {
     return world.late.takeDoubted();
   }
 

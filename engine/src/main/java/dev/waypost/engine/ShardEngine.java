@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.engine.query.Questions;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
@@ -67,8 +68,8 @@ public interface ShardEngine {
   /// The positions since the last call that were not judged in their place, and may be no copies.
   List<LateStretch> takeLate();
 
-  /// The keys of the devices whose own times it has not gone by, since the last call.
-  List<byte[]> takeDoubtedClocks();
+  /// The devices whose own times it has not gone by, since the last call.
+  List<ClockDoubt> takeDoubtedClocks();
 
   /// The devices that [#reclassify] has reached since the last call.
   List<Reclassification> takeReclassifications();

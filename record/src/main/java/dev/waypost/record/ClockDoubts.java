@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -11,7 +12,22 @@ import java.util.NavigableMap;
 /// has only the positions' own times, so a track cannot be judged again across such a moment. They
 /// lie among a shard's notes for two days.
 final class ClockDoubts {
-  static final long NONE = Long.MIN_VALUE;
+  /// A device's last doubt. If that was its only one, and of a leap, it has the time leapt over.
+  ///
+  /// @param stamp `Long.MIN_VALUE` if there was none
+  record Last(long stamp, long skippedFromMillis, long skippedToMillis) {
+    /// Whether it bears on a window. No clock has leapt over a time in which positions were taken.
+    boolean holdsIn(Window window) {
+      return stamp >= window.fromStamp()
+          && window.rows().stream()
+                  .filter(SavedRow::hasFix)
+                  .mapToLong(SavedRow::timeMillis)
+                  .filter(millis -> millis > skippedFromMillis && millis < skippedToMillis)
+                  .distinct()
+                  .count()
+              < Limits.RESET_POSITIONS;
+    }
+  }
 
   private static final String PREFIX = "doubt/";
   private static final long HOUR_MICROS = 1000 * Limits.HOUR;
@@ -23,25 +39,29 @@ final class ClockDoubts {
     this.notes = notes;
   }
 
-  /// Takes the [DeviceKey]s that the entry with `stamp` doubted. `lastStamp` is the entry before.
-  void follow(long lastStamp, long stamp, List<byte[]> keys) {
+  /// Takes the doubts of the entry with `stamp`. `lastStamp` is the entry before.
+  void follow(long lastStamp, long stamp, List<ClockDoubt> doubts) {
     if (lastStamp / HOUR_MICROS != stamp / HOUR_MICROS) {
       notes
           .subMap(PREFIX, PREFIX.replace('/', (char) ('/' + 1)))
           .values()
           .removeIf(note -> new ByteReader(note).varint() < stamp - KEPT_MICROS);
     }
-    for (byte[] key : keys) {
-      notes.put(
-          keyOf(DeviceKey.operator(key, 0), DeviceKey.device(key, 0)),
-          new ByteWriter(10).varint(stamp).toByteArray());
+    for (ClockDoubt doubt : doubts) {
+      String key = keyOf(DeviceKey.operator(doubt.key(), 0), DeviceKey.device(doubt.key(), 0));
+      var note = new ByteWriter(32).varint(stamp).signed(doubt.skippedFromMillis());
+      note.signed(notes.containsKey(key) ? doubt.skippedFromMillis() : doubt.skippedToMillis());
+      notes.put(key, note.toByteArray());
     }
   }
 
-  /// The stamp of that entry, or [#NONE].
-  long lastStamp(String operator, String device) {
+  Last last(String operator, String device) {
     byte[] note = notes.get(keyOf(operator, device));
-    return note == null ? NONE : new ByteReader(note).varint();
+    if (note == null) {
+      return new Last(Long.MIN_VALUE, 0, 0);
+    }
+    var in = new ByteReader(note);
+    return new Last(in.varint(), in.signed(), in.signed());
   }
 
   private static String keyOf(String operator, String device) {

@@ -7,14 +7,13 @@ import org.jspecify.annotations.Nullable;
 /// One device as of one entry.
 ///
 /// @param status null if it has been retired
-/// @param doubtStamp see [ClockDoubts#lastStamp]
 /// @param isEnd whether the entry was the end of a file
 record Present(
     Dossier dossier,
     @Nullable DeviceStatus status,
     long stamp,
     long catalogVersion,
-    long doubtStamp,
+    ClockDoubts.Last doubt,
     boolean isEnd) {
   private static final long NO_PLACE = -1;
   private static final long LONGEST_DEFERRAL_MILLIS = 90_000;

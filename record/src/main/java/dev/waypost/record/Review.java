@@ -117,9 +117,7 @@ final class Review {
     SavedTrack saved =
         SavedTrack.of(
             window.rows(),
-            present.doubtStamp() < window.fromStamp()
-                ? Long.MIN_VALUE
-                : present.doubtStamp() / 1000);
+            present.doubt().holdsIn(window) ? present.doubt().stamp() / 1000 : Long.MIN_VALUE);
     isOvertaken =
         archive.history().lastStamp() > present.stamp()
             && saved.rows().stream().anyMatch(this::mayBeNewer);

@@ -173,7 +173,7 @@ public final class Reviewer {
         now.engine.device(device.operator, device.device).orElse(null),
         now.stamp,
         now.catalogVersion,
-        host.dossiers().doubts.lastStamp(device.operator, device.device),
+        host.dossiers().doubts.last(device.operator, device.device),
         now.isEnd);
   }
 }

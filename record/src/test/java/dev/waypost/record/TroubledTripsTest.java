@@ -28,10 +28,7 @@ class TroubledTripsTest {
   @Test
   @KnownBug("sound-backlog-taken-for-a-new-clock")
   void alsoIfTheEngineTakesTheirBacklogForANewClock() {
-    IntStream trips =
-        IntStream.of(
-            229, 690, 755, 868, 1255, 1458, 1588, 1621, 1655, 1744, 1786, 1826, 1947, 10095, 10478,
-            10501, 10550, 10569, 10773, 10810, 10816, 10989, 11107, 11522, 11694);
+    IntStream trips = IntStream.of(540, 755, 1028, 1588, 1696, 1822, 1838);
     assertThat(new Trial(folder, Delivery::troubled, _ -> {}).run(trips).wrong).isEmpty();
   }
 

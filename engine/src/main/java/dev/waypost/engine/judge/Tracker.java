@@ -302,7 +302,7 @@ public final class Tracker {
 
   /// Carries the device over to a clock that is `shiftMillis` ahead and now reads `nowMillis`.
   public void resetClock(Device device, long shiftMillis, long nowMillis) {
-    world.late.doubtClock(device);
+    world.late.doubtClock(device, shiftMillis, nowMillis);
     if (device.has(Device.SUSPECTS) && device.has(Device.PINS)) {
       review(device, loadSuspects(device), true, 0);
     } else if (device.has(Device.SUSPECTS)) {

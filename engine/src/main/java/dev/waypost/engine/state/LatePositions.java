@@ -1,5 +1,7 @@
 package dev.waypost.engine.state;
 
+import java.util.ArrayList;
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.model.DeviceKey;
@@ -17,7 +19,7 @@ import java.util.Set;
 /// visits. They are a result, like alerts, and no part of the engine's state.
 public final class LatePositions {
   private final Map<ByteBuffer, LateStretch> byDevice = new LinkedHashMap<>();
-  private final Set<ByteBuffer> doubted = new LinkedHashSet<>();
+  private final List<ClockDoubt> doubted = new ArrayList<>();
   private final boolean wanted;
 
   /// They are not wanted of a world that only tries things out.
@@ -54,19 +56,22 @@ public final class LatePositions {
     }
   }
 
-  /// For a device that is judged at another time than it gave, or has moved to a new clock.
+  /// For a device that is judged at another time than it gave.
   public void doubtClock(Device device) {
-    if (wanted) {
-      doubted.add(ByteBuffer.wrap(device.key()));
+    doubtClock(device, 0, 0);
+  }
+
+  /// For one that moves to a clock which is `shiftMillis` ahead, and now reads `nowMillis`. A clock
+  /// that is set back shows in the saved track itself, where a late backlog can be told from it.
+  public void doubtClock(Device device, long shiftMillis, long nowMillis) {
+    if (wanted && shiftMillis >= 0) {
+      doubted.add(new ClockDoubt(device.key(), nowMillis - shiftMillis, nowMillis));
     }
   }
 
-  /// The [DeviceKey]s of those, since the last call.
-  public List<byte[]> takeDoubted() {
-    if (doubted.isEmpty()) {
-      return List.of();
-    }
-    List<byte[]> taken = doubted.stream().map(ByteBuffer::array).toList();
+  /// Those since the last call.
+  public List<ClockDoubt> takeDoubted() {
+    List<ClockDoubt> taken = List.copyOf(doubted);
     doubted.clear();
     return taken;
   }
