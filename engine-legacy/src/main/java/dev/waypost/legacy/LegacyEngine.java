@@ -1,6 +1,5 @@
 package dev.waypost.legacy;
 
-import dev.waypost.model.ClockDoubt;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.Engine;
@@ -13,6 +12,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.legacy.handover.HandOver;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionBatch;

@@ -1,6 +1,5 @@
 package dev.waypost.engine;
 
-import dev.waypost.model.ClockDoubt;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatchUp;
 import dev.waypost.engine.pipeline.Pipeline;
@@ -17,6 +16,7 @@ import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.PositionBatch;

@@ -1,11 +1,11 @@
 package dev.waypost.engine;
 
-import dev.waypost.model.ClockDoubt;
 import dev.waypost.engine.query.Questions;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;

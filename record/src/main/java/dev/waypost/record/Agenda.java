@@ -19,6 +19,7 @@ final class Agenda {
 
   private static final long LONGEST_RUN_MILLIS = MINUTE;
   private static final long DEFERRAL_MILLIS = 30 * SECOND;
+  private static final int MOST_DEFERRALS = 2;
   private static final long WATCH_MILLIS = 10 * MINUTE;
 
   private static final class Item {
@@ -29,6 +30,7 @@ final class Agenda {
     /// When it must be reviewed even if it goes on changing.
     long latestMillis = Long.MAX_VALUE;
 
+    int deferrals;
     long pauseMillis = QUIET_MILLIS;
 
     Item(byte[] note) {
@@ -83,12 +85,16 @@ final class Agenda {
     }
   }
 
-  /// The same, for long enough that more of the device's track has come.
-  void defer(Dossier dossier, long nowMillis) {
+  /// The same, for long enough that more of the device's track has come. Returns false, and does
+  /// nothing, if it has waited so often enough: no more may come.
+  boolean defer(Dossier dossier, long nowMillis) {
     Item item = items.get(Dossiers.keyOf(dossier.operator(), dossier.device()));
-    if (item != null) {
-      item.dueMillis = nowMillis + DEFERRAL_MILLIS;
+    if (item == null || item.deferrals == MOST_DEFERRALS) {
+      return false;
     }
+    item.deferrals++;
+    item.dueMillis = nowMillis + DEFERRAL_MILLIS;
+    return true;
   }
 
   private static Item schedule(Item item, long nowMillis) {

@@ -1,9 +1,9 @@
 package dev.waypost.record;
 
-import dev.waypost.model.ClockDoubt;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.DeviceKey;
 import java.util.List;
 import java.util.NavigableMap;

@@ -16,7 +16,6 @@ record Present(
     ClockDoubts.Last doubt,
     boolean isEnd) {
   private static final long NO_PLACE = -1;
-  private static final long LONGEST_DEFERRAL_MILLIS = 90_000;
 
   long nowMillis() {
     return stamp / 1000;
@@ -40,8 +39,7 @@ record Present(
     return status != null
         && status.place() != null
         && judgedMillis(status) - dossier.toMillis()
-            <= (Review.DATED_BACK_POSITIONS + 2) * status.usualIntervalMillis()
-        && nowMillis() - dossier.stamp() / 1000 < LONGEST_DEFERRAL_MILLIS;
+            <= (Review.DATED_BACK_POSITIONS + 2) * status.usualIntervalMillis();
   }
 
   /// A number that changes when a device has been judged further.

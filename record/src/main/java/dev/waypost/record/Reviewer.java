@@ -127,8 +127,7 @@ public final class Reviewer {
     }
     if (sparing && triage().isHarmless(present)) {
       return dismiss(dossier);
-    } else if (sparing && present.isEarly()) {
-      agenda.defer(dossier, nowMillis);
+    } else if (sparing && present.isEarly() && agenda.defer(dossier, nowMillis)) {
       return Optional.empty();
     }
     if (!dossier.hasNews(present.status())) {

@@ -282,6 +282,23 @@ class CorrectionTest {
   }
 
   @Test
+  void aBusyNodeDoesNotWaitForEverForMoreOfATrackWhileItsShardIsIdle() throws IOException {
+    at(OUT, 100).at(IN, 300).at(OUT, 500).at(IN, 620).sendWithout(250, 600);
+    shard.reviewing = false;
+    send(250, 600);
+    // An idle shard logs nothing, so only its owner's clock moves.
+    Dossier now = shard.record.dossiers().get(OPERATOR, "van");
+    shard.record.log(Verdict.of(now, List.of()));
+    var owner = new Reviewer(shard.record);
+    for (long millis = 0; millis <= 70_000; millis += 1_000) {
+      for (Reviewer.Case device : owner.due(millis)) {
+        owner.review(device, millis, true).ifPresent(result -> shard.record.log(result.verdict()));
+      }
+    }
+    assertThat(visits()).containsExactly("100-300", "500-");
+  }
+
+  @Test
   void anExitTellsThatItsZoneWasDeleted() throws IOException {
     at(OUT, 100).at(IN, 300).send(0, 300);
     zones.edit(shard.nowMillis(), List.of(Zone.deletion(OPERATOR, "depot")));

@@ -1,19 +1,17 @@
 package dev.waypost.engine.state;
 
-import java.util.ArrayList;
-import dev.waypost.model.ClockDoubt;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Times;
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Position;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /// The positions that were not judged in their place and may be no copies, for whoever corrects
 /// visits. They are a result, like alerts, and no part of the engine's state.
