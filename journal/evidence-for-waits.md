@@ -50,7 +50,8 @@ Being right costs little. This is how much the longest wait of a run was lengthe
 | A slow answer is a delay | 6.1 | 9.6 | 8.6 | 15.1 | 10.0 | 7.0 | 9.3 | 3.2 |
 | **Reports have tags** | 6.0 | 8.9 | 8.6 | 15.1 | 10.1 | 7.0 | 9.4 | 3.2 |
 
-Those are for senders that do not name themselves. One that does, and is heard, is held by none of the doubts.
+Those are for senders that do not name themselves. One that does, and is heard, is held by none of the doubts. A kill has since gone from 3.2 to 3.0 s:
+word of a death had the 0.2 s to spare that only word which is renewed needs.
 
 Tags gain nothing in these runs, where the link heals with the trouble. They are for a link that stays slow. Word lasts from when it is heard, so its echo
 over such a link renewed it. With 200 ms each way to one node, another's death lengthened waits by 20.4 s without tags, and by 3.5 s with them. Release 0.3.0 passes word on in the same way, untagged.

@@ -146,7 +146,8 @@ public final class Gossip {
                   } else if (Causes.unwrap(failure) instanceof PeerException refusal
                       && refusal.reason() == PeerException.Reason.UNREACHABLE
                       && reach.onUnreachable(node, question, nowNanos)) {
-                    report(List.of(Holdup.outage(Holdup.GRACE, nowNanos)));
+                    // It is never renewed, so it needs no time to spare.
+                    report(List.of(Holdup.outage(Holdup.GRACE.minus(Holdups.NEWS), nowNanos)));
                   }
                 });
   }

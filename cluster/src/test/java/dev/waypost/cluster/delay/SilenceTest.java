@@ -48,7 +48,7 @@ class SilenceTest {
   void andBrieflyWhenItDies() {
     assertThat(stood(5_000)).isZero();
     dead.add(DRAINED);
-    assertThat(stood(60_000)).isBetween(3_000L, 3_200L);
+    assertThat(stood(60_000)).isBetween(2_900L, 3_100L);
   }
 
   @Test

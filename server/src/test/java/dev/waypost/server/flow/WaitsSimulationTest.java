@@ -48,7 +48,9 @@ class WaitsSimulationTest {
       assertThat(run.early).as("waits that ended early, with seed " + seed).isZero();
       // A delay that keeps coming back is remembered for up to 30 s.
       assertThat(run.overMillis).as("seed " + seed).isLessThan(30_000);
-      if (trouble == Trouble.KILL || trouble == Trouble.FREEZE) {
+      if (trouble == Trouble.KILL) {
+        assertThat(run.longestMillis).as("seed " + seed).isLessThanOrEqualTo(3_050);
+      } else if (trouble == Trouble.FREEZE) {
         assertThat(run.longestMillis).as("seed " + seed).isLessThan(run.troubleMillis + 3_400);
       }
     }
