@@ -158,7 +158,7 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
   private ObjectNode read(BoundedTree tree) throws IOException {
     try {
       return tree.read();
-    } catch (FormatException e) {
+    } catch (FormatException | NumberFormatException e) {
       throw new FormatException("line " + line() + ": " + e.getMessage());
     }
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.formats.FormatException;
 import dev.waypost.formats.value.Times;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
@@ -160,6 +161,13 @@ public class ZoneReaderTest {
                 ZoneSpelling.USUAL));
     assertThat(skipped.ids()).containsExactly("dock", "dock");
     assertThat(skipped.warnings()).singleElement().asString().contains(cause);
+  }
+
+  @Test
+  void refusesANumberThatNoDecimalCanHold() {
+    assertThatThrownBy(() -> zones("{\"features\":[{\"properties\":{\"a\":1e99999999999}}]}"))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContainingAll("line 1", "1e99999999999");
   }
 
   @Test
