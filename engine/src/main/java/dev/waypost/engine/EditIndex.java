@@ -26,11 +26,10 @@ public final class EditIndex {
 
   /// One operator's edits, up to the catalog's present version.
   synchronized EditLog of(String operator) {
-    for (long newest = catalog.version(); readVersion < newest; readVersion++) {
-      for (EditedOperator edit : catalog.edited(readVersion + 1)) {
-        versions
-            .computeIfAbsent(edit.zones().name(), _ -> new LongArrayList(1))
-            .add(readVersion + 1);
+    for (long newest = catalog.version(); readVersion < newest; ) {
+      readVersion = catalog.versionAfter(readVersion);
+      for (EditedOperator edit : catalog.edited(readVersion)) {
+        versions.computeIfAbsent(edit.zones().name(), _ -> new LongArrayList(1)).add(readVersion);
       }
     }
     LongArrayList own = versions.getOrDefault(operator, new LongArrayList(0));

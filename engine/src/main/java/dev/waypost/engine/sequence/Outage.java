@@ -7,6 +7,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// An outage that was given up, and what has come of its backlog since.
@@ -97,6 +98,14 @@ public final class Outage {
         + 120L * (edges.size() + following.size())
         + (reading == null ? 0 : reading.heapBytes())
         + late.heapBytes();
+  }
+
+  void renumberEdges(IntUnaryOperator zones) {
+    edges.replaceAll(
+        e ->
+            new Edge(
+                e.type, zones.applyAsInt(e.zone), e.episode, e.enteredAtMillis, e.earliestMillis));
+    edges.removeIf(edge -> edge.zone < 0);
   }
 
   public void defer(Mark exit) {
