@@ -150,6 +150,7 @@ final class FaultsCommand implements Callable<Integer> {
             new FaultTest(bed.cluster().clientOptions(), scenario, editLead(), System.err::println);
         FaultTest.Outcome outcome =
             test.withRacingEdits()
+                .withConvoy(earlierJar == null && nodeJar == null)
                 .run(
                     pace ->
                         sabotage(new Saboteur(bed, seed, pace, System.err::println), kinds, test),

@@ -83,6 +83,7 @@ public final class FaultTest {
   private final AtomicInteger uplinks = new AtomicInteger();
   private final Consumer<String> progress;
   private boolean racing;
+  private boolean escorted;
   private volatile boolean upgrading;
   private final Queue<Read> readInUpgrade = new ConcurrentLinkedQueue<>();
   private volatile @Nullable RuleChange ruleChange;
@@ -106,6 +107,12 @@ public final class FaultTest {
     return this;
   }
 
+  /// Adds a [Convoy] to the load, if `wanted`. Every node must be of this release.
+  public FaultTest withConvoy(boolean wanted) {
+    escorted = wanted;
+    return this;
+  }
+
   /// For the disturbance to call before it upgrades the cluster.
   public void expectUpgrade() {
     upgrading = true;
@@ -122,8 +129,12 @@ public final class FaultTest {
       throws IOException, InterruptedException {
     try (WaypostClient client = WaypostClient.connect(options);
         EditRace race = new EditRace(options);
-        Evidence evidence = new Evidence(hash -> !race.owns(hash))) {
+        Convoy convoy = new Convoy(options);
+        Evidence evidence = new Evidence(hash -> !race.owns(hash) && !convoy.owns(hash))) {
       Zones.load(fleet, client.http(), progress);
+      if (escorted) {
+        convoy.prepare();
+      }
       try (Trial trial =
           new Trial(
               client,
@@ -132,7 +143,7 @@ public final class FaultTest {
               new Trial.Rules(editLead.toMillis(), 1, List.of(SlotRange.ALL)),
               evidence)) {
         Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
-        long endMillis = play(trial, race, pace, disturbance, watcher, evidence);
+        long endMillis = play(trial, race, convoy, pace, disturbance, watcher, evidence);
         progress.accept("Checking the record");
         Scenario played = scenario.endingAt(endMillis);
         addRereadAndCalm(
@@ -154,6 +165,10 @@ public final class FaultTest {
           progress.accept("Checking " + race.positions() + " positions that raced an edit");
           race.check(trial.startCursor(), verdict.findings());
         }
+        if (escorted) {
+          progress.accept("Checking the silences and speeding of " + convoy.devices() + " devices");
+          convoy.check(verdict.findings());
+        }
         return new Outcome(
             verdict,
             trial.driver().acknowledged(),
@@ -168,6 +183,7 @@ public final class FaultTest {
   private long play(
       Trial trial,
       EditRace race,
+      Convoy convoy,
       Pace pace,
       Disturbance disturbance,
       Consumer<byte[]> watcher,
@@ -206,6 +222,10 @@ public final class FaultTest {
           });
       if (racing) {
         crew.start("racer", () -> race.runUntil(() -> endMillis.get() != Long.MAX_VALUE));
+      }
+      if (escorted) {
+        crew.start("convoy", () -> convoy.driveUntil(() -> endMillis.get() != Long.MAX_VALUE));
+        crew.start("escort", () -> convoy.readUntil(() -> endMillis.get() != Long.MAX_VALUE));
       }
       while (pace.nowMillis() < endMillis.get()) {
         trial.runUntil(pace, pace.nowMillis() + 200);
