@@ -229,7 +229,7 @@ class BackupTest {
       InProcessNodes.Outcome outcome = nodes.run("backup", saved.toString());
       assertThat(outcome.exitCode()).as(outcome.err()).isZero();
       for (SegmentId segment : segments) {
-        SegmentFolder.verify(file(saved, segment.fileName()));
+        SegmentFolder.verify(file(saved, segment.fileName()), owner.history().checkpoint().join());
       }
     }
   }

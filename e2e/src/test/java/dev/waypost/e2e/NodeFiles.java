@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -80,7 +81,13 @@ final class NodeFiles {
     boolean ofAlerts = kind == SegmentId.Kind.ALERTS;
     var manifest =
         new Manifest(
-            slots, last, ofAlerts ? none : one, ofAlerts ? one : none, 0, new Purge.Progress(0, 0));
+            slots,
+            last,
+            ofAlerts ? none : one,
+            ofAlerts ? one : none,
+            0,
+            new Purge.Progress(0, 0),
+            Map.of());
     Files.copy(file, scratch.resolve(id.fileName()));
     var history = ShardHistory.open(new SegmentFolder(scratch), slots, manifest, Runnable::run);
 

@@ -4,19 +4,24 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /// A shard's history as of the entry with `stamp`: the part that it plays in a checkpoint.
 ///
 /// @param alertsDroppedStamp no later entry has dropped an alert
+/// @param lengths by name, those of the files that may be [Pack]s. A pack that is cut after its
+///   first part passes every checksum
 public record Manifest(
     SlotRange slots,
     long stamp,
     Series positions,
     Series alerts,
     long alertsDroppedStamp,
-    Purge.Progress purged) {
+    Purge.Progress purged,
+    Map<String, Long> lengths) {
   private static final int FORMAT = 1;
 
   /// One kind of history.
@@ -38,10 +43,27 @@ public record Manifest(
 
   public static Manifest empty(SlotRange slots) {
     var nothing = new Series(List.of(), 0);
-    return new Manifest(slots, 0, nothing, nothing, 0, Purge.Progress.NONE);
+    return new Manifest(slots, 0, nothing, nothing, 0, Purge.Progress.NONE, Map.of());
+  }
+
+  /// The same history in other files, which are in the folder.
+  Manifest withFiles(
+      Series newPositions, Series newAlerts, Purge.Progress progress, SegmentFolder folder) {
+    return new Manifest(
+        slots,
+        stamp,
+        newPositions,
+        newAlerts,
+        alertsDroppedStamp,
+        progress,
+        folder.lengthsOf(newPositions, newAlerts));
   }
 
   public List<SegmentId> segments() {
+    return segmentsOf(positions, alerts);
+  }
+
+  static List<SegmentId> segmentsOf(Series positions, Series alerts) {
     return Stream.concat(positions.segments().stream(), alerts.segments().stream()).toList();
   }
 
@@ -50,10 +72,9 @@ public record Manifest(
     slots.writeTo(out);
     positions.writeTo(out.varint(stamp));
     alerts.writeTo(out);
-    return out.varint(alertsDroppedStamp)
-        .varint(purged.throughStamp())
-        .varint(purged.rewroteStamp())
-        .toByteArray();
+    out.varint(alertsDroppedStamp).varint(purged.throughStamp()).varint(purged.rewroteStamp());
+    segments().forEach(segment -> out.varint(lengths.getOrDefault(segment.fileName(), 0L)));
+    return out.toByteArray();
   }
 
   public static Manifest fromBytes(byte[] bytes) {
@@ -63,13 +84,18 @@ public record Manifest(
     }
     SlotRange slots = SlotRange.readFrom(in);
     long stamp = in.varint();
+    Series positions = Series.readFrom(in);
+    Series alerts = Series.readFrom(in);
     // Checkpoints of release 0.3.0 and before end with the alerts.
-    return new Manifest(
-        slots,
-        stamp,
-        Series.readFrom(in),
-        Series.readFrom(in),
-        in.hasMore() ? in.varint() : stamp,
-        in.hasMore() ? new Purge.Progress(in.varint(), in.varint()) : Purge.Progress.NONE);
+    long droppedStamp = in.hasMore() ? in.varint() : stamp;
+    var purged = in.hasMore() ? new Purge.Progress(in.varint(), in.varint()) : Purge.Progress.NONE;
+    Map<String, Long> lengths = new HashMap<>();
+    for (SegmentId segment : segmentsOf(positions, alerts)) {
+      long length = in.hasMore() ? in.varint() : 0;
+      if (length > 0) {
+        lengths.put(segment.fileName(), length);
+      }
+    }
+    return new Manifest(slots, stamp, positions, alerts, droppedStamp, purged, lengths);
   }
 }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /// Reads any part of a segment file, checking the pages that it touches and no others.
 ///
@@ -42,7 +43,8 @@ final class PageReader implements Closeable {
   private long firstPage;
   private int loadedPages;
 
-  PageReader(Path file) throws IOException {
+  /// @param length what the file's must be, if that is known
+  PageReader(Path file, @Nullable Long length) throws IOException {
     this.file = file;
     try {
       channel = FileChannel.open(file);
@@ -50,7 +52,7 @@ final class PageReader implements Closeable {
       throw new DamagedSegmentException(file, "the file is missing");
     }
     offsetPages = 0;
-    pageCount = channel.size() / PAGE_BYTES;
+    pageCount = (length == null ? channel.size() : length) / PAGE_BYTES;
   }
 
   private PageReader(PageReader whole, long offsetPages, long pageCount) {

@@ -68,14 +68,7 @@ public final class Purge {
         new Progress(
             isOver ? passStamp : before.throughStamp,
             isSame ? before.rewroteStamp : manifest.stamp());
-    return Optional.of(
-        new Manifest(
-            manifest.slots(),
-            manifest.stamp(),
-            positions,
-            alerts,
-            manifest.alertsDroppedStamp(),
-            after));
+    return Optional.of(manifest.withFiles(positions, alerts, after, reads.folder()));
   }
 
   private Manifest.Series purge(Manifest.Series series, Manifest manifest) throws IOException {

@@ -33,13 +33,8 @@ final class Repacker {
   }
 
   Manifest run() throws IOException {
-    return new Manifest(
-        manifest.slots(),
-        manifest.stamp(),
-        repack(manifest.positions()),
-        repack(manifest.alerts()),
-        manifest.alertsDroppedStamp(),
-        manifest.purged());
+    return manifest.withFiles(
+        repack(manifest.positions()), repack(manifest.alerts()), manifest.purged(), folder);
   }
 
   private Manifest.Series repack(Manifest.Series series) throws IOException {

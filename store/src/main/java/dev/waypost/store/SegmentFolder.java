@@ -12,9 +12,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The folder that holds one replica's segment files, and the ways they get there: written, fetched
 /// from another replica, or linked from a shard that split.
@@ -29,6 +33,9 @@ public final class SegmentFolder {
 
   private final Path path;
 
+  /// As in [Manifest#lengths], for all the manifests in use.
+  private final Map<String, Long> lengths = new ConcurrentHashMap<>();
+
   /// Another folder's [#chunk], wherever that folder is.
   @FunctionalInterface
   public interface Source {
@@ -41,6 +48,25 @@ public final class SegmentFolder {
 
   public Path file(SegmentId segment) {
     return path.resolve(segment.fileName());
+  }
+
+  /// From now on, a file of this manifest is damaged unless it has the length that is listed.
+  public void expect(Manifest manifest) {
+    lengths.putAll(manifest.lengths());
+  }
+
+  /// For a new manifest. The packs of releases before 0.4.0 are taken as they are found.
+  Map<String, Long> lengthsOf(Manifest.Series positions, Manifest.Series alerts) {
+    Map<String, Long> listed = new HashMap<>();
+    for (SegmentId segment : Manifest.segmentsOf(positions, alerts)) {
+      if (segment.isRepacked()) {
+        Long known = lengths.get(segment.fileName());
+        listed.put(segment.fileName(), known == null ? sizeBytes(segment) : known);
+      }
+    }
+    listed.values().removeIf(length -> length == 0);
+    lengths.putAll(listed);
+    return listed;
   }
 
   /// The manifest's segments that are not here.
@@ -82,7 +108,7 @@ public final class SegmentFolder {
         }
       }
       DurableFiles.sync(copy);
-      verify(copy);
+      verify(segment, copy);
       DurableFiles.move(copy, file(segment));
     } finally {
       Files.deleteIfExists(copy);
@@ -104,7 +130,7 @@ public final class SegmentFolder {
     for (Path other : segment.spooled().isEmpty() ? folders : List.<Path>of()) {
       Path same = other.resolve(segment.fileName());
       try {
-        verify(same);
+        verify(segment, same);
         Files.createLink(file(segment), same);
         DurableFiles.sync(path);
         return true;
@@ -116,10 +142,18 @@ public final class SegmentFolder {
   }
 
   /// Reads a whole segment file, and throws [DamagedSegmentException] if any of it is wrong.
-  public static void verify(Path file) throws IOException {
+  public static void verify(Path file, Manifest listing) throws IOException {
+    verify(file, listing.lengths().get(String.valueOf(file.getFileName())));
+  }
+
+  void verify(SegmentId segment, Path file) throws IOException {
+    verify(file, lengths.get(segment.fileName()));
+  }
+
+  private static void verify(Path file, @Nullable Long length) throws IOException {
     DiskThreads.run(
         () -> {
-          try (var reader = new PageReader(file)) {
+          try (var reader = new PageReader(file, length)) {
             reader.verify();
             return true;
           }
@@ -127,7 +161,7 @@ public final class SegmentFolder {
   }
 
   PageReader open(SegmentId segment) throws IOException {
-    return new PageReader(file(segment));
+    return new PageReader(file(segment), lengths.get(segment.fileName()));
   }
 
   /// The size of a segment's file, or 0 if it has none at the moment.
@@ -138,6 +172,9 @@ public final class SegmentFolder {
   /// Two checkpoints with no entry between them write the same file, so writes take turns.
   synchronized void write(SegmentId segment, DurableFiles.Content pages) throws IOException {
     DurableFiles.write(file(segment), pages);
+    if (segment.isRepacked()) {
+      lengths.put(segment.fileName(), Files.size(file(segment)));
+    }
   }
 
   /// Deletes the segments that the manifest has outlived. Newer ones stay.
@@ -147,6 +184,7 @@ public final class SegmentFolder {
       long made = SegmentId.madeStampOf(name);
       if (made >= 0 && made <= manifest.stamp() && !listed.contains(name)) {
         Files.deleteIfExists(path.resolve(name));
+        lengths.remove(name);
       }
     }
   }

@@ -104,6 +104,7 @@ public final class ShardHistory {
     this.background = background;
     this.folder = folder;
     this.sizes = sizes;
+    folder.expect(manifest);
     slots = manifest.slots();
     lastStamp = manifest.stamp();
     savedStamp = manifest.stamp();
@@ -152,6 +153,7 @@ public final class ShardHistory {
         || !alertSeries.canAdopt(manifest.alerts())) {
       return false;
     }
+    folder.expect(manifest);
     positionSeries.adopt(manifest.positions());
     alertSeries.adopt(manifest.alerts());
     purged = manifest.purged();
@@ -391,7 +393,14 @@ public final class ShardHistory {
         .thenCombine(
             alertSeries.checkpoint(stamp),
             (savedPositions, savedAlerts) ->
-                new Manifest(held, stamp, savedPositions, savedAlerts, droppedStamp, progress));
+                new Manifest(
+                    held,
+                    stamp,
+                    savedPositions,
+                    savedAlerts,
+                    droppedStamp,
+                    progress,
+                    folder.lengthsOf(savedPositions, savedAlerts)));
   }
 
   /// Deletes the files that only earlier checkpoints need. Call it once this one is durable.
@@ -480,7 +489,7 @@ public final class ShardHistory {
   private void verify(SegmentId segment) throws IOException {
     try {
       if (positionSeries.isOnDisk(segment) || alertSeries.isOnDisk(segment)) {
-        SegmentFolder.verify(folder.file(segment));
+        folder.verify(segment, folder.file(segment));
       }
     } catch (DamagedSegmentException e) {
       damaged.add(segment);

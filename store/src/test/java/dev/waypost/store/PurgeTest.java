@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import static dev.waypost.store.Traffic.save;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -227,14 +228,6 @@ class PurgeTest {
         new Erased(Stream.concat(history.erased().all().stream(), Stream.of(logged)).toList()));
     history.append(stamp, new PositionBatch(), new byte[0], 0);
     return logged;
-  }
-
-  private static Manifest save(ShardHistory history) throws IOException {
-    history.append(history.lastStamp() + 1, new PositionBatch(), new byte[0], 0);
-    Manifest saved = history.repack(history.checkpoint().join());
-    assertThat(history.adopt(saved)).isTrue();
-    history.keepOnly(saved);
-    return saved;
   }
 
   /// One at a time.

@@ -163,7 +163,7 @@ class ShardHistoryTest {
         .hasSameSizeAs(owner.segments())
         .hasSizeLessThanOrEqualTo((int) (bytes / packing.bytes()) + 2 * 9);
     for (SegmentId segment : owner.segments()) {
-      SegmentFolder.verify(standby.folder().file(segment));
+      standby.folder().verify(segment, standby.folder().file(segment));
       assertThat(standby.folder().file(segment))
           .hasSameBinaryContentAs(owner.folder().file(segment));
     }

@@ -3,6 +3,7 @@ package dev.waypost.store;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
@@ -117,6 +118,15 @@ final class Traffic {
       }
     }
     out.endGroup();
+  }
+
+  /// Does what the owner's next checkpoint does.
+  static Manifest save(ShardHistory history) throws IOException {
+    history.append(history.lastStamp() + 1, new PositionBatch(), new byte[0], 0);
+    Manifest saved = history.repack(history.checkpoint().join());
+    assertThat(history.adopt(saved)).isTrue();
+    history.keepOnly(saved);
+    return saved;
   }
 
   static List<Position> readPositions(ShardHistory history, Selection selection, int pageRows)

@@ -7,11 +7,13 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.shard.ShardCopy;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
+import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -127,7 +129,7 @@ public final class Exports implements AutoCloseable {
     try {
       Path file = fileOf(folder.resolve(id), name);
       if (offset == 0 && !name.equals(STATE)) {
-        mend(copy.shard(), name, file);
+        mend(copy.shard(), ShardCopy.read(folder.resolve(id)).manifest(), file);
       }
       return SegmentFolder.chunkOf(file, offset);
     } catch (Exception e) {
@@ -136,9 +138,10 @@ public final class Exports implements AutoCloseable {
   }
 
   /// If a copy's segment is damaged, so is the shard's file. That is repaired, and linked anew.
-  private void mend(Shard shard, String name, Path link) throws Exception {
+  private void mend(Shard shard, Manifest listing, Path link) throws Exception {
+    String name = String.valueOf(link.getFileName());
     try {
-      SegmentFolder.verify(link);
+      SegmentFolder.verify(link, listing);
     } catch (DamagedSegmentException e) {
       Path sound =
           scatter

@@ -147,6 +147,7 @@ public final class Restore {
     try (OutputStream state = Files.newOutputStream(Exports.fileOf(copy, Exports.STATE))) {
       shard.state().copyTo(store, state);
     }
+    ShardCopy whole = ShardCopy.read(copy);
     for (String segment : shard.segments()) {
       Path file = Exports.fileOf(copy, segment);
       if (!Files.exists(file)) {
@@ -154,9 +155,9 @@ public final class Restore {
           Backup.requireSize(store, segment, listed.get(segment), Files.copy(saved, file));
         }
         DurableFiles.sync(file);
-        SegmentFolder.verify(file);
+        SegmentFolder.verify(file, whole.manifest());
       }
     }
-    return ShardCopy.read(copy);
+    return whole;
   }
 }

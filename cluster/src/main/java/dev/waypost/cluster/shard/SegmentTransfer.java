@@ -64,6 +64,7 @@ public final class SegmentTransfer {
   void fetchMissing(String group, Path replica, Manifest manifest, NodeId sender)
       throws IOException {
     SegmentFolder folder = ShardState.segments(replica);
+    folder.expect(manifest);
     List<NodeId> holders =
         control.view().get(Placement.TABLE, group).map(Placement::holders).orElse(List.of());
     List<NodeId> sources =

@@ -5,6 +5,7 @@ import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -40,6 +41,10 @@ public final class ShardCopy {
 
   public SlotRange slots() {
     return preamble.ledger().slots();
+  }
+
+  public Manifest manifest() {
+    return preamble.manifest();
   }
 
   /// A replica made from this copy starts only on a node that holds this version.

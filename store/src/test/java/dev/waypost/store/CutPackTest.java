@@ -1,0 +1,50 @@
+package dev.waypost.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A pack's first part is a whole segment, so no checksum shows a cut just after it.
+class CutPackTest {
+  @TempDir Path root;
+
+  @Test
+  void aPackThatIsCutAtAnyPageIsNeitherReadNorPassedOn() throws IOException {
+    var folder = new SegmentFolder(root.resolve("owner"));
+    ShardHistory history =
+        ShardHistory.open(
+            folder, SlotRange.ALL, Manifest.empty(SlotRange.ALL), Runnable::run, Traffic.SMALL);
+    new Traffic(5, SlotRange.ALL).entries(600).forEach(entry -> entry.appendTo(history));
+    history.setPacking(new Packing(200_000, Long.MAX_VALUE));
+    Traffic.save(history);
+    Manifest saved = Manifest.fromBytes(Traffic.save(history).toBytes());
+    SegmentId pack = saved.segments().getFirst();
+    assertThat(pack.isRepacked()).isTrue();
+    byte[] whole = Files.readAllBytes(folder.file(pack));
+    var other = new SegmentFolder(root.resolve("other"));
+    other.expect(saved);
+
+    for (int length = 0; length < whole.length; length += PageReader.PAGE_BYTES) {
+      Files.write(folder.file(pack), Arrays.copyOf(whole, length));
+      assertDamaged(() -> Traffic.readPositions(history, Selection.of("acme"), 1000));
+      assertDamaged(() -> history.requireSound(pack.fileName()));
+      assertDamaged(() -> other.fetch(pack, folder::chunk));
+      assertThat(other.share(pack, List.of(root.resolve("owner")))).isFalse();
+      var restarted = new SegmentFolder(root.resolve("owner"));
+      assertDamaged(() -> ShardHistory.open(restarted, SlotRange.ALL, saved, Runnable::run));
+    }
+  }
+
+  private static void assertDamaged(ThrowingCallable use) {
+    assertThatThrownBy(use).isInstanceOf(DamagedSegmentException.class);
+  }
+}
