@@ -49,6 +49,12 @@ Each order is a note of about 100 bytes in every shard, for good, which is why a
 - A webhook that is failing holds its page for ever, so the operator's sinks are opened anew.
 - A segment that is cut and rewritten at one stamp would have one name for both files. It waits for the next checkpoint.
 
+## A name that is used again
+
+At first a new operator of an erased one's name could read its zones' revisions, and the manual said to choose another name. It could also list the old erasures, with their devices, and it inherited the settings.
+Refusing the name would break a platform that names operators after its customers. Hiding revisions by the order's time would rest on two nodes' clocks, and a restore deletes the zones long after that time.
+So the removal notes the catalog's version in a control row (`ErasedZones`), and every history begins after it.
+
 ## Do the tests see anything?
 
 `ErasureIT` passed at its first run, so each mechanism was taken out in turn. It fails without the shedding of logs, without the deletion of set-aside copies, and without the reopening of sinks.
@@ -58,6 +64,6 @@ Unit tests fail without the blanks, the holes, the guard on packs, the sifting b
 
 - An episode is a hash of the device, zone and `seq`. Whoever has a removal and the list of zones can search for the zone, though not for the time.
 - The engine's spill lies in unnamed files that snapshots share, so held positions stay there until the whole file is unreachable.
-- An erased operator's zones stay in the catalog's history until a compaction, which needs a retention.
+- An erased operator's zones stay in the catalog's files until a compaction, which needs a retention.
 - If two devices share all 32 bits of a rank, and one's track is dropped while a cursor stands in the other's, that page skips rows.
 - An archive in a bucket must be rewritten in `Purge`, or be an `Erasures.Holder`.

@@ -75,6 +75,11 @@ class ErasureIT {
       HttpApi http = client.http();
       fill(http, "vans");
       fill(http, "leaver");
+      http.send(
+          "PATCH",
+          "/v1/operators/leaver",
+          "application/json",
+          "{\"outage_wait_s\": 77}".getBytes(UTF_8));
       receiver.status = () -> 503;
       String sink =
           http.post(
@@ -109,6 +114,7 @@ class ErasureIT {
       assertHistoryIs(kept, http);
       assertThat(all(http, "visits/changes?operator=vans&cursor=" + changes, "visits"))
           .containsExactlyInAnyOrderElementsOf(removalsOf(visits));
+      shell.lines("waypost erasures add van-10 --operator leaver");
       String id =
           JSON.readTree(shell.lines("waypost operators erase leaver").getFirst())
               .required("id")
@@ -153,6 +159,7 @@ class ErasureIT {
       cluster.start().awaitServing();
       assertHistoryIs(kept, http);
       assertDevicesGoOn(http);
+      assertANamesakeInheritsNothing(shell);
     }
 
     var restore =
@@ -169,6 +176,7 @@ class ErasureIT {
       for (String id : get(client.http(), "erasures").findValuesAsText("id")) {
         shell.use(cluster).lines("waypost erasures show --wait " + id);
       }
+      assertANamesakeInheritsNothing(shell);
       assertFilesAreClean(cluster);
     }
   }
@@ -250,6 +258,28 @@ class ErasureIT {
       assertThat(all(http, list + "?operator=leaver", list)).isEmpty();
     }
     assertThat(http.get("/v1/zones?operator=leaver")).doesNotContain("depot");
+  }
+
+  private static void assertANamesakeInheritsNothing(Shell shell) throws Exception {
+    String asNamesake =
+        "WAYPOST_KEY=" + shell.lines("waypost operators create leaver").getFirst() + "; ";
+    String get =
+        asNamesake + "curl -s -H \"Authorization: Bearer $WAYPOST_KEY\" \"${WAYPOST_URL%%,*}\"/v1/";
+    assertThat(shell.lines(get + "zones?history=true")).isEmpty();
+    for (String path : List.of("zones/depot/revisions", "zones/depot?revision=1", "zones/depot")) {
+      assertThat(shell.lines(get + path)).singleElement().asString().contains("has no zone");
+    }
+    assertThat(shell.lines(get + "erasures")).containsExactly("{\"erasures\":[]}");
+    assertThat(shell.lines(get + "operators/leaver"))
+        .containsExactly("{\"name\":\"leaver\",\"strict\":false}");
+
+    shell.lines(
+        asNamesake
+            + "printf 'id,lat,lon,radius_m\\ndepot,1,1,50\\n' > own.csv; waypost zones import own.csv");
+    assertThat(shell.lines(get + "zones?history=true"))
+        .singleElement()
+        .asString()
+        .contains("\"radius_m\":50");
   }
 
   private static void assertDevicesGoOn(HttpApi http) throws IOException {

@@ -103,7 +103,7 @@ public final class Server implements AutoCloseable {
             node.control(),
             node.catalog()::checkedMillis,
             ClusterShards.timer(registry));
-    var edits = new CatalogAccess(node.catalog(), node.shards());
+    var edits = new CatalogAccess(node.catalog(), node.shards(), node.control());
     var details = new CatalogDetails(node.catalog());
     var alerts = new AlertsApi(node.feed(), node.shares().readers(), details);
     ingest = new Ingest(shards, budget, credit);
@@ -201,7 +201,8 @@ public final class Server implements AutoCloseable {
       throws IOException, InterruptedException {
     var server = new Server(node, options, porch);
     try {
-      node.erasures().awaitRestored(server.operatorRemoval::remove);
+      node.erasures()
+          .awaitRestored(server.operatorRemoval::isAheadOfCatalog, server.operatorRemoval::remove);
       porch.serve(server.routes, server.ports);
     } catch (IOException | InterruptedException e) {
       server.close();

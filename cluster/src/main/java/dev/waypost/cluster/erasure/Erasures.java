@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,11 +100,13 @@ public final class Erasures {
   /// Returns once a restored cluster hides all that its backup must not show, and otherwise at
   /// once.
   ///
+  /// @param isInCatalog whether the backup copied the catalog before an operator was erased
   /// @param removeOperator removes all but the history of one that was erased since the backup
-  public void awaitRestored(Consumer<String> removeOperator) throws InterruptedException {
+  public void awaitRestored(Predicate<String> isInCatalog, Consumer<String> removeOperator)
+      throws InterruptedException {
     while (true) {
       try {
-        hideRestored(removeOperator);
+        hideRestored(isInCatalog, removeOperator);
         return;
       } catch (RuntimeException e) {
         LOG.info("Serving nobody until the backup's erasures are in force: {}", Peers.messageOf(e));
@@ -112,14 +115,15 @@ public final class Erasures {
     }
   }
 
-  private void hideRestored(Consumer<String> removeOperator) {
+  private void hideRestored(Predicate<String> isInCatalog, Consumer<String> removeOperator) {
     for (Erasure order : ErasureOrders.open(control.view())) {
       if (isRestored(control.view(), order) && isRestored(control.refresh(), order)) {
         if (order.device() == null
-            && control
-                .view()
-                .get(ErasureOrders.OPEN, order.id())
-                .equals(Optional.of(ErasureOrders.Stage.AFTER_BACKUP))) {
+            && (isInCatalog.test(order.operator())
+                || control
+                    .view()
+                    .get(ErasureOrders.OPEN, order.id())
+                    .equals(Optional.of(ErasureOrders.Stage.AFTER_BACKUP)))) {
           removeOperator.accept(order.operator());
         }
         hiding.hide(order);

@@ -2,15 +2,18 @@ package dev.waypost.server.api;
 
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.geo.zone.ZoneRevision;
+import dev.waypost.server.erasure.ErasedZones;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// The catalog as the API sees it: what is saved, and whether the shards have caught up with it.
-public record CatalogAccess(Catalog catalog, Shards shards) {
+public record CatalogAccess(Catalog catalog, Shards shards, Control control) {
   /// Long enough to outlast a shard's failover.
   private static final Duration IN_FORCE_WAIT = Duration.ofSeconds(5);
 
@@ -24,12 +27,26 @@ public record CatalogAccess(Catalog catalog, Shards shards) {
     return history(call, catalog.checked());
   }
 
-  static List<ZoneRevision> history(Call call, SavedZones saved) {
-    List<ZoneRevision> history = saved.revisions(call.operator(), call.pathParam("id"));
+  List<ZoneRevision> history(Call call, SavedZones saved) {
+    List<ZoneRevision> history = revisions(call, saved);
     if (history.isEmpty()) {
       throw noSuchZone(call);
     }
     return history;
+  }
+
+  /// As [#history], but empty if there is no such zone.
+  List<ZoneRevision> revisions(Call call, SavedZones saved) {
+    return ErasedZones.of(control.view(), call.operator())
+        .restOf(saved.revisions(call.operator(), call.pathParam("id")));
+  }
+
+  /// The [#revisions] of every zone that an operator has had.
+  Stream<List<ZoneRevision>> histories(String operator, SavedZones saved) {
+    return saved
+        .histories(operator)
+        .map(ErasedZones.of(control.view(), operator)::restOf)
+        .filter(history -> !history.isEmpty());
   }
 
   static Problem noSuchZone(Call call) {

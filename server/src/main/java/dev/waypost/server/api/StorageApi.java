@@ -23,6 +23,7 @@ import dev.waypost.server.auth.AdminKey;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.erasure.ErasedZones;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
@@ -115,6 +116,8 @@ public record StorageApi(Node node) {
             view.list(OperatorLimits.TABLE),
             ErasureOrders.ALL.name(),
             view.list(ErasureOrders.ALL),
+            ErasedZones.TABLE.name(),
+            view.list(ErasedZones.TABLE),
             Sinks.TABLE_NAME,
             Sinks.pausedForBackup(view));
     call.header("Cache-Control", "no-store").send(200, "application/json", Json.write(tables));

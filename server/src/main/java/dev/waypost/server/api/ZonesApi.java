@@ -128,7 +128,7 @@ public record ZonesApi(CatalogAccess edits, Readers readers, Path stagingFolder)
 
   private void get(Call call) throws IOException {
     SavedZones saved = edits.catalog().checked();
-    List<ZoneRevision> history = CatalogAccess.history(call, saved);
+    List<ZoneRevision> history = edits.history(call, saved);
     int number = call.intParam("revision", 0, 1, Integer.MAX_VALUE);
     List<ZoneRevision> upTo = ZoneRevision.upTo(history, number);
     if (number > 0 && (upTo.isEmpty() || upTo.getLast().number() != number)) {
@@ -202,7 +202,7 @@ public record ZonesApi(CatalogAccess edits, Readers readers, Path stagingFolder)
       }
       for (String operator : operators) {
         if (history) {
-          for (var each = saved.histories(operator).iterator();
+          for (var each = edits.histories(operator, saved).iterator();
               left > 0 && each.hasNext();
               left--) {
             for (ZoneRevision revision : each.next()) {

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/erasures`, and the erasure of an operator.
@@ -111,7 +112,8 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
       }
       operators.remove(name);
     }
-    carryOut(call, order);
+    // Dated anew, so that no position which is kept can be from a time when its zones stood.
+    carryOut(call, orderOf(call, name, null, Long.MIN_VALUE, Long.MAX_VALUE));
   }
 
   /// Its id is the same for all tries of a request.
@@ -149,7 +151,7 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
     ControlView view = node.control().refresh();
     List<Shown> shown =
         view.list(ErasureOrders.ALL).values().stream()
-            .filter(order -> isVisible(order, call))
+            .filter(visibleTo(call, view))
             .sorted(Comparator.comparingLong(Erasure::orderedMillis))
             .map(order -> brief(order, view))
             .toList();
@@ -158,11 +160,10 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
 
   private void show(Call call) {
     String id = call.pathParam("id");
+    ControlView view = node.control().refresh();
     Erasure order =
-        node.control()
-            .refresh()
-            .get(ErasureOrders.ALL, id)
-            .filter(found -> isVisible(found, call))
+        view.get(ErasureOrders.ALL, id)
+            .filter(visibleTo(call, view))
             .orElseThrow(() -> Problem.notFound("there is no erasure '%s'".formatted(id)));
     List<Erasures.Awaited> awaited = node.erasures().awaited(order);
     call.json(new Shown(order, awaited.isEmpty(), awaited));
@@ -172,7 +173,18 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
     return new Shown(order, view.get(ErasureOrders.OPEN, order.id()).isEmpty(), null);
   }
 
-  private static boolean isVisible(Erasure order, Call call) {
-    return call.operatorOrAll() == null || order.operator().equals(call.operatorOrAll());
+  /// An operator does not see those of an erased one that had its name.
+  private static Predicate<Erasure> visibleTo(Call call, ControlView view) {
+    String operator = call.operatorOrAll();
+    Predicate<Erasure> named = order -> operator == null || order.operator().equals(operator);
+    if (call.caller().scopes().contains(Scope.ADMIN)) {
+      return named;
+    }
+    long sinceMillis =
+        view.list(ErasureOrders.ALL).values().stream()
+            .filter(named.and(order -> order.device() == null))
+            .mapToLong(Erasure::orderedMillis)
+            .reduce(Long.MIN_VALUE, Math::max);
+    return named.and(order -> order.orderedMillis() > sinceMillis);
   }
 }

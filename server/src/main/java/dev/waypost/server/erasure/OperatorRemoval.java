@@ -6,6 +6,8 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.geo.EditRules;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Tuning;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.problem.Problem;
@@ -15,10 +17,15 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Gatherers;
 
-/// Removes all that an operator has besides its history: keys, sinks, sources, limits and zones.
-/// Each step may be repeated.
+/// Removes all that an operator has besides its history: keys, sinks, sources, limits, zones and
+/// settings. Each step may be repeated.
 public record OperatorRemoval(Node node, Keys keys) {
   private static final int ZONES_PER_EDIT = 50_000;
+
+  private record Once(UUID id) implements Catalog.Asker {
+    @Override
+    public void confirm() {}
+  }
 
   boolean isKnown(String operator) {
     return node.catalog().current().saved().operator(operator).isPresent()
@@ -26,6 +33,12 @@ public record OperatorRemoval(Node node, Keys keys) {
             .anyMatch(key -> key.operator().equals(operator))
         || !removalIn(node.control().view(), operator).isEmpty()
         || node.queries().operators().contains(operator);
+  }
+
+  /// Whether the tables know of a removal that a restored catalog lacks.
+  public boolean isAheadOfCatalog(String operator) {
+    return ErasedZones.of(node.control().view(), operator).throughVersion()
+        > node.catalog().current().saved().version();
   }
 
   public void remove(String operator) {
@@ -39,6 +52,9 @@ public record OperatorRemoval(Node node, Keys keys) {
         .map(zone -> Zone.deletion(operator, zone.shown().zone().id()))
         .gather(Gatherers.windowFixed(ZONES_PER_EDIT))
         .forEach(this::save);
+    Tuning usual = Tuning.to(new OperatorSettings(operator, false));
+    long version = node.catalog().tune(new Once(UUID.randomUUID()), operator, usual);
+    node.control().commit(new Change().put(ErasedZones.TABLE, operator, new ErasedZones(version)));
   }
 
   private static Change removalIn(ControlView view, String operator) {
@@ -52,10 +68,7 @@ public record OperatorRemoval(Node node, Keys keys) {
   }
 
   private void save(List<Zone> deletions) {
-    record Once(UUID id) implements Catalog.Asker {
-      @Override
-      public void confirm() {}
-    }
+
     Catalog catalog = node.catalog();
     if (!catalog
         .edit(

@@ -1,0 +1,25 @@
+package dev.waypost.server.erasure;
+
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.geo.zone.ZoneRevision;
+import java.util.List;
+
+/// The revisions of an erased operator. They stay in the catalog until it is compacted, but nobody
+/// is shown them, since the name may be another's by now.
+///
+/// @param throughVersion the catalog's version once its zones had been deleted
+public record ErasedZones(long throughVersion) {
+  /// By operator.
+  public static final Table<ErasedZones> TABLE = new Table<>("erased-zones", ErasedZones.class);
+
+  public static ErasedZones of(ControlView view, String operator) {
+    return view.get(TABLE, operator).orElse(new ErasedZones(-1));
+  }
+
+  /// What is left of a zone's history without them.
+  public List<ZoneRevision> restOf(List<ZoneRevision> history) {
+    long erased = history.stream().takeWhile(each -> each.version() <= throughVersion).count();
+    return history.subList((int) erased, history.size());
+  }
+}
