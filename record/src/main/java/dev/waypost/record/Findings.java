@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
-import dev.waypost.model.ByteWriter;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Correction.Kind;
 import dev.waypost.store.Visit;
@@ -22,16 +21,12 @@ final class Findings {
   /// Unobserved time is rounded at both ends of a stay.
   private static final long ROUNDING_MILLIS = 200;
 
-  /// Keeps a verdict and its dossier small enough for one command. The next review finds the rest.
-  private static final int MOST_CORRECTION_BYTES = Verdict.COMMAND_BYTES / 2;
-
   private final String operator;
   private final Map<String, Correction> closed = new HashMap<>();
   private final Map<String, Visit> engines = new HashMap<>();
   private final Map<String, OpenStay> stays;
   private final Set<String> takenEpisodes = new HashSet<>();
   private final List<Correction> corrections = new ArrayList<>();
-  private final ByteWriter encoded = new ByteWriter();
   private boolean moves;
 
   /// `versions` are the newest of each visit that has closed, removed ones too.
@@ -51,9 +46,6 @@ final class Findings {
     for (var pair : Pairing.of(published, truth, visit -> engines.containsKey(visit.episode()))) {
       Visit theirs = pair.published();
       Visit ours = pair.truth();
-      if (isIncomplete()) {
-        return;
-      }
       moves |= theirs == null || ours == null || !haveSameTimes(theirs, ours);
       if (ours == null) {
         close(Kind.REMOVED, requireNonNull(theirs), ended(theirs));
@@ -88,7 +80,7 @@ final class Findings {
     if (visit.exitedAtMillis() == null) {
       stays.put(visit.episode(), new OpenStay.Added(visit));
     } else {
-      publish(Correction.first(Kind.STANDS, operator, visit));
+      corrections.add(Correction.first(Kind.STANDS, operator, visit));
     }
   }
 
@@ -112,20 +104,15 @@ final class Findings {
   private void close(Kind kind, Visit theirs, Visit ours) {
     String episode = theirs.episode();
     if (theirs.exitedAtMillis() != null) {
-      publish(requireNonNull(closed.get(episode)).next(kind, ours));
+      corrections.add(requireNonNull(closed.get(episode)).next(kind, ours));
       return;
     }
-    publish(Correction.first(kind, operator, ours));
+    corrections.add(Correction.first(kind, operator, ours));
     if (engines.containsKey(episode)) {
       stays.put(episode, new OpenStay.Hidden(episode));
     } else {
       stays.remove(episode);
     }
-  }
-
-  private void publish(Correction correction) {
-    corrections.add(correction);
-    correction.writeTo(encoded);
   }
 
   /// No position has an epoch below 0, so no alert has this episode.
@@ -169,10 +156,6 @@ final class Findings {
   /// Whether any is added or removed, or begins or ends at another time.
   boolean movesAnyVisit() {
     return moves;
-  }
-
-  boolean isIncomplete() {
-    return encoded.size() >= MOST_CORRECTION_BYTES;
   }
 
   List<Correction> corrections() {

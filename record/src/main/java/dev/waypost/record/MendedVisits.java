@@ -76,9 +76,7 @@ final class MendedVisits {
       findings.replace(
           zone.published, zone.timely.stream().map(stay -> visitOf(stay, zone, dossier)).toList());
     }
-    return findings.isIncomplete()
-            || versions.size() == Review.MOST_VISITS
-            || Dossier.diverge(findings.stays())
+    return versions.size() == Review.MOST_VISITS || Dossier.diverge(findings.stays())
         ? null
         : Verdict.of(
             dossier.withStays(dossier.stamp(), findings.stays()).done(), findings.corrections());

@@ -341,10 +341,6 @@ final class Review {
 
   private Verdict conclude(Findings findings, int positionsSince, long until, long rightUntil)
       throws UnreviewableException {
-    if (findings.isIncomplete()) {
-      return Verdict.of(
-          dossier.withStays(dossier.stamp(), findings.stays()), findings.corrections());
-    }
     long lastMillis = Math.min(liveMillis, track.rows().getLast().timeMillis());
     if (isPart()) {
       long nextMillis = Math.min(rightUntil, lastMillis);

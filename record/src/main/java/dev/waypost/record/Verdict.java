@@ -5,15 +5,11 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Position;
 import dev.waypost.store.Correction;
-import java.util.ArrayList;
 import java.util.List;
 
 /// What a [Review] has found for one device. It is passed over if the device's dossier has changed
 /// since, so logging one twice, or after a change of owner, does no harm.
 public final class Verdict {
-  /// What the verdicts in one command of a shard's log may come to.
-  public static final int COMMAND_BYTES = 255 << 10;
-
   /// The dossier as it is to be, but with the stamp that the review saw.
   final Dossier dossier;
 
@@ -66,28 +62,6 @@ public final class Verdict {
   /// How many versions of visits it publishes.
   public int corrections() {
     return corrections;
-  }
-
-  public int bytes() {
-    var out = new ByteWriter();
-    writeTo(out);
-    return out.size();
-  }
-
-  /// Divides verdicts that each fit in a command among as many as they need.
-  public static List<List<Verdict>> inCommands(List<Verdict> verdicts) {
-    List<List<Verdict>> commands = new ArrayList<>();
-    int room = 0;
-    for (Verdict verdict : verdicts) {
-      int bytes = verdict.bytes();
-      if (bytes > room) {
-        commands.add(new ArrayList<>());
-        room = COMMAND_BYTES;
-      }
-      commands.getLast().add(verdict);
-      room -= bytes;
-    }
-    return commands;
   }
 
   public void writeTo(ByteWriter out) {

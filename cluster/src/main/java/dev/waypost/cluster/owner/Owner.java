@@ -52,7 +52,7 @@ public final class Owner implements Ownership {
   /// As much as two nodes could have credit for.
   private static final long QUEUE_BYTES = Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
-  /// Must exceed `Verdict.COMMAND_BYTES`.
+  /// Must exceed `Pieces.PIECE_BYTES`.
   private static final int MAX_ORDER_BYTES = 256 << 10;
 
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);

@@ -45,6 +45,9 @@ public sealed interface Command {
   record EraseVisits(String id, List<ErasedVisits.Removal> visits, boolean last)
       implements Command {}
 
+  /// One of the [Pieces] of a large command, numbered from 0. Only rules 4 and later have it.
+  record Piece(String id, int number, int count, byte[] bytes) implements Command {}
+
   /// The owner writes a checkpoint after this entry.
   ///
   /// @param cut whether the history's open segments are finished first
@@ -65,6 +68,8 @@ public sealed interface Command {
       }
       case Reclassify edit ->
           out.u8(3).text(edit.operator == null ? "" : edit.operator).varint(edit.editVersion);
+      case Piece piece ->
+          out.u8(40).text(piece.id).varint(piece.number).varint(piece.count).blob(piece.bytes);
       case Retain retain -> out.u8(4).blob(retain.retention.toBytes());
       case Checkpoint checkpoint -> out.u8(6).bool(checkpoint.cut).bool(checkpoint.audit);
       case Retire retire -> out.u8(7).text(retire.operator).text(retire.device);
@@ -111,6 +116,7 @@ public sealed interface Command {
                   .limit(in.count())
                   .toList(),
               in.bool());
+      case 40 -> new Piece(in.text(), in.count(), in.count(), in.blob());
       default -> throw new MalformedException("a shard's log holds a command of a later release");
     };
   }

@@ -44,6 +44,11 @@ public record Entry(
         session, number, slots, wallMicros, catalogVersion, waits, other, commands, rules);
   }
 
+  Entry with(List<Command> others) {
+    return new Entry(
+        session, number, slots, wallMicros, catalogVersion, waits, backlog, others, rules);
+  }
+
   boolean splits() {
     return !commands.isEmpty() && commands.getLast() instanceof Command.Split;
   }

@@ -139,7 +139,8 @@ public final class ShardState {
   }
 
   /// Judges and stores the rows left in `rows`, then carries out every command but a split.
-  Effects apply(Entry entry, ByteReader rows) throws IOException {
+  Effects apply(Entry logged, ByteReader rows) throws IOException {
+    Entry entry = new Pieces(notes).join(logged, ledger.session());
     long stamp = Math.max(ledger.stamp() + 1, entry.wallMicros());
     int generation = ledger.isEmpty() ? 0 : zones.horizon().generation();
     if (ledger.isEmpty()) {
@@ -193,7 +194,7 @@ public final class ShardState {
             Command.Correct _,
             Command.Answer _,
             Command.Split _ -> {}
-        case Command.Erase _, Command.EraseVisits _ -> {}
+        case Command.Erase _, Command.EraseVisits _, Command.Piece _ -> {}
       }
     }
     if (entry.session() != ledger.session() && !entry.rules().isBeforeV4()) {

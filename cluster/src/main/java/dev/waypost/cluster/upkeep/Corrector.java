@@ -6,6 +6,7 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.Command;
+import dev.waypost.cluster.shard.Pieces;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.engine.EditIndex;
 import dev.waypost.geo.ZoneCatalog;
@@ -180,9 +181,7 @@ public final class Corrector implements AutoCloseable {
         !rota.isEmpty() && now - began < SLICE_MILLIS && found < CORRECTIONS_PER_ENTRY; ) {
       Job job = rota.take();
       Reviewer.Result result = review(job, now, slackMillis <= 0);
-      if (result != null && result.verdict().bytes() > Verdict.COMMAND_BYTES) {
-        LOG.warn("The review of {} is put off: it has too many open stays", job.device);
-      } else if (result != null) {
+      if (result != null) {
         verdicts.computeIfAbsent(job.subject.shard, _ -> new ArrayList<>()).add(result.verdict());
         requireNonNull(reviews.get(result.outcome())).increment();
         corrections.increment(result.verdict().corrections());
@@ -211,8 +210,8 @@ public final class Corrector implements AutoCloseable {
 
   /// Does not wait. A verdict that is lost leaves its dossier as it was, to be reviewed again.
   private void log(Shard shard, List<Verdict> verdicts) {
-    for (List<Verdict> some : Verdict.inCommands(verdicts)) {
-      var _ = shard.log(new Command.Correct(some));
+    for (Command piece : Pieces.of(new Command.Correct(verdicts))) {
+      var _ = shard.log(piece);
     }
   }
 

@@ -1,0 +1,153 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.engine.EditIndex;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Rules;
+import dev.waypost.model.SlotRange;
+import dev.waypost.record.Archive;
+import dev.waypost.record.Dossiers;
+import dev.waypost.record.Reviewer;
+import dev.waypost.record.Verdict;
+import dev.waypost.store.SegmentFolder;
+import dev.waypost.store.ShardHistory;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/// One shard's state, with no log. Its van is in every depot from position 5 to 9 of every ten.
+final class VanShard {
+  static final String OPERATOR = "acme";
+  private static final long START_MILLIS = 1_800_000_000_000L;
+
+  long nowMillis = START_MILLIS + 3_600_000;
+  long session = 1;
+
+  private final Path folder;
+  private final CatalogWriter zones = CatalogWriter.inMemory();
+  private ShardState shard;
+
+  VanShard(Path folder, int depots) throws IOException {
+    this.folder = folder;
+    zones.configure(new OperatorSettings(OPERATOR, true));
+    zones.edit(
+        1_000,
+        IntStream.range(0, depots)
+            .mapToObj(i -> Zone.of(OPERATOR, "depot-" + i, Shape.circle(21, 52, 200)))
+            .toList());
+    open(ShardState.empty(SlotRange.ALL, zones.catalog()));
+  }
+
+  ShardHistory history() {
+    return shard.history();
+  }
+
+  Set<String> notes() {
+    return shard.notes().keySet();
+  }
+
+  /// Goes on from a checkpoint.
+  void reopen() throws IOException {
+    open(shard.capture());
+  }
+
+  Verdict review() throws IOException {
+    var host =
+        new Reviewer.Host() {
+          @Override
+          public Archive archive() {
+            return new Archive(
+                shard.history(), shard.history().visits(), new EditIndex(zones.catalog()), true);
+          }
+
+          @Override
+          public Dossiers dossiers() {
+            return shard.dossiers();
+          }
+
+          @Override
+          public <T> T betweenEntries(Function<Reviewer.Moment, T> question) {
+            return question.apply(
+                new Reviewer.Moment(
+                    shard.engine().queries(),
+                    shard.ledger().stamp(),
+                    zones.catalog().version(),
+                    false));
+          }
+        };
+    return new Reviewer(host)
+        .review(new Reviewer.Case(OPERATOR, "van"), 0, false)
+        .orElseThrow()
+        .verdict();
+  }
+
+  /// Each row has a `floor`, so that no gap is waited for.
+  void log(List<Command> commands, IntStream seqs) throws IOException {
+    var rows = new PositionWriter();
+    byte[] key = DeviceKey.of(OPERATOR, "van");
+    seqs.forEach(
+        seq ->
+            rows.add(
+                key,
+                0,
+                Position.ABSENT,
+                seq,
+                timeOf(seq),
+                seq % 10 >= 5 ? 520_000_000 : 520_100_000,
+                210_000_000,
+                Position.UNKNOWN,
+                Position.UNKNOWN,
+                seq,
+                Position.ABSENT));
+    nowMillis += 1000;
+    var waits =
+        new WaitTime(
+            shard.ledger().isEmpty() ? 0 : nowMillis - shard.ledger().stamp() / 1000,
+            Map.of(),
+            Set.of());
+    var bytes = new ByteWriter();
+    new Entry(
+            session,
+            0,
+            SlotRange.ALL,
+            nowMillis * 1000,
+            zones.catalog().version(),
+            waits,
+            Tick.Portion.UNMETERED,
+            commands,
+            Rules.CURRENT)
+        .writeTo(bytes);
+    var in = new ByteReader(bytes.raw(rows.toByteArray()).toByteArray());
+    shard.apply(Entry.readFrom(in), in);
+  }
+
+  private void open(ShardState.Image image) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    image.engine().writeTo(bytes);
+    Preamble preamble = image.preamble();
+    var history =
+        ShardHistory.open(
+            new SegmentFolder(folder), SlotRange.ALL, preamble.manifest(), Runnable::run);
+    shard = new ShardState(preamble, history, _ -> zones.catalog(), Spill.HEAP);
+    shard.loadEngine(new ByteArrayInputStream(bytes.toByteArray()));
+  }
+
+  static long timeOf(int seq) {
+    return START_MILLIS + 10_000L * seq;
+  }
+}
