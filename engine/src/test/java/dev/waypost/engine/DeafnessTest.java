@@ -8,7 +8,6 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,9 @@ class DeafnessTest {
     3_026_243, 3_027_559, 4_045_288, 4_052_603, 4_017_452, 5_061_164, 7_045_027, 1103, 1193, 1401,
     1742, 1763, 2010, 2116, 2295, 2801, 2828, 3587, 4187, 4433, 4896, 4948, 8544, 9489, 10_291,
     10_433, 11_136, 17_690, 18_539, 21_776, 23_804, 49_994, 23_256, 100_837, 919_882, 901_369,
-    906_220, 114_243, 907_642
+    906_220, 114_243, 907_642, 903_893, 1_501_292, 1_501_426, 1_503_130, 1_504_659, 1_510_561,
+    1_513_235, 3_007_047, 3_016_536, 3_029_541, 3_031_112, 3_032_093, 3_032_811, 3_032_853,
+    3_055_326
   };
 
   enum Replays {
@@ -64,7 +65,11 @@ class DeafnessTest {
 
   @Test
   void norDoTheyChangeItsEpochsAndNumbers() {
-    for (long seed : new long[] {1_033, 1_155, 1_318, 1_390, 1_742, 1_807, 2_160, 2_161}) {
+    for (long seed :
+        new long[] {
+          1_033, 1_155, 1_318, 1_390, 1_742, 1_807, 2_160, 2_161, 2_002_070, 2_003_635, 2_007_091,
+          2_021_778, 2_028_134
+        }) {
       assertThat(marks(seed, Replays.NONE_WHILE_WE_LAG))
           .as("seed %d", seed)
           .isEqualTo(marks(seed, Replays.NONE));
@@ -86,13 +91,6 @@ class DeafnessTest {
       trip.seconds(10).send(Trip.at(place, Position.ABSENT, Trip.START_MILLIS));
     }
     assertThat(trip.seconds(5).alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
-  }
-
-  @Test
-  @KnownBug("faults-in-quick-succession")
-  void noTrackerLosesOrSwapsPositions() {
-    assertThat(LongStream.of(903_893, 1_501_292).mapToObj(seed -> fault(seed, Replays.NONE)))
-        .allMatch(String::isEmpty);
   }
 
   private static void check(Replays replays) {

@@ -117,7 +117,10 @@ final class Copies {
       if (!run.byTime && run.isTimed() && run.firstSeq < run.lastSeq && run.spans(position)) {
         position.seen = true;
         boolean due =
-            costs.hasLagOf(requireNonNull(front), position) && position.fromMillis > front.toMillis;
+            (costs.hasLagOf(requireNonNull(front), position)
+                    && position.fromMillis > front.toMillis)
+                || position.fromMillis
+                    == (ledger.held.isEmpty() ? front : ledger.held.last()).toMillis;
         return (due && ledger.replayed == null)
             ? run.endsWith(position) || (run.startsAt(position) && run.beginsWith(position))
             : isCertain(ledger, position, costs) || (!due && costs.rhythm().fits(run, position));

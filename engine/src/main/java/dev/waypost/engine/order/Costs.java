@@ -75,7 +75,8 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
   int between(Run before, Run after) {
     Link link = rhythm.link(before, after);
     boolean counted = !before.byTime && !after.byTime;
-    int cost = ofCounter(link, before.byTime && after.byTime);
+    int cost =
+        ofCounter(link, (before.byTime && after.byTime) || (counted && rhythm.ignoresCounter()));
     if (before.isTimed() && after.isTimed() && !undoesWildTime(link, before, after)) {
       cost += ofClock(link, before, after, counted);
     }
@@ -410,10 +411,10 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
       return false;
     }
     long slackMillis = Pace.slackMillis(intervalMillis);
-    long sinceMillis = run.cameAfterMillis(live);
+    long sinceMillis = run.beatAfterMillis(live);
     long turn = Math.clamp(rhythm.missingIn(sinceMillis) + 1, 1, Patience.RELAPSE_POSITIONS);
     return Math.abs(sinceMillis - turn * intervalMillis) <= slackMillis
-        && Math.abs(run.comingMillis() - (run.size - 1) * intervalMillis) <= slackMillis;
+        && Math.abs(run.beatsMillis() - (run.size - 1) * intervalMillis) <= slackMillis;
   }
 
   /// Whether a live run leaps ahead of a live front, by its clock or else by its counter, while our

@@ -8,7 +8,9 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Unheard;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.tick.Limits;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /// Tells from places and arrivals alone that the [Unheard] positions are the device's present.
 /// Counters and clocks can make new positions look like anything. But a replay or a backlog does
@@ -18,7 +20,10 @@ final class Hearing {
 
   /// Notes a position that was not judged. Returns whether there are now enough of them, and they
   /// lead on.
-  static boolean note(Device device, Ledger ledger, Fix fix, long turnsBefore) {
+  ///
+  /// @param leftToLookUp whether a look-up will say if it is a copy
+  static boolean note(
+      Device device, Ledger ledger, Fix fix, long turnsBefore, boolean leftToLookUp) {
     Unheard unheard = ledger.unheard;
     Run front = ledger.front();
     if (front == null
@@ -33,9 +38,12 @@ final class Hearing {
     if (unheard.fixes.isEmpty()) {
       unheard.turns = turnsBefore;
       unheard.firstMillis = device.wallMillis();
+      unheard.leftToLookUp = true;
     }
+    unheard.leftToLookUp &= leftToLookUp;
     unheard.fixes.add(fix.copy());
     return unheard.fixes.size() == Patience.RELAPSE_POSITIONS
+        && !unheard.leftToLookUp
         && leadsOn(
             ledger,
             front,
@@ -44,29 +52,52 @@ final class Hearing {
 
   private static boolean leadsOn(Ledger ledger, Run front, long beatMillis) {
     List<Run> steps = ledger.unheard.fixes.stream().map(fix -> Run.of(fix, true)).toList();
-    Run first = steps.getFirst();
     Run last = front;
     for (Run run : ledger.nearest()) {
-      last = !ledger.unheard.covers(run) && run.lastTurn > last.lastTurn ? run : last;
+      last = run.lastTurn <= ledger.unheard.turns && run.lastTurn > last.lastTurn ? run : last;
     }
+    // Some may have been let go of since, one by one.
+    long beats = Math.clamp(ledger.unheard.turns - last.lastTurn + 1, 1, steps.size());
     return ledger.held.areFew()
         && Run.isKnown(last.toPlace)
-        && ledger.judged.stream().noneMatch(run -> run.startsAt(first) && run.spans(first))
-        && Math.abs(first.arrivedAt - last.arrivedAt - beatMillis)
+        && ledger.judged.stream().noneMatch(run -> repeatAnEnd(steps, run))
+        && (follow(last, steps, 1, beatMillis) || follow(last, steps, beats, beatMillis));
+  }
+
+  private static boolean repeatAnEnd(List<Run> steps, Run run) {
+    return steps.stream()
+        .anyMatch(step -> run.spans(step) && (run.startsAt(step) || run.toPlace == step.toPlace));
+  }
+
+  private static boolean follow(Run last, List<Run> steps, long beats, long beatMillis) {
+    return Math.abs(steps.getFirst().beatAfterMillis(last) - beats * beatMillis)
             <= beatMillis / 2 + Limits.SMALL_GAP_WAIT_MILLIS
-        && drivesOn(last, steps);
+        && (drivesOn(last, steps, beats) || windsOn(last, steps, beats));
+  }
+
+  /// Whether they go on from the last place in like strides, too long for noise, whichever way.
+  private static boolean windsOn(Run last, List<Run> steps, long beats) {
+    DoubleSummaryStatistics strides =
+        IntStream.range(1, steps.size())
+            .mapToDouble(i -> steps.get(i - 1).metersTo(steps.get(i)))
+            .summaryStatistics();
+    return strides.getMin() > Trail.NOISE_METERS / 2
+        && strides.getMax() <= 2 * strides.getAverage()
+        && last.metersTo(steps.getFirst()) <= (beats + 0.25) * strides.getMax();
   }
 
   /// Whether each is further from the last place, by no more than twice their mean stride.
-  private static boolean drivesOn(Run last, List<Run> steps) {
-    double mostMeters = 2 * last.metersTo(steps.getLast()) / steps.size();
+  private static boolean drivesOn(Run last, List<Run> steps, long beats) {
+    double mostMeters = 2 * last.metersTo(steps.getLast()) / (steps.size() + beats - 1);
     double meters = 0;
+    Run before = last;
     for (Run step : steps) {
       double further = last.metersTo(step);
-      if (further <= meters || further > meters + mostMeters) {
+      if (further <= meters || before.metersTo(step) > (before == last ? beats : 1) * mostMeters) {
         return false;
       }
       meters = further;
+      before = step;
     }
     return meters > Trail.NOISE_METERS;
   }

@@ -49,7 +49,10 @@ public final class Inquiries {
         && (position.seen || position.fromMillis < front.toMillis)
         && (ledger.inquiry == null || front.lastTurn >= ledger.inquiry.sinceTurn)) {
       withdraw(device, ledger);
-      ledger.inquiry = new Inquiry(world.wallMillis, position.firstTurn);
+      ledger.inquiry =
+          new Inquiry(
+              position.datedMillis == 0 ? world.wallMillis : position.datedMillis,
+              position.firstTurn);
     }
   }
 

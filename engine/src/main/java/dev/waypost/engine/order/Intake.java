@@ -65,7 +65,7 @@ final class Intake {
       world.count(Counter.DUPLICATES);
       return Taken.DROPPED;
     }
-    boolean recovered = UselessCounter.recovers(device, ledger, fix);
+    boolean recovered = UselessCounter.recovers(world, device, ledger, fix);
     if (fix.byTime && Tracker.isUnusable(device, fix) && !isAwaited(device, ledger, fix)) {
       world.count(Counter.UNUSABLE); // Its time would be its place in the sequence.
       Habits.noteNoFix(device, fix);
@@ -93,18 +93,25 @@ final class Intake {
       return judge(device, ledger, fix, position, false);
     }
     Taken taken = sort(device, ledger, fix, position, source);
-    if (taken.isAlone()
-        && UselessCounter.isShown(ledger, costs.rhythm(), costs.isCurrent(position))) {
-      return ignoreCounter(device, ledger, taken);
-    }
-    return taken;
+    return taken.isAlone()
+        ? reviewCounter(device, ledger, costs, costs.isCurrent(position), taken)
+        : taken;
   }
 
   /// Ignores the counter if the held positions, which have stopped coming, show it to be no use.
   void reviewCounter(Device device, Ledger ledger) {
-    if (UselessCounter.isShown(ledger, past.costs(device, ledger).rhythm(), true)) {
-      ignoreCounter(device, ledger, Taken.DROPPED);
+    reviewCounter(device, ledger, past.costs(device, ledger), true, Taken.DROPPED);
+  }
+
+  private Taken reviewCounter(
+      Device device, Ledger ledger, Costs costs, boolean settled, Taken taken) {
+    if (!UselessCounter.mayBeShown(ledger)) {
+      return taken;
     }
+    List<Run> due = UselessCounter.due(device, ledger, costs);
+    return UselessCounter.isShown(ledger, due, costs.rhythm(), settled)
+        ? ignoreCounter(device, ledger, due, taken)
+        : taken;
   }
 
   /// Whether a position with no `seq` is timed within a gap that is open.
@@ -342,15 +349,28 @@ final class Intake {
     return new Taken(true, run, first, above, timeMillis);
   }
 
+  /// Whether the front has gone through the times of a run since that came.
+  private static boolean isOverrun(Run run, Run front) {
+    return run.lastTurn < front.lastTurn
+        && run.fromMillis > front.fromMillis
+        && run.toMillis < front.toMillis;
+  }
+
   /// Sorts the held positions again, by their times.
-  private Taken ignoreCounter(Device device, Ledger ledger, Taken taken) {
+  private Taken ignoreCounter(Device device, Ledger ledger, List<Run> due, Taken taken) {
     ledger.ignoresCounter = true;
     ledger.rises = 0;
+    Run judged = ledger.front();
     List<Fix> fixes = new ArrayList<>();
     for (Run run : ledger.held.all()) {
       if (run.isTimed()
           && !run.byTime
+          && !due.contains(run)
           && (run.size < Patience.RELAPSE_POSITIONS || run.firstSeq == run.lastSeq)) {
+        if (judged != null && isOverrun(run, judged)) {
+          past.drop(device, ledger, run);
+          continue;
+        }
         ledger.held.remove(run);
         requireNonNull(run.rows).release(() -> false, fixes::add, world.spill);
       }
@@ -363,6 +383,7 @@ final class Intake {
       fix.ignoreCounter();
       Run position = Front.runOf(device, fix, fix.serial);
       position.seen = Copies.source(ledger, position) != null;
+      inquiries.note(device, ledger, position);
       position.gap = new Gap(Gap.Kind.SMALL, device.arrivalAt(), device.has(Device.BEHIND_BACKLOG));
       position.keep(fix, world.spill);
       last = hold(ledger, position, Neighbours.of(position, ledger.held, rhythm), rhythm);

@@ -5,6 +5,7 @@ import static dev.waypost.model.Position.ABSENT;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
+import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
@@ -59,9 +60,20 @@ public final class Ledgers {
       front.toPlace = lastPlace(device);
       front.pace = device.pace();
       front.arrivedAt = device.heardAt();
-      front.datedMillis = front.timeless ? device.timeMillis() : 0;
+      front.datedMillis = front.timeless ? device.timeMillis() : liveArrivalMillis(device);
       front.size = Math.max(front.size, 2);
     }
+  }
+
+  /// When the device's last position came, if its clock keeps pace with ours, or else 0.
+  private static long liveArrivalMillis(Device device) {
+    long millis = device.timeMillis();
+    long cameMillis = millis + Pace.lagMillis(device.pace(), device.wallMillis() - millis);
+    long offMillis = device.wallMillis() - cameMillis - (device.arrivalAt() - device.heardAt());
+    return Pace.isLive(device.pace())
+            && Math.abs(offMillis) <= Limits.SMALL_GAP_WAIT_MILLIS + Rhythm.BURST_MILLIS
+        ? cameMillis
+        : 0;
   }
 
   private static long lastPlace(Device device) {

@@ -69,6 +69,7 @@ final class Past {
       if (Neighbours.bridgeWildTime(ledger.held, ledger.spent, costs.rhythm(), world.spill)) {
         continue;
       }
+      List<Run> procession = Procession.of(ledger, runs, costs);
       Slot ahead = new Slot(ledger.front(), null);
       if (arriving != null
           && (doubted || mayMislead(device, ledger, arriving, costs))
@@ -76,6 +77,9 @@ final class Past {
         ledger.unsettledAt = unsettledAt;
         ledger.letGoAt = now + Rhythm.BURST_MILLIS;
         ledger.mayBeLate = runs.stream().anyMatch(run -> !run.seen);
+        if (procession != null) {
+          return procession;
+        }
         if (runs.size() > MOST_PLACED_EARLY) {
           return runs.stream()
               .filter(run -> !run.seen && !run.isBlind() && !liesInHole(ledger, run, costs))
@@ -89,6 +93,9 @@ final class Past {
         }
         ledger.unsettledAt = Limits.NEVER;
         continue;
+      }
+      if (procession != null) {
+        return procession;
       }
       if (!combed) {
         combed = true;
@@ -210,7 +217,9 @@ final class Past {
     }
     if (costs.hasArrivals() && Pace.arrivals(front.pace) > 1 && !run.isBlind()) {
       boolean outdone =
-          costs.isCurrent(run) && !Pace.isOurs(front.pace, Limits.CLOCK_TOLERANCE_MILLIS);
+          costs.isCurrent(run)
+              && !costs.hasLagOf(front, run)
+              && !Pace.isOurs(front.pace, Limits.CLOCK_TOLERANCE_MILLIS);
       return !outdone
           && Pace.laterMillis(front.pace, run.pace) > Pace.slackMillis(rhythm.intervalMillis());
     }
@@ -297,8 +306,8 @@ final class Past {
             && run.isTimed()
             && run.size < Patience.RELAPSE_POSITIONS
             && run.firstTurn > front.lastTurn
-            && run.firstArrivedAt - front.arrivedAt > beatMillis / 2
-            && run.firstArrivedAt - front.arrivedAt < 5 * beatMillis / 2
+            && run.beatAfterMillis(front) > beatMillis / 2
+            && run.beatAfterMillis(front) < 5 * beatMillis / 2
             && Pace.arrivals(run.pace) >= Math.min(run.size, 2);
     return instead ? run.arrivedAt + Limits.HOUR : Limits.LONG_AGO;
   }
@@ -330,6 +339,8 @@ final class Past {
         || Pace.arrivals(run.pace) > 1
         || mayBeLive(device, hole.before(run), run)
         || mayBeginCount(run, costs)
+        || (silenceEnd(device, device.ledger(), run) != Limits.LONG_AGO
+            && !liesInHole(device.ledger(), run, costs))
         || costs.isCurrent(run)) {
       return false;
     }
@@ -485,7 +496,7 @@ final class Past {
             && (costs.keepsPace(below, position) || costs.sticksLive(below, position)));
   }
 
-  private void drop(Device device, Ledger ledger, Run run) {
+  void drop(Device device, Ledger ledger, Run run) {
     withdraw(device, ledger, run);
     if (run.seen) {
       world.count(Counter.DUPLICATES, run.size);

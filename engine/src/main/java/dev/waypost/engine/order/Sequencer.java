@@ -89,6 +89,7 @@ public final class Sequencer {
     long turns = ledger.turns;
     long late = world.counts[Counter.LATE.ordinal()];
     boolean waited = false;
+    boolean repeated = ledger.recent.contains(Recent.hash(fix));
     Intake.Taken taken = intake.take(device, ledger, fix);
     if (ledger.interrupted == null
         && !ledger.held.isEmpty()
@@ -116,8 +117,9 @@ public final class Sequencer {
         || world.counts[Counter.LATE.ordinal()] > late) {
       ledger.unheard.fixes.clear();
     } else if (world.hasTrueClock
-        && !inquiries.mayBeCopy(ledger, fix)
-        && Hearing.note(device, ledger, fix, turns)) {
+        && !(repeated && fix.byTime)
+        && Hearing.note(
+            device, ledger, fix, turns, taken.run() != null && inquiries.mayBeCopy(ledger, fix))) {
       judgeUnheard(device, ledger);
     }
     ledger.unheard.heardMillis = world.wallMillis;
@@ -134,9 +136,14 @@ public final class Sequencer {
     if (ledger.interrupted != null) {
       return;
     }
+    // What is still unproven came before them, so it cannot follow them.
+    ledger.held.all().forEach(run -> past.drop(device, ledger, run));
     ledger.replayed = null;
     for (Fix fix : fixes) {
       ledger.recent.add(Recent.hash(fix), ++ledger.turns);
+      if (ledger.ignoresCounter && fix.ownTime) {
+        fix.ignoreCounter();
+      }
       Run position = Front.runOf(device, fix, ledger.turns);
       boolean ties = ledger.judged.getLast().tiesWith(position);
       ledger.sticks |= ties;

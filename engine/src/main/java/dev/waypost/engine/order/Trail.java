@@ -78,8 +78,11 @@ final class Trail {
       return breaks(before, after);
     }
     long millis = Math.max(rhythm.intervalMillis(), after.fromMillis - before.toMillis);
-    return breaks(before, after)
-        || before.metersTo(after) > NOISE_METERS + FASTEST_MPS * millis / Limits.SECOND;
+    return breaks(before, after) || !isInReach(before, after, millis);
+  }
+
+  static boolean isInReach(Run before, Run after, long millis) {
+    return before.metersTo(after) <= NOISE_METERS + FASTEST_MPS * millis / Limits.SECOND;
   }
 
   /// Whether a run is timed well before the next was due, and no vehicle got that far so soon.

@@ -10,7 +10,11 @@ import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /// Tells when a counter has stopped counting, so that the time has to stand in for it, and when it
 /// counts again.
@@ -23,20 +27,24 @@ final class UselessCounter {
   /// Whether the counter breaks twice in a row among a few held positions. Once is enough just
   /// after another restart, unless that count goes on. Until they have `settled`, a part of a
   /// shuffled backlog may look the same, so they must have one number.
-  static boolean isShown(Ledger ledger, Rhythm rhythm, boolean settled) {
-    if (ledger.held.count() < 2 || ledger.ignoresCounter) {
-      return false;
-    }
-    Run front = ledger.front();
+  ///
+  /// @param due see [#due]
+  static boolean isShown(Ledger ledger, List<Run> due, Rhythm rhythm, boolean settled) {
+    List<Run> past = new ArrayList<>(ledger.judged);
+    past.addAll(due);
+    Run front = past.isEmpty() ? null : past.getLast();
     boolean young =
         front != null
-            && ledger.judged.size() > 1
-            && rhythm.link(ledger.judged.get(ledger.judged.size() - 2), front).kind()
-                == Link.Kind.RESTARTS
+            && past.size() > 1
+            && rhythm.link(past.get(past.size() - 2), front).kind() == Link.Kind.RESTARTS
             && front.lastSeq - front.firstSeq < Patience.RELAPSE_POSITIONS;
     int breaks = 0;
     Run before = null;
-    for (Run run : ledger.nearest()) {
+    List<Run> runs = ledger.nearest();
+    for (Run run : runs) {
+      if (due.contains(run) || hasWildTime(run, runs, rhythm)) {
+        continue;
+      }
       boolean few = run.size < Limits.RESET_POSITIONS && run.isTimed() && !run.byTime && !run.seen;
       breaks =
           few
@@ -57,6 +65,49 @@ final class UselessCounter {
     return false;
   }
 
+  /// Whether a lone position has the number before a run that is timed before it.
+  private static boolean hasWildTime(Run lone, List<Run> runs, Rhythm rhythm) {
+    return lone.size == 1
+        && runs.stream()
+            .anyMatch(
+                run ->
+                    run.firstSeq < run.lastSeq
+                        && run.fromMillis < lone.fromMillis
+                        && rhythm.isNext(lone, run));
+  }
+
+  static boolean mayBeShown(Ledger ledger) {
+    return ledger.held.count() > 1 && !ledger.ignoresCounter;
+  }
+
+  /// The held runs that were believed before the latest batch came, and only wait. With no delay of
+  /// ours they might have been judged by now, so they count as judged.
+  static List<Run> due(Device device, Ledger ledger, Costs costs) {
+    Run latest = Collections.max(ledger.nearest(), Procession.BY_ARRIVAL);
+    return dueBefore(latest.firstDatedMillis, device, ledger, costs);
+  }
+
+  private static List<Run> dueBefore(long wallMillis, Device device, Ledger ledger, Costs costs) {
+    List<Run> runs = ledger.nearest();
+    boolean allNew = Procession.of(ledger, runs, costs) != null;
+    List<Run> line =
+        runs.stream()
+            .filter(run -> allNew || !run.seen)
+            .filter(
+                run -> !run.isBlind() && wallMillis - run.firstDatedMillis >= Rhythm.BURST_MILLIS)
+            .sorted(Procession.BY_ARRIVAL)
+            .toList();
+    Run before = ledger.front();
+    int count = 0;
+    while (before != null
+        && count < line.size()
+        && new Patience(device, ledger, costs, line.subList(count, line.size()))
+            .isProven(before, costs.rhythm().link(before, line.get(count)), false)) {
+      before = line.get(count++);
+    }
+    return line.subList(0, count);
+  }
+
   private static boolean breaks(Run before, Run after, Rhythm rhythm) {
     Link link = rhythm.link(before, after);
     boolean soon = link.stepMillis() <= (rhythm.measured() ? rhythm.reachMillis() : Limits.HOUR);
@@ -66,17 +117,13 @@ final class UselessCounter {
 
   /// Has the time stand in for a position's `seq` if that is no use, or was none when it was taken.
   /// Returns whether the counter is used again from this position on, and it is the next.
-  static boolean recovers(Device device, Ledger ledger, Fix fix) {
+  static boolean recovers(World world, Device device, Ledger ledger, Fix fix) {
     Run front = ledger.front();
     if (fix.byTime || !fix.ownTime) {
       return false;
     }
     if (!ledger.ignoresCounter) {
-      if (front != null
-          && !front.byTime
-          && fix.timeMillis < front.fromMillis
-          && (fix.seq <= front.lastSeq || fix.seq > front.lastSeq + Patience.RELAPSE_POSITIONS)
-          && wasIgnored(ledger, fix)) {
+      if (isOfIgnoredStretch(world, device, ledger, fix)) {
         fix.ignoreCounter();
       }
       return false;
@@ -85,7 +132,8 @@ final class UselessCounter {
     boolean later = fix.timeMillis > ledger.ignoredMillis;
     long rise = fix.seq - ledger.ignoredSeq;
     if (later || rise >= 0) {
-      boolean rose = rise > 0 && rise <= Rhythm.SPARSE_JUMP;
+      boolean rose =
+          fix.timeMillis >= ledger.ignoredMillis && rise > 0 && rise <= Rhythm.SPARSE_JUMP;
       ledger.rises = rose ? Math.min(ledger.rises + 1, RECOVERY_STEPS) : 0;
       ledger.ignoredSeq = fix.seq;
     }
@@ -93,7 +141,7 @@ final class UselessCounter {
     if (ledger.rises == RECOVERY_STEPS
         && later
         && !Tracker.isUnusable(device, fix)
-        && !wasIgnored(ledger, fix)) {
+        && !wasIgnored(ledger.judged, fix)) {
       ledger.ignoresCounter = false;
       long stepMillis = front == null ? 0 : fix.timeMillis - front.toMillis;
       return ledger.heldPositions() == 0 && stepMillis > 0 && Habits.isTimely(device, stepMillis);
@@ -102,8 +150,23 @@ final class UselessCounter {
     return false;
   }
 
-  private static boolean wasIgnored(Ledger ledger, Fix fix) {
-    for (Run run : ledger.judged) {
+  /// For a counter that is in use again, whether a position is from when it was not.
+  private static boolean isOfIgnoredStretch(World world, Device device, Ledger ledger, Fix fix) {
+    boolean judged = wasIgnored(ledger.judged, fix);
+    if (!judged && (ledger.ignoredMillis == 0 || !wasIgnored(ledger.nearest(), fix))) {
+      return false;
+    }
+    List<Run> due = dueBefore(world.wallMillis, device, ledger, Costs.of(world, device, ledger));
+    Run front = due.isEmpty() ? ledger.front() : due.getLast();
+    return front != null
+        && !front.byTime
+        && fix.timeMillis < front.fromMillis
+        && (fix.seq <= front.lastSeq || fix.seq > front.lastSeq + Patience.RELAPSE_POSITIONS)
+        && (judged || wasIgnored(due, fix));
+  }
+
+  private static boolean wasIgnored(List<Run> runs, Fix fix) {
+    for (Run run : runs) {
       if (run.byTime && fix.timeMillis >= run.fromMillis && fix.timeMillis <= run.toMillis) {
         return true;
       }

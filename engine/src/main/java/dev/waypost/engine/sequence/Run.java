@@ -67,7 +67,7 @@ public final class Run {
   public long firstArrivedAt;
   public long arrivedAt;
 
-  // The same by the wall clock, if it is timeless.
+  // The same by the wall clock, or 0 if it has no fix.
   public long firstDatedMillis;
   public long datedMillis;
 
@@ -105,7 +105,7 @@ public final class Run {
     run.timeless = !fix.ownTime;
     run.firstArrivedAt = fix.arrivedAt;
     run.arrivedAt = fix.arrivedAt;
-    run.datedMillis = run.timeless ? fix.timeMillis : 0;
+    run.datedMillis = run.timeless ? fix.timeMillis : usable ? fix.wallMillis : 0;
     run.firstDatedMillis = run.datedMillis;
     if (fix.ownTime && (usable || fix.byTime)) {
       run.fromMillis = fix.timeMillis;
@@ -168,6 +168,18 @@ public final class Run {
   /// How long its positions took to come.
   public long comingMillis() {
     return timeless ? datedMillis - firstDatedMillis : arrivedAt - firstArrivedAt;
+  }
+
+  /// As [#cameAfterMillis], but by the wall clock. Only that shows a device's beat while we lag.
+  public long beatAfterMillis(Run other) {
+    return datedMillis == 0 || other.datedMillis == 0
+        ? cameAfterMillis(other)
+        : firstDatedMillis - other.datedMillis;
+  }
+
+  /// The same for [#comingMillis].
+  public long beatsMillis() {
+    return datedMillis == 0 ? comingMillis() : datedMillis - firstDatedMillis;
   }
 
   /// The mean time between its positions, or 0.
@@ -274,9 +286,11 @@ public final class Run {
     lastSeq = Math.max(lastSeq, other.lastSeq);
     epoch = other.epoch == ABSENT ? epoch : other.epoch;
     size = (int) Math.min(Integer.MAX_VALUE, (long) size + other.size);
-    if (other.timeless) {
+    if (other.datedMillis != 0) {
       firstDatedMillis =
-          timeless ? Math.min(firstDatedMillis, other.firstDatedMillis) : other.firstDatedMillis;
+          datedMillis != 0
+              ? Math.min(firstDatedMillis, other.firstDatedMillis)
+              : other.firstDatedMillis;
       datedMillis = Math.max(datedMillis, other.datedMillis);
     }
     timeless = !isTimed() && (timeless || other.timeless);

@@ -20,6 +20,9 @@ public final class Unheard {
   public long firstMillis;
   public long heardMillis = Limits.LONG_AGO;
 
+  /// Of each of them, a look-up will say whether it is a copy.
+  public boolean leftToLookUp;
+
   /// Whether a run began with the first of them, or later.
   public boolean covers(Run run) {
     return run.firstTurn > turns;
@@ -34,7 +37,7 @@ public final class Unheard {
 
   void writeTo(StateWriter out) {
     out.each(fixes, fix -> fix.writeTo(out.bytes));
-    out.bytes.varint(turns).signed(firstMillis).signed(heardMillis);
+    out.bytes.varint(turns).signed(firstMillis).signed(heardMillis).bool(leftToLookUp);
   }
 
   void readFrom(StateReader in) {
@@ -42,5 +45,6 @@ public final class Unheard {
     turns = in.bytes().varint();
     firstMillis = in.bytes().signed();
     heardMillis = in.bytes().signed();
+    leftToLookUp = in.bytes().bool();
   }
 }

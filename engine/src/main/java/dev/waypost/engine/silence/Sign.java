@@ -5,6 +5,7 @@ import static dev.waypost.engine.tick.Tick.BACKLOG_AGE_MILLIS;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Pulse;
 import dev.waypost.engine.state.World;
@@ -15,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 enum Sign {
   LIFE,
   NO_FIX,
-  /// It is backlog, or a repeat.
+  /// It may be live, by a clock that was set. The next few will tell.
+  DOUBT,
+  /// It is new, but seems to be backlog.
+  OLD,
+  /// It is late, or a repeat.
   NONE;
 
   /// @param fix as it was sent. The other stages have had it, and may be holding it
@@ -29,11 +34,20 @@ enum Sign {
     if (pulse == null) {
       return usable && (heard || held) ? LIFE : NONE;
     }
-    if (fix.seq == pulse.seq && (!fix.ownTime || fix.timeMillis == pulse.timeMillis)) {
+    if (fix.seq == pulse.seq
+        && (!fix.ownTime || fix.timeMillis == pulse.timeMillis)
+        && (!(heard || pulse.doubted) || (fix.latE7 == pulse.latE7 && fix.lonE7 == pulse.lonE7))) {
       return NONE;
     }
-    if (usable && (heard || held)) {
-      return isLive(world, device, pulse, fix, heard) ? LIFE : NONE;
+    if (usable && (heard || held) && isLive(world, device, pulse, fix, heard)) {
+      return LIFE;
+    }
+    Run run = usable ? OtherClock.heldRunOf(device, fix) : null;
+    if (run != null && !run.seen && isLive(world, device, pulse, fix, false)) {
+      return LIFE;
+    }
+    if (run != null || (usable && (heard || held))) {
+      return OtherClock.signOf(device, pulse, fix, run);
     }
     // One that was taken in its turn and not heard repeats an old place.
     boolean blind = usable ? last && fix.timeMillis > device.believedTimeMillis() : last || ahead;

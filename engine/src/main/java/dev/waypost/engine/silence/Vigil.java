@@ -2,6 +2,7 @@ package dev.waypost.engine.silence;
 
 import static dev.waypost.engine.tick.Limits.NEVER;
 
+import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
@@ -35,6 +36,9 @@ public final class Vigil {
 
   /// What a device then gets to connect again, besides its usual interval.
   private static final long RECONNECT_MILLIS = 10 * Limits.SECOND;
+
+  /// A clock that was set back is believed within so many.
+  private static final int PROOF_POSITIONS = 5;
 
   private final World world;
   private final Timers timers;
@@ -102,6 +106,7 @@ public final class Vigil {
   }
 
   private void note(Device device, Pulse pulse, Sign sign) {
+    pulse.since = sign == Sign.LIFE ? 0 : pulse.since + 1;
     if (sign == Sign.LIFE) {
       pulse.aliveAt = Math.max(pulse.aliveAt, sent.arrivedAt);
       pulse.seq = sent.seq;
@@ -110,9 +115,19 @@ public final class Vigil {
       pulse.latE7 = sent.latE7;
       pulse.lonE7 = sent.lonE7;
       pulse.behindMillis = behindMillis(device);
+      pulse.doubted = false;
+    } else if (sign == Sign.DOUBT || sign == Sign.OLD) {
+      pulse.unsureAt = sent.arrivedAt;
+      pulse.unsureMillis = sent.timeMillis;
+      pulse.doubted = sign == Sign.DOUBT;
     } else if (sign == Sign.NO_FIX) {
       pulse.noFixAt = sent.arrivedAt;
       pulse.noFixSeq = sent.seq;
+      if (pulse.since == 1 && !Tracker.isUnusable(device, sent)) {
+        // One new place in 4,000 passes for an old one, so the next position has its turn first.
+        pulse.reprieveEndsAt =
+            Math.max(pulse.reprieveEndsAt, sent.arrivedAt + device.usualIntervalMillis() * 3 / 2);
+      }
     }
   }
 
@@ -131,6 +146,10 @@ public final class Vigil {
     if (dueAt > device.now()) {
       return dueAt;
     }
+    long sureAt = doubtEndsAt(device, pulse, limit);
+    if (sureAt > device.now()) {
+      return sureAt;
+    }
     if (behindMillis(device) - pulse.behindMillis >= OUR_OUTAGE_MILLIS) {
       pulse.behindMillis = behindMillis(device);
       pulse.reprieveEndsAt = device.now() + reprieveMillis(device, limit);
@@ -138,6 +157,22 @@ public final class Vigil {
     }
     sound(device, pulse, limit);
     return NEVER;
+  }
+
+  /// A position that may have been live counts while it is held, and once it is judged. One that is
+  /// held can prove to be a copy at any time, so it is looked at again soon.
+  private static long doubtEndsAt(Device device, Pulse pulse, long limit) {
+    if (!pulse.doubted) {
+      return Limits.LONG_AGO;
+    }
+    long provenAt = pulse.aliveAt + limit + PROOF_POSITIONS * device.usualIntervalMillis();
+    long endsAt = Math.min(pulse.unsureAt, provenAt) + limit;
+    if (device.heardAt() >= pulse.unsureAt) {
+      return endsAt;
+    }
+    return device.has(Device.BUSY) && device.ledger().heldPositions() > 0
+        ? Math.min(endsAt, device.now() + Limits.SMALL_GAP_WAIT_MILLIS)
+        : Limits.LONG_AGO;
   }
 
   /// A device that was last heard before its operator was watched starts from its row.

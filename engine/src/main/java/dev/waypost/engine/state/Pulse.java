@@ -27,6 +27,16 @@ public final class Pulse {
   /// When the time ends that the device was given to find us again, after a delay of ours.
   public long reprieveEndsAt = Limits.LONG_AGO;
 
+  // Of the new positions that were no sign of life, when the freshest came, and its time.
+  public long unsureAt = Limits.LONG_AGO;
+  public long unsureMillis;
+
+  /// That one may yet prove to have been live, by a clock that was set.
+  public boolean doubted;
+
+  /// How many positions have come since the last sign of life.
+  public long since;
+
   // Its last new message with no usable place.
   public long noFixAt = Limits.LONG_AGO;
   public long noFixSeq = -1;
@@ -52,6 +62,7 @@ public final class Pulse {
   void writeTo(ByteWriter out) {
     out.signed(aliveAt).signed(seq).signed(timeMillis).bool(ownTime).i32(latE7).i32(lonE7);
     out.signed(behindMillis).signed(reprieveEndsAt).signed(noFixAt).signed(noFixSeq);
+    out.signed(unsureAt).signed(unsureMillis).bool(doubted).varint(since);
     out.signed(namedEra).signed(namedSeq).varint(ties).bool(alarm != null);
     if (alarm != null) {
       alarm.silence.writeTo(out.text(alarm.episode).signed(alarm.timeMillis));
@@ -70,6 +81,10 @@ public final class Pulse {
     pulse.reprieveEndsAt = in.signed();
     pulse.noFixAt = in.signed();
     pulse.noFixSeq = in.signed();
+    pulse.unsureAt = in.signed();
+    pulse.unsureMillis = in.signed();
+    pulse.doubted = in.bool();
+    pulse.since = in.varint();
     pulse.namedEra = in.signed();
     pulse.namedSeq = in.signed();
     pulse.ties = in.count();

@@ -1,0 +1,92 @@
+package dev.waypost.engine.silence;
+
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Link;
+import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.sequence.Rhythm;
+import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.Pulse;
+import dev.waypost.engine.tick.Tick;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Tells backlog from the live positions of a clock that was set. Those come in their turn, or have
+/// times for which the device's past has no room, and then keep pace with each other.
+final class OtherClock {
+  private OtherClock() {}
+
+  /// The held run that ends with a position that has just come.
+  static @Nullable Run heldRunOf(Device device, Fix fix) {
+    if (device.has(Device.BUSY)) {
+      Run position = Run.of(fix, true);
+      for (Run run : device.ledger().held.near(position)) {
+        if (run.endsWith(position) && run.arrivedAt >= fix.arrivedAt) {
+          return run;
+        }
+      }
+    }
+    return null;
+  }
+
+  /// For a position that is judged, or held in a run, and is not live by the clock that we know.
+  static Sign signOf(Device device, Pulse pulse, Fix fix, @Nullable Run run) {
+    Rhythm rhythm = Habits.rhythm(device);
+    Run position = Run.of(fix, true);
+    boolean countsOn = !fix.byTime && fix.seq > pulse.seq;
+    if (!fix.ownTime
+        || !rhythm.measured()
+        || keepsCount(pulse, fix, rhythm)
+        || (fix.timeMillis < pulse.timeMillis && liesInGap(device, pulse, position, rhythm))) {
+      return Sign.NONE;
+    }
+    long slackMillis = Pace.slackMillis(rhythm.intervalMillis());
+    long stepMillis = fix.timeMillis - pulse.unsureMillis;
+    long slowerMillis = fix.arrivedAt - pulse.unsureAt - stepMillis;
+    boolean follows = pulse.unsureAt > pulse.aliveAt && stepMillis > 0;
+    if (follows && stepMillis > 2 * slackMillis && Math.abs(slowerMillis) <= slackMillis) {
+      return pulse.doubted && (run == null || !run.seen) ? Sign.LIFE : Sign.DOUBT;
+    }
+    if (follows && slowerMillis > 0) {
+      return Sign.NONE; // Only the last of a batch shows the clock.
+    }
+    long taken = countsOn && !rhythm.skips() ? fix.seq - pulse.seq : pulse.since + 1;
+    double offMillis = fix.arrivedAt - pulse.aliveAt - (double) taken * rhythm.intervalMillis();
+    boolean wentBack = (run == null ? fix.timeMillis : run.fromMillis) <= pulse.timeMillis;
+    return wentBack || Math.abs(offMillis) <= slackMillis ? Sign.DOUBT : Sign.OLD;
+  }
+
+  /// Whether a position is as far from the last live one by its counter as by its clock.
+  private static boolean keepsCount(Pulse pulse, Fix fix, Rhythm rhythm) {
+    Fix live = fix.copy();
+    live.seq = pulse.seq;
+    live.timeMillis = pulse.timeMillis;
+    boolean later = fix.timeMillis > pulse.timeMillis;
+    Link link = rhythm.link(Run.of(later ? live : fix, true), Run.of(later ? fix : live, true));
+    return !fix.byTime
+        && link.isPlain()
+        && Math.abs(link.stepMillis() - (link.missing() + 1.0) * rhythm.intervalMillis())
+            <= Tick.BACKLOG_AGE_MILLIS;
+  }
+
+  /// Whether it is timed within an outage that is awaited or was given up, and its number allows
+  /// that.
+  private static boolean liesInGap(Device device, Pulse pulse, Run position, Rhythm rhythm) {
+    List<Run> judged = device.has(Device.LEDGER) ? device.ledger().judged : List.of();
+    for (int i = 1; i < judged.size(); i++) {
+      Run after = judged.get(i);
+      if (after.outage != 0
+          && position.fromMillis > judged.get(i - 1).toMillis
+          && position.fromMillis < after.fromMillis
+          && (rhythm.link(position, after).isPlain()
+              || !rhythm.link(judged.get(i - 1), after).isPlain())) {
+        return true;
+      }
+    }
+    return position.fromMillis >= device.timeMillis()
+        && pulse.timeMillis > device.timeMillis()
+        && device.has(Device.GAPS)
+        && (position.byTime || position.firstSeq <= pulse.seq);
+  }
+}
