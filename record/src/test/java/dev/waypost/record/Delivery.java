@@ -86,6 +86,19 @@ record Delivery(Position position, long millis) {
     return all;
   }
 
+  /// Half of them or more come in no order, a few a second, while the rest come live.
+  static List<Delivery> shuffledFromTheStart(List<Position> positions, Random random) {
+    List<Delivery> all = new ArrayList<>(timely(positions));
+    int count = random.nextInt(all.size() / 2, all.size());
+    Collections.shuffle(all.subList(0, count), random);
+    long millis = positions.get(count).timeMillis() + random.nextInt(-3_000, 3_000);
+    int paceMillis = random.nextInt(100, 200);
+    for (int i = 0; i < count; i++) {
+      all.set(i, new Delivery(all.get(i).position, millis += paceMillis));
+    }
+    return all;
+  }
+
   /// The same positions after one to four mishaps, none of which delays any by 24 hours.
   static List<Delivery> troubled(List<Position> positions, Random random) {
     List<Delivery> all = new ArrayList<>(timely(positions));

@@ -2,8 +2,12 @@ package dev.waypost.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.testing.KnownBug;
+import dev.waypost.model.Position;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +25,7 @@ class TroubledTripsTest {
   @Test
   void endWithTheVisitsThatTheyWouldHaveHadInTime() {
     Trial trial =
-        new Trial(folder, Delivery::troubled, _ -> {}).run(IntStream.range(FIRST, FIRST + TRIPS));
+        new Trial(folder, Delivery::troubled, _ -> {}).inEveryDetail().run(IntStream.range(FIRST, FIRST + TRIPS));
     assertThat(trial.wrong).isEmpty();
   }
 
@@ -69,10 +73,35 @@ class TroubledTripsTest {
   }
 
   @Test
-  @KnownBug("late-start-of-two-visits")
-  void alsoInTheTripWhoseFirstVisitsStartLate() {
+  void alsoIfAShuffledBacklogSeemsLiveAndItsSleepANewClock() {
     Trial trial = new Trial(folder, Delivery::troubled, _ -> {});
     assertThat(trial.run(IntStream.of(4_200_803)).wrong).isEmpty();
+  }
+
+  /// The engine judges every position of these, so none is late. It takes a sleep for a new clock
+  /// in 260 and 1937, misses an edit's silence in 813, and puts two counts in the wrong order in 1221.
+  @Test
+  void alsoIfTheEngineMisreadsABacklogThatItHasWaitedFor() {
+    Trial trial = new Trial(folder, Delivery::shuffledFromTheStart, _ -> {});
+    assertThat(trial.run(IntStream.of(260, 813, 1221, 1937)).wrong).isEmpty();
+  }
+
+  /// In time, our clock fires the customer's linger at 120 s. So the exit is not dated back to the
+  /// position in the margin, at 126 s.
+  @Test
+  void alsoIfASilentLingerFallsDueInABacklogJustBeforeTheExit() throws IOException {
+    List<Delivery> backlog = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      double lon = Town.lon(1000 - 112 * Math.max(0, i - 8));
+      long millis = Town.START_MILLIS + 14_000L * i;
+      var position = Position.of(Town.OPERATOR, "van", i + 1, millis, Town.lat(0), lon);
+      backlog.add(new Delivery(position, Town.START_MILLIS + 300_000));
+    }
+    var timely = Delivery.timely(backlog.stream().map(Delivery::position).toList());
+    for (List<Delivery> deliveries : List.of(timely, backlog)) {
+      var shard = new LoneShard(Town.zones(), Files.createTempDirectory(folder, "shard"));
+      assertThat(shard.deliver(deliveries).settle().visits()).map(Trial::times).contains("customer 0-140000");
+    }
   }
 
   @Test

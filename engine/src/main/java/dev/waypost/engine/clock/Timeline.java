@@ -360,6 +360,7 @@ public final class Timeline {
         step <= WILD_TIME_MILLIS && fix.timeMillis <= world.wallMillis + CLOCK_TOLERANCE_MILLIS;
     if (step > passedMillis && mayHavePassed) {
       DoubtfulSteps.note(device, fix, step - passedMillis);
+      world.late.addAfterSilence(device, fix); // A backlog can seem live by chance.
     }
     goOver(device, fix, device.timeMillis() + passedMillis);
     if (slept || (missing > 0 && !fix.byTime)) {
@@ -402,6 +403,9 @@ public final class Timeline {
 
   /// Goes over to the position's clock, which is `shiftMillis` ahead of the one so far.
   private void resetClock(Device device, Fix fix, long shiftMillis) {
+    if (!Times.isWild(shiftMillis, 0)) {
+      world.late.addIfOutOfTurn(device, fix);
+    }
     tracker.resetClock(device, shiftMillis, fix.timeMillis);
     takeViewBack(device, fix.timeMillis);
     device.set(Device.KEEPS_TIME, false);

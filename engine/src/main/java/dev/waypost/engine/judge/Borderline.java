@@ -280,6 +280,9 @@ public final class Borderline {
       noteCloseCall(device, node, false);
     }
     if (leavesWithLingerHeld(device, node, place)) {
+      if (revisions.lingerWhenSilent(tentatives.revision(node))) {
+        late.addAfterSilence(device, fix); // In time, our clock may have fired that linger.
+      }
       exit(device, node, decidedSeq, flags);
       return true;
     }

@@ -147,6 +147,7 @@ public final class Judge {
       }
       return;
     }
+    UnseenSilence.amidEdit(world, device, fix, edits, view);
     Edits.Plan plan =
         clear
             ? edits.planRevised(
@@ -162,7 +163,6 @@ public final class Judge {
     if (device.has(Device.TENTATIVE) && hasLeftBayByEdit(device, plan)) {
       bays.beginAfter(device, fix);
     }
-    UnseenSilence.amidEdit(world, device, fix);
     edits.reportEdits(device, plan, fix, decidedSeq, flags);
     transitions.at(fix, place.noiseMeters, decidedSeq, flags);
     if (!clear) {

@@ -58,6 +58,7 @@ public final class Tracker {
   public void offer(Device device, Fix fix) {
     if (fix.ownTime && !fix.trusted && !isUnusable(device, fix)) {
       world.late.doubtClock(device);
+      world.late.addIfOutOfTurn(device, fix);
     }
     if (device.has(Device.SUSPECTS)) {
       addToSuspects(device, fix);

@@ -92,6 +92,14 @@ public final class LatePositions {
     }
   }
 
+  /// For a position whose time seems wrong. If it came before one that was put ahead of it, the
+  /// order may be what is wrong.
+  public void addIfOutOfTurn(Device device, Fix fix) {
+    if (fix.arrivedAt < device.heardAt()) {
+      addAfterSilence(device, fix);
+    }
+  }
+
   /// For a device that is judged at another time than it gave.
   public void doubtClock(Device device) {
     long givenMillis =
