@@ -85,7 +85,7 @@ public final class Rerun {
     return alerts;
   }
 
-  public ShardEngine engine() {
+  public Engine engine() {
     return engine;
   }
 }

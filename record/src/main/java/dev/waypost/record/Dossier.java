@@ -47,6 +47,10 @@ record Dossier(
     @Nullable Mending mending,
     List<Mending> counted) {
   static final long NONE = Long.MAX_VALUE;
+
+  /// The `lateStamp` once the published visits have taken in only some of the late positions.
+  static final long IN_PART = 0;
+
   private static final int MOST_COUNTED = 256;
 
   /// From the least urgent. The order is part of the format.
@@ -243,7 +247,7 @@ record Dossier(
         Need.REVIEW,
         from,
         toMillis,
-        lateStamp,
+        IN_PART,
         List.of(),
         progress,
         others,

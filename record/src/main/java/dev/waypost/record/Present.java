@@ -32,6 +32,11 @@ record Present(
     return status == null ? null : status.place();
   }
 
+  /// A first guess at how far the device's clock is ahead of ours.
+  long leadMillis() {
+    return place() == null ? 0 : judgedMillis(status) - nowMillis();
+  }
+
   /// Whether the engine has yet to look at positions that are saved, or may yet log late alerts.
   boolean isBusy() {
     return status != null

@@ -15,7 +15,6 @@ import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,9 +55,6 @@ final class Review {
 
   /// Whether positions may have come since the present was taken.
   private final boolean isOvertaken;
-
-  /// By the times of the late positions that they were found with.
-  private final Map<Set<Long>, Map<String, List<Visit>>> uncorrectedRuns = new HashMap<>();
 
   /// The engine had to guess at a clock from the positions so far. So a stretch in which it doubted
   /// one is first judged as if it were sound, which fails if the whole track says otherwise.
@@ -112,7 +108,6 @@ final class Review {
     }
     long liveMillis = Present.judgedMillis(status);
     long lastMillis = Math.max(dossier.fromMillis(), toMillis);
-    long leadMillis = present.place() == null ? 0 : liveMillis - present.nowMillis();
     Window last = null;
     long reachBack = 0;
     boolean mayGoBack = true;
@@ -131,7 +126,7 @@ final class Review {
                   dossier.fromMillis() - back, toPresent ? Long.MAX_VALUE : lastMillis + reach);
       Window window;
       try {
-        window = Window.read(archive, period, leadMillis);
+        window = Window.read(archive, period, present.leadMillis());
       } catch (UnreviewableException tooLong) {
         Verdict best =
             last == null ? null : new Review(archive, present, last.asLongest(), true).verdict();
@@ -237,6 +232,7 @@ final class Review {
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
     var findings = new Findings(present, versions);
+    var joinery = new Joinery(archive, present, isPart(), this::uncorrected);
     long rightUntil = until;
     for (String zone : zones) {
       List<Visit> theirs = published.getOrDefault(zone, List.of());
@@ -252,7 +248,7 @@ final class Review {
         return null;
       }
       rightUntil = Math.min(rightUntil, splice.untilMillis());
-      findings.replace(splice.replaced(), splice.replacements(this::uncorrectedAt));
+      findings.replace(splice.replaced(), joinery.visitsOf(splice));
     }
     if (canGoBack && !mayStayCold && findings.movesAnyVisit()) {
       return null; // Few reviews get here, so these can afford to be surer of the filter's state.
@@ -322,21 +318,13 @@ final class Review {
         .collect(groupingBy(Visit::zone));
   }
 
-  /// See [Splice#replacements].
-  private @Nullable Visit uncorrectedAt(Visit published, long millis) throws UnreviewableException {
-    Set<Long> counted = dossier.countedIn(published);
-    Map<String, List<Visit>> uncorrected = uncorrectedRuns.get(counted);
-    if (uncorrected == null) {
-      SavedTrack earlier =
-          track.withoutOvertaken(
-              row -> dossier.cameLate(row) && !counted.contains(row.timeMillis()));
-      uncorrected =
-          earlier.rows().isEmpty()
-              ? Map.of()
-              : byZone(TimelyRun.of(earlier, archive, present, ending).visits());
-      uncorrectedRuns.put(counted, uncorrected);
-    }
-    return Splice.at(uncorrected.getOrDefault(published.zone(), List.of()), millis);
+  /// The visits without the positions that have just come late, but for those at `counted` times.
+  private Map<String, List<Visit>> uncorrected(Set<Long> counted) throws UnreviewableException {
+    SavedTrack earlier =
+        track.withoutOvertaken(row -> dossier.cameLate(row) && !counted.contains(row.timeMillis()));
+    return earlier.rows().isEmpty()
+        ? Map.of()
+        : byZone(TimelyRun.of(earlier, archive, present, ending).visits());
   }
 
   private Verdict conclude(Findings findings, int positionsSince, long until, long rightUntil)

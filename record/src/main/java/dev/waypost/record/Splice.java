@@ -14,11 +14,18 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
   /// No joint at the end: the truth goes on to the present.
   static final long PRESENT = Long.MAX_VALUE;
 
-  /// The stretch as it is judged without the positions that have just come. It tells how much of
-  /// what was published as unobserved lies outside the stretch.
-  @FunctionalInterface
-  interface Uncorrected {
-    @Nullable Visit at(Visit published, long millis) throws UnreviewableException;
+  /// A true visit, and those whose start and end it is to have. They are published ones where it
+  /// crosses a joint, and else itself.
+  ///
+  /// @param isShared whether one published visit crosses both joints, and is split between them
+  record Graft(Visit visit, Visit start, Visit end, boolean isShared) {
+    boolean beginsOutside() {
+      return start.enteredAtMillis() != visit.enteredAtMillis();
+    }
+
+    boolean endsOutside() {
+      return !end.equals(visit);
+    }
   }
 
   /// Moves each joint back until both agree there. The first is moved on instead if it would come
@@ -66,7 +73,7 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
     return null;
   }
 
-  /// The published visits that [#replacements] take the place of.
+  /// The published visits that [#grafts] take the place of.
   List<Visit> replaced() {
     return published.stream().filter(this::isBetweenJoints).toList();
   }
@@ -79,30 +86,17 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
 
   /// The true visits between the joints. One that crosses a joint takes what lies beyond it from
   /// the published visit there.
-  List<Visit> replacements(Uncorrected uncorrected) throws UnreviewableException {
+  List<Graft> grafts() {
     Visit head = at(published, afterMillis);
     Visit tail = at(published, untilMillis);
-    List<Visit> visits = new ArrayList<>();
+    List<Graft> grafts = new ArrayList<>();
     for (Visit visit : truth.stream().filter(this::isBetweenJoints).toList()) {
       Visit start = head != null && visit.enteredAtMillis() <= afterMillis ? head : visit;
       Visit end = tail != null && visit.endMillis() > untilMillis ? tail : visit;
-      long unobserved = visit.unobservedMillis();
-      boolean beganOutside = start.enteredAtMillis() != visit.enteredAtMillis();
-      if (beganOutside) {
-        unobserved += unobservedOutside(start, afterMillis, uncorrected);
-      }
-      if (!end.equals(visit) && !(beganOutside && end.equals(start))) {
-        unobserved += unobservedOutside(end, untilMillis, uncorrected);
-      }
-      visits.add(joined(start, end, unobserved));
+      grafts.add(
+          new Graft(visit, start, end, head != null && head.equals(tail) && !start.equals(end)));
     }
-    return visits;
-  }
-
-  private static long unobservedOutside(Visit published, long joint, Uncorrected uncorrected)
-      throws UnreviewableException {
-    Visit part = published.unobservedMillis() == 0 ? null : uncorrected.at(published, joint);
-    return part == null ? 0 : Math.max(0, published.unobservedMillis() - part.unobservedMillis());
+    return grafts;
   }
 
   static Visit joined(Visit start, Visit end, long unobservedMillis) {

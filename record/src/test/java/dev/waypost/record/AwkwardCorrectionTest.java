@@ -127,6 +127,37 @@ class AwkwardCorrectionTest {
         .containsExactly(1_010_000L);
   }
 
+  /// Two outages are never made up, and lie further off than a review reads.
+  @Test
+  void eachPartOfALongStayThatIsSplitHasItsOwnUnobservedTime() throws IOException {
+    zones.edit(START_MILLIS - 1000, List.of(DEPOT));
+    stayWithAnOutage(live, 1_000, 2_000, 70_000);
+    stay(backlog, IN, 70_100);
+    stay(backlog, OUT, 70_500);
+    stay(backlog, IN, 70_600);
+    stayWithAnOutage(live, 110_000, 110_300, 120_000);
+    send(live).settle();
+    send(backlog).settle();
+    assertThat(shard.visits()).map(Visit::unobservedMillis).containsExactly(1_010_000L, 310_000L);
+  }
+
+  @Test
+  void aStayKeepsItsUnobservedTimeThroughABacklogThatIsJudgedInParts() throws IOException {
+    zones.edit(START_MILLIS - 1000, List.of(DEPOT));
+    stayWithAnOutage(live, 1_000, 2_000, 70_000);
+    stayWithAnOutage(backlog, 500_000, 500_300, 2_600_000);
+    stay(live, IN, 2_601_000);
+    send(live).settle();
+    send(backlog).settle();
+    assertThat(shard.visits()).map(Visit::unobservedMillis).containsExactly(1_320_000L);
+  }
+
+  private void stayWithAnOutage(List<Position> into, int fromS, int toS, int untilS) {
+    stay(into, IN, fromS);
+    stay(new ArrayList<>(), IN, toS);
+    stay(into, IN, untilS);
+  }
+
   private void enterStackedZonesInAnOutage(int count) {
     zones.edit(
         START_MILLIS - 1000,

@@ -25,7 +25,9 @@ class TroubledTripsTest {
   @Test
   void endWithTheVisitsThatTheyWouldHaveHadInTime() {
     Trial trial =
-        new Trial(folder, Delivery::troubled, _ -> {}).inEveryDetail().run(IntStream.range(FIRST, FIRST + TRIPS));
+        new Trial(folder, Delivery::troubled, _ -> {})
+            .inEveryDetail()
+            .run(IntStream.range(FIRST, FIRST + TRIPS));
     assertThat(trial.wrong).isEmpty();
   }
 
@@ -79,7 +81,8 @@ class TroubledTripsTest {
   }
 
   /// The engine judges every position of these, so none is late. It takes a sleep for a new clock
-  /// in 260 and 1937, misses an edit's silence in 813, and puts two counts in the wrong order in 1221.
+  /// in 260 and 1937, misses an edit's silence in 813, and puts two counts in the wrong order in
+  /// 1221.
   @Test
   void alsoIfTheEngineMisreadsABacklogThatItHasWaitedFor() {
     Trial trial = new Trial(folder, Delivery::shuffledFromTheStart, _ -> {});
@@ -100,7 +103,9 @@ class TroubledTripsTest {
     var timely = Delivery.timely(backlog.stream().map(Delivery::position).toList());
     for (List<Delivery> deliveries : List.of(timely, backlog)) {
       var shard = new LoneShard(Town.zones(), Files.createTempDirectory(folder, "shard"));
-      assertThat(shard.deliver(deliveries).settle().visits()).map(Trial::times).contains("customer 0-140000");
+      assertThat(shard.deliver(deliveries).settle().visits())
+          .map(Trial::times)
+          .contains("customer 0-140000");
     }
   }
 
