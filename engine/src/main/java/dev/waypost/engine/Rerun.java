@@ -17,6 +17,8 @@ import dev.waypost.model.PositionWriter;
 /// versions of the caller's choosing. It throws if a device cannot be judged.
 public final class Rerun {
   private final ZoneCatalog catalog;
+  private final String operator;
+  private final String device;
   private final EditLog edits;
   private final boolean hasTrueClock;
   private final Engine engine;
@@ -28,6 +30,8 @@ public final class Rerun {
 
   /// @param hasTrueClock see [ShardEngine#replay]
   public Rerun(EditIndex index, String operator, String device, boolean hasTrueClock) {
+    this.operator = operator;
+    this.device = device;
     catalog = index.catalog();
     edits = index.of(operator, device);
     this.hasTrueClock = hasTrueClock;
@@ -85,7 +89,12 @@ public final class Rerun {
     return alerts;
   }
 
-  public Engine engine() {
+  /// All the time in which the device was not heard, up to its last believed position.
+  public long unobservedMillis() {
+    return engine.queries().unobservedMillis(operator, device);
+  }
+
+  public ShardEngine engine() {
     return engine;
   }
 }

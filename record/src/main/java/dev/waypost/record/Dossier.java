@@ -26,12 +26,11 @@ import org.jspecify.annotations.Nullable;
 /// @param stamp the entry that last changed it. A [Verdict] holds only for the stamp that it saw
 /// @param fromMillis by the device's clock, from when its visits may be wrong
 /// @param toMillis the time of the last position that came late
-/// @param lateStamp the first entry with late positions since the last review, or [#NONE]
 /// @param stragglers the places of the late positions, if they are few and nothing else is amiss
 /// @param progress how far the engine had judged the device at that review
 /// @param mending what a straggler has changed, if the engine has mended it and nothing else is
 ///   amiss
-/// @param counted the stragglers since `lateStamp` whose gaps the engine has taken off its open
+/// @param counted the stragglers since `latecomers` whose gaps the engine has taken off its open
 ///   stays
 record Dossier(
     String operator,
@@ -40,17 +39,13 @@ record Dossier(
     Need need,
     long fromMillis,
     long toMillis,
-    long lateStamp,
+    Latecomers latecomers,
     List<Spot> stragglers,
     long progress,
     List<OpenStay> stays,
     @Nullable Mending mending,
     List<Mending> counted) {
   static final long NONE = Long.MAX_VALUE;
-
-  /// The `lateStamp` once the published visits have taken in only some of the late positions.
-  static final long IN_PART = 0;
-
   private static final int MOST_COUNTED = 256;
 
   /// From the least urgent. The order is part of the format.
@@ -71,7 +66,7 @@ record Dossier(
 
   static Dossier empty(String operator, String device) {
     return new Dossier(
-        operator, device, 0, Need.NOTHING, 0, 0, NONE, List.of(), NONE, List.of(), null, List.of());
+        operator, device, 0, Need.NOTHING, 0, 0, Latecomers.NONE, List.of(), NONE, List.of(), null, List.of());
   }
 
   int slot() {
@@ -96,7 +91,7 @@ record Dossier(
         Need.REVIEW,
         late.fromMillis(),
         late.toMillis(),
-        Math.min(lateStamp, entry),
+        latecomers.and(entry, late.fromMillis(), late.toMillis()),
         spots,
         progress);
   }
@@ -116,7 +111,7 @@ record Dossier(
   private Dossier mendedAtOnce(long entry, Mending mended) {
     long millis = mended.timeMillis();
     Dossier next = mended.changesVisits() ? lateAt(entry, millis) : alerted(entry, millis);
-    if (next.lateStamp == NONE) {
+    if (next.latecomers.equals(Latecomers.NONE)) {
       return next;
     }
     List<Mending> known = new ArrayList<>(counted);
@@ -141,7 +136,7 @@ record Dossier(
   /// After an entry has shown that late positions change a visit at `millis`.
   Dossier lateAt(long entry, long millis) {
     return widened(
-        entry, Need.REVIEW, millis, millis, Math.min(lateStamp, entry), List.of(), progress);
+        entry, Need.REVIEW, millis, millis, latecomers.and(entry, millis, millis), List.of(), progress);
   }
 
   /// After an entry has presumed an alert at `millis` from the silence after position `seq`.
@@ -152,27 +147,27 @@ record Dossier(
             Need.NEXT_POSITION,
             millis,
             millis,
-            lateStamp,
+            latecomers,
             List.of(),
             Present.progress(seq, true))
-        : widened(entry, Need.REVIEW, millis, millis, lateStamp, List.of(), progress);
+        : widened(entry, Need.REVIEW, millis, millis, latecomers, List.of(), progress);
   }
 
   /// After an entry has logged any other alert at `millis`.
   Dossier alerted(long entry, long millis) {
     return need == Need.NOTHING
         ? this
-        : widened(entry, Need.REVIEW, millis, toMillis, lateStamp, stragglers, progress)
+        : widened(entry, Need.REVIEW, millis, toMillis, latecomers, stragglers, progress)
             .with(entry, stays, mending, counted);
   }
 
   /// With a stretch that also holds this one.
   Dossier spanning(long from, long to) {
-    return widened(stamp, need, from, to, lateStamp, List.of(), progress);
+    return widened(stamp, need, from, to, latecomers, List.of(), progress);
   }
 
   private Dossier widened(
-      long entry, Need now, long from, long to, long late, List<Spot> spots, long seq) {
+      long entry, Need now, long from, long to, Latecomers late, List<Spot> spots, long seq) {
     boolean fresh = need == Need.NOTHING;
     return new Dossier(
         operator,
@@ -223,7 +218,7 @@ record Dossier(
         need,
         fromMillis,
         toMillis,
-        lateStamp,
+        latecomers,
         stragglers,
         progress,
         others,
@@ -232,9 +227,9 @@ record Dossier(
   }
 
   /// After a review, which has found the visits before `from` to be right.
-  Dossier reviewed(Need left, long from, long seq, List<OpenStay> others) {
+  Dossier reviewed(Need left, long from, Latecomers late, long seq, List<OpenStay> others) {
     return new Dossier(
-        operator, device, stamp, left, from, toMillis, NONE, List.of(), seq, others, null,
+        operator, device, stamp, left, from, toMillis, late, List.of(), seq, others, null,
         List.of());
   }
 
@@ -247,7 +242,7 @@ record Dossier(
         Need.REVIEW,
         from,
         toMillis,
-        IN_PART,
+        Latecomers.IN_PART,
         List.of(),
         progress,
         others,
@@ -257,19 +252,19 @@ record Dossier(
 
   /// With nothing left to review.
   Dossier done() {
-    return reviewed(Need.NOTHING, fromMillis, progress, stays);
+    return reviewed(Need.NOTHING, fromMillis, Latecomers.NONE, progress, stays);
   }
 
   /// Whether it has gained none since it was as `earlier` is.
   boolean hasLatePositionsOf(Dossier earlier) {
-    return lateStamp == earlier.lateStamp
+    return latecomers.stamp() == earlier.latecomers.stamp()
         && toMillis == earlier.toMillis
         && stragglers.equals(earlier.stragglers);
   }
 
   /// Whether a row is among those that have come late since the last review.
   boolean cameLate(SavedRow row) {
-    return row.arrivalMillis() / 1000 >= lateStamp / 1_000_000 && row.timeMillis() <= toMillis;
+    return latecomers.mayHave(row) && row.timeMillis() <= toMillis;
   }
 
   /// The times of those of them that a published visit has as observed all the same.
@@ -321,7 +316,8 @@ record Dossier(
 
   byte[] toBytes() {
     var out = new ByteWriter(64).text(operator).text(device).varint(stamp).u8(need.ordinal());
-    out.signed(fromMillis).signed(toMillis).varint(lateStamp).varint(stragglers.size());
+    latecomers.writeTo(out.signed(fromMillis).signed(toMillis));
+    out.varint(stragglers.size());
     stragglers.forEach(spot -> out.i32(spot.latE7()).i32(spot.lonE7()));
     out.signed(progress).varint(stays.size());
     stays.forEach(stay -> stay.writeTo(out));
@@ -345,7 +341,7 @@ record Dossier(
         NEEDS.get(in.u8()),
         in.signed(),
         in.signed(),
-        in.varint(),
+        Latecomers.readFrom(in),
         Stream.generate(() -> new Spot(in.i32(), in.i32())).limit(in.count()).toList(),
         in.signed(),
         Stream.generate(() -> OpenStay.readFrom(device, in)).limit(in.count()).toList(),

@@ -1,5 +1,7 @@
 package dev.waypost.record;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.waypost.record.Splice.Graft;
 import dev.waypost.store.Visit;
 import java.io.IOException;
@@ -12,27 +14,30 @@ import java.util.Set;
 /// Gives the visits of a review's [Splice]s their unobserved time from beyond its window.
 ///
 /// As a rule that is what was published, less what the window had without the late positions. But
-/// that tells nothing of which side it lies on, and fails if the late positions are judged in
-/// parts. It is then counted from the track.
+/// that tells nothing of which side it lies on, and it must be known just which positions
+/// the published visit lacks. Where that fails, it is counted from the track.
 final class Joinery {
-  /// The window's visits by zone, with only those of the late positions that have these times.
+  /// A run of the window with only those of the late positions that have these times.
   @FunctionalInterface
   interface Uncorrected {
-    Map<String, List<Visit>> with(Set<Long> counted) throws UnreviewableException;
+    TimelyRun with(Set<Long> counted) throws UnreviewableException;
   }
 
-  private final Dossier dossier;
-  private final UnobservedTime unobserved;
-  private final boolean isInParts;
-  private final Uncorrected uncorrected;
-  private final Map<Set<Long>, Map<String, List<Visit>>> uncorrectedRuns = new HashMap<>();
+  private record Earlier(TimelyRun run, Map<String, List<Visit>> byZone) {}
 
-  /// @param isPart whether the late positions go on beyond the window
-  Joinery(Archive archive, Present present, boolean isPart, Uncorrected uncorrected) {
+  private final Dossier dossier;
+  private final TimelyRun truth;
+  private final UnobservedTime unobserved;
+  private final boolean maySubtract;
+  private final Uncorrected uncorrected;
+  private final Map<Set<Long>, Earlier> uncorrectedRuns = new HashMap<>();
+
+  Joinery(Archive archive, Present present, TimelyRun truth, boolean maySubtract, Uncorrected uncorrected) {
+    this.truth = truth;
     this.uncorrected = uncorrected;
     dossier = present.dossier();
     unobserved = new UnobservedTime(archive, present);
-    isInParts = isPart || dossier.lateStamp() == Dossier.IN_PART;
+    this.maySubtract = maySubtract;
   }
 
   /// Those that take the place of [Splice#replaced].
@@ -46,18 +51,21 @@ final class Joinery {
   }
 
   private long outside(Graft graft, Splice splice) throws IOException, UnreviewableException {
-    if (isInParts) {
+    if (!maySubtract) {
       return countBefore(graft.visit(), graft.start()) + countAfter(graft.visit(), graft.end());
     }
     long ofStart = graft.beginsOutside() ? left(graft.start(), splice.afterMillis()) : 0;
     if (graft.isShared()) {
       Visit last = Splice.at(splice.truth(), splice.untilMillis());
-      long later = ofStart == 0 || last == null ? 0 : countAfter(last, graft.start());
+      long later = ofStart == 0 || last == null ? 0 : countAfter(last, graft.start()) - truth.awaitedIn(last);
       return Math.max(0, ofStart - later) + countAfter(graft.visit(), graft.end());
     }
+    if (!graft.beginsOutside() && !graft.endsOutside()) {
+      return 0;
+    }
     boolean isCounted = graft.beginsOutside() && graft.end().equals(graft.start());
-    return ofStart
-        + (graft.endsOutside() && !isCounted ? left(graft.end(), splice.untilMillis()) : 0);
+    long ofEnd = graft.endsOutside() && !isCounted ? left(graft.end(), splice.untilMillis()) : 0;
+    return ofStart + ofEnd + truth.awaitedIn(graft.visit());
   }
 
   /// What a published visit has on both sides of the window together.
@@ -66,13 +74,18 @@ final class Joinery {
       return 0;
     }
     Set<Long> counted = dossier.countedIn(published);
-    Map<String, List<Visit>> visits = uncorrectedRuns.get(counted);
-    if (visits == null) {
-      visits = uncorrected.with(counted);
-      uncorrectedRuns.put(counted, visits);
+    Earlier earlier = uncorrectedRuns.get(counted);
+    if (earlier == null) {
+      TimelyRun run = uncorrected.with(counted);
+      earlier = new Earlier(run, run.visits().stream().collect(groupingBy(Visit::zone)));
+      uncorrectedRuns.put(counted, earlier);
     }
-    Visit part = Splice.at(visits.getOrDefault(published.zone(), List.of()), jointMillis);
-    return part == null ? 0 : Math.max(0, published.unobservedMillis() - part.unobservedMillis());
+    Visit part = Splice.at(earlier.byZone.getOrDefault(published.zone(), List.of()), jointMillis);
+    if (part == null) {
+      return 0;
+    }
+    long inside = part.unobservedMillis() + earlier.run.awaitedIn(part);
+    return Math.max(0, published.unobservedMillis() - inside);
   }
 
   private long countBefore(Visit visit, Visit published) throws IOException, UnreviewableException {

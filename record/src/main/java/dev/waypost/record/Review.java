@@ -56,6 +56,9 @@ final class Review {
   /// Whether positions may have come since the present was taken.
   private final boolean isOvertaken;
 
+  /// Whether some late positions lie beyond all that the engine has judged, and so must wait.
+  private final boolean leavesSomeOut;
+
   /// The engine had to guess at a clock from the positions so far. So a stretch in which it doubted
   /// one is first judged as if it were sound, which fails if the whole track says otherwise.
   ///
@@ -182,6 +185,10 @@ final class Review {
         window.isToPresent()
             && (present.isEnd() || (Present.isDecided(present.status()) && !isOvertaken));
     track = isAllJudged ? saved : saved.only(row -> row.timeMillis() <= liveMillis);
+    leavesSomeOut =
+        !isAllJudged
+            && saved.withoutOvertaken(row -> row.timeMillis() > liveMillis && dossier.cameLate(row)).rows().size()
+                < saved.rows().size();
     ending = !isAllJudged ? Ending.CUT : present.isEnd() ? Ending.END_OF_FILE : Ending.SILENCE;
   }
 
@@ -232,7 +239,7 @@ final class Review {
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
     var findings = new Findings(present, versions);
-    var joinery = new Joinery(archive, present, isPart(), this::uncorrected);
+    var joinery = new Joinery(archive, present, run, knowsWhatIsPublished(), this::uncorrected);
     long rightUntil = until;
     for (String zone : zones) {
       List<Visit> theirs = published.getOrDefault(zone, List.of());
@@ -318,13 +325,22 @@ final class Review {
         .collect(groupingBy(Visit::zone));
   }
 
-  /// The visits without the positions that have just come late, but for those at `counted` times.
-  private Map<String, List<Visit>> uncorrected(Set<Long> counted) throws UnreviewableException {
+  /// Whether it is clear which of the window's positions the published visits lack. Of several gaps
+  /// that were filled, some may have been filled in time.
+  private boolean knowsWhatIsPublished() {
+    Latecomers late = dossier.latecomers();
+    return !isPart()
+        && !late.equals(Latecomers.IN_PART)
+        && (!late.isVague() || track.gapsIn(track.withoutOvertaken(dossier::cameLate)) <= 1);
+  }
+
+  /// The run without the positions that have just come late, but for those at `counted` times.
+  private TimelyRun uncorrected(Set<Long> counted) throws UnreviewableException {
     SavedTrack earlier =
         track.withoutOvertaken(row -> dossier.cameLate(row) && !counted.contains(row.timeMillis()));
     return earlier.rows().isEmpty()
-        ? Map.of()
-        : byZone(TimelyRun.of(earlier, archive, present, ending).visits());
+        ? new TimelyRun(List.of(), null, Long.MIN_VALUE, 0)
+        : TimelyRun.of(earlier, archive, present, ending);
   }
 
   private Verdict conclude(Findings findings, int positionsSince, long until, long rightUntil)
@@ -355,6 +371,7 @@ final class Review {
         dossier.reviewed(
             need,
             Math.clamp(rightUntil, Math.min(dossier.fromMillis(), lastMillis), lastMillis),
+            leavesSomeOut ? Latecomers.IN_PART : Latecomers.NONE,
             isOvertaken ? Dossier.NONE : Present.progressOf(status),
             findings.stays()),
         findings.corrections());

@@ -1,13 +1,17 @@
 package dev.waypost.record;
 
 import static dev.waypost.model.Position.ABSENT;
+import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /// One device's saved positions, each once and in the order in which they were taken. Its own times
 /// give that order, so whatever shows them to be unsound ends the part that can be used.
@@ -108,6 +112,13 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
       }
     }
     return new SavedTrack(kept, events, soundFromMillis);
+  }
+
+  /// In how many places a track that has only some of these rows lacks any.
+  long gapsIn(SavedTrack thinner) {
+    Set<Integer> kept = thinner.rows.stream().map(SavedRow::number).collect(toSet());
+    IntPredicate isLacking = i -> i >= 0 && !kept.contains(rows.get(i).number());
+    return IntStream.range(0, rows.size()).filter(i -> isLacking.test(i) && !isLacking.test(i - 1)).count();
   }
 
   /// How many positions were taken before a time.

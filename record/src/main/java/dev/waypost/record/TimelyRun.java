@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 ///   first position
 /// @param status the device at the end, unless it was retired
 /// @param lastDoubtMillis the time of the last position that the engine did not take as it came
-record TimelyRun(List<Visit> visits, @Nullable DeviceStatus status, long lastDoubtMillis) {
+/// @param awaitedMillis the gaps at the track's end that the engine had yet to give up
+record TimelyRun(List<Visit> visits, @Nullable DeviceStatus status, long lastDoubtMillis, long awaitedMillis) {
   private static final int MOST_ALERTS = 150_000;
 
   /// What became of a track after its last position.
@@ -103,7 +104,15 @@ record TimelyRun(List<Visit> visits, @Nullable DeviceStatus status, long lastDou
     Dossier dossier = present.dossier();
     DeviceStatus status =
         run.engine().queries().device(dossier.operator(), dossier.device()).orElse(null);
-    return new TimelyRun(visitsOf(run, status), status, doubtMillis);
+    List<Visit> visits = visitsOf(run, status);
+    long givenUpMillis = run.unobservedMillis();
+    run.engine().finish(run.alerts());
+    return new TimelyRun(visits, status, doubtMillis, run.unobservedMillis() - givenUpMillis);
+  }
+
+  /// The unobserved time that one of its visits lacks, and that the live engine has counted.
+  long awaitedIn(Visit visit) {
+    return visit.exitedAtMillis() == null ? awaitedMillis : 0;
   }
 
   /// How far the device's clock was ahead of ours when it was heard soonest, up to any leap. A

@@ -60,7 +60,7 @@ final class Triage {
             DeviceKey.of(dossier.operator(), dossier.device()),
             fromMillis,
             dossier.toMillis() + besideMillis,
-            dossier.lateStamp() - 1000 * agoMillis);
+            dossier.latecomers().stamp() - 1000 * agoMillis);
     long now = status.episodes().stream().mapToLong(open -> RecentAlerts.hash(open.zone())).sum();
     return gained.isPresent()
         && dossier.stragglers().stream()

@@ -58,7 +58,7 @@ final class UnobservedTime {
       }
     }
     run.engine().finish(run.alerts());
-    return run.engine().queries().unobservedMillis(operator, device);
+    return run.unobservedMillis();
   }
 
   private void follow(Selection period, Rerun run) throws IOException, UnreviewableException {

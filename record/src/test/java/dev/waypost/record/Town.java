@@ -39,6 +39,9 @@ final class Town {
     {-400, 700}
   };
 
+  private static final int[] INTERVALS_S = {2, 5, 5, 5, 10, 15, 30, 60};
+  private static final int[] LONG_INTERVALS_S = {20, 20, 20, 30, 30, 30, 30, 30};
+
   private Town() {}
 
   static CatalogWriter zones() {
@@ -86,16 +89,30 @@ final class Town {
   /// One to three hours of driving and stopping, by a tracker that may be noisy, glitch, sleep,
   /// reboot or have no counter. Its times are sound.
   static List<Position> trip(String device, RandomGenerator random) {
+    return drive(device, random, false);
+  }
+
+  /// Two or three days with long stops and a dozen gaps, so that stays outlast a review's window.
+  static List<Position> longTrip(String device, RandomGenerator random) {
+    List<Position> positions = drive(device, random, true);
+    for (int gaps = 0; gaps < 12; gaps++) {
+      int from = random.nextInt(50, positions.size() - 100);
+      positions.subList(from, from + random.nextInt(1, 40)).clear();
+    }
+    return positions;
+  }
+
+  private static List<Position> drive(String device, RandomGenerator random, boolean isLong) {
     String operator = random.nextInt(8) == 0 ? STRICT : OPERATOR;
-    int intervalS = new int[] {2, 5, 5, 5, 10, 15, 30, 60}[random.nextInt(8)];
+    int intervalS = (isLong ? LONG_INTERVALS_S : INTERVALS_S)[random.nextInt(8)];
     double sigma = new double[] {0, 0.5, 1.5, 3, 3, 6}[random.nextInt(6)];
     double accuracy = random.nextBoolean() ? Math.max(3, 2 * sigma) : 0;
     boolean counts = random.nextInt(5) > 0;
-    boolean sleeps = random.nextInt(6) == 0;
-    boolean reboots = random.nextInt(8) == 0;
+    boolean sleeps = !isLong && random.nextInt(6) == 0;
+    boolean reboots = !isLong && random.nextInt(8) == 0;
     double memory = Math.exp(-intervalS / 60.0);
     long seq = random.nextBoolean() ? 1 : random.nextInt(2, 50_000);
-    long endS = random.nextInt(3_600, 10_800);
+    long endS = isLong ? random.nextInt(200_000, 260_000) : random.nextInt(3_600, 10_800);
     long phaseMillis = random.nextInt(intervalS * 1000);
     double[] at = STOPS[random.nextInt(STOPS.length)].clone();
     double[] goal = at.clone();
@@ -111,7 +128,7 @@ final class Town {
         at[0] = share == 1 ? goal[0] : at[0] + share * (goal[0] - at[0]);
         at[1] = share == 1 ? goal[1] : at[1] + share * (goal[1] - at[1]);
         stoppedS = s;
-        leavesS = s + (random.nextInt(3) == 0 ? 0 : random.nextInt(900));
+        leavesS = s + (random.nextInt(3) == 0 ? 0 : random.nextInt(isLong ? 150_000 : 900));
       } else if (s >= leavesS) {
         goal = STOPS[random.nextInt(STOPS.length)].clone();
         speed = random.nextDouble(5, 18);

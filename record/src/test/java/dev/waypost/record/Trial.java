@@ -36,6 +36,7 @@ final class Trial {
   private final Path folder;
   private final BiFunction<List<Position>, Random, List<Delivery>> trouble;
   private final Consumer<LoneShard> setUp;
+  private BiFunction<String, Random, List<Position>> maker = Town::trip;
   private boolean isLate = true;
   private Function<Visit, String> compared = Trial::times;
 
@@ -51,6 +52,11 @@ final class Trial {
   /// For a trouble that delays nothing. The same deliveries with no reviews give the right visits.
   Trial withNothingLate() {
     isLate = false;
+    return this;
+  }
+
+  Trial ofLongTrips() {
+    maker = Town::longTrip;
     return this;
   }
 
@@ -80,7 +86,7 @@ final class Trial {
     List<Delivery> troubled = new ArrayList<>();
     for (int trip : trips) {
       var random = new Random(new SplittableRandom(trip).nextLong());
-      List<Position> positions = Town.trip("truck-" + trip, random);
+      List<Position> positions = maker.apply("truck-" + trip, random);
       timely.addAll(Delivery.timely(positions));
       troubled.addAll(trouble.apply(positions, random));
     }

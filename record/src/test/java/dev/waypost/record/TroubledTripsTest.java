@@ -109,6 +109,14 @@ class TroubledTripsTest {
     }
   }
 
+  /// In 92 a backlog comes just after its wait, in 44 a review comes before the engine has reached
+  /// it, in 223 reviews come amid it, and in 335 some of it is only overtaken.
+  @Test
+  void longStaysEndWithTheirUnobservedTimeToo() {
+    Trial trial = new Trial(folder, Delivery::troubled, _ -> {}).ofLongTrips().inEveryDetail();
+    assertThat(trial.run(IntStream.of(44, 92, 223, 335)).wrong).isEmpty();
+  }
+
   @Test
   void alsoIfStragglersMoveTheirVisits() {
     Trial trial = new Trial(folder, Delivery::stragglingOnTheMove, _ -> {});

@@ -154,9 +154,8 @@ public final class Queries implements Questions {
     return world.operators.select(null).stream().map(each -> each.name).toList();
   }
 
-  /// All the time in which a device has not been heard, in a zone or not.
   public long unobservedMillis(String operator, String name) {
-    return find(operator, name) ? 100L * device.unobservedDs() : 0;
+    return find(operator, name) ? 100L * device.believedUnobservedDs() : 0;
   }
 
   private boolean find(String operator, String name) {

@@ -1,0 +1,52 @@
+package dev.waypost.record;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/// Tells the positions that have come late since a device's last review from those that were
+/// overtaken meanwhile, and yet judged in their place.
+///
+/// @param stamp the first entry that brought any
+/// @param spans the times of each entry's, or none if the entries are too many
+record Latecomers(long stamp, List<Span> spans) {
+  static final Latecomers NONE = new Latecomers(Dossier.NONE, List.of());
+
+  /// For when the published visits have taken in only some of them.
+  static final Latecomers IN_PART = new Latecomers(0, List.of());
+
+  private static final int MOST_SPANS = 32;
+
+  record Span(long fromMillis, long toMillis) {}
+
+  Latecomers and(long entry, long fromMillis, long toMillis) {
+    return new Latecomers(
+        Math.min(stamp, entry),
+        isVague() || spans.size() == MOST_SPANS
+            ? List.of()
+            : Stream.concat(spans.stream(), Stream.of(new Span(fromMillis, toMillis))).toList());
+  }
+
+  boolean isVague() {
+    return stamp != Dossier.NONE && spans.isEmpty();
+  }
+
+  boolean mayHave(SavedRow row) {
+    long millis = row.timeMillis();
+    return row.arrivalMillis() >= stamp / 1000
+        && (isVague()
+            || spans.stream().anyMatch(span -> span.fromMillis <= millis && millis <= span.toMillis));
+  }
+
+  void writeTo(ByteWriter out) {
+    out.varint(stamp).varint(spans.size());
+    spans.forEach(span -> out.signed(span.fromMillis).signed(span.toMillis));
+  }
+
+  static Latecomers readFrom(ByteReader in) {
+    return new Latecomers(
+        in.varint(),
+        Stream.generate(() -> new Span(in.signed(), in.signed())).limit(in.count()).toList());
+  }
+}
