@@ -11,3 +11,6 @@ The trials' trips were shorter than a review's window, so none had tested that s
 | 335 | Positions that were overtaken, but came within their wait, were taken for late | The dossier keeps the times of up to 32 entries' late positions. With more, and several gaps, the review counts from the track |
 
 `TroubledTripsTest.longStaysEndWithTheirUnobservedTimeToo` has one of each.
+
+One more long trip, 424, had a visit that began four hours early. Its truck reported every 30 s and stood 11 m outside the depot. Four hours held under 512 positions, and the cold run let it in.
+A review that would move a visit now goes back until it is warm.

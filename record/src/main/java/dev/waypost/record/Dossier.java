@@ -66,7 +66,18 @@ record Dossier(
 
   static Dossier empty(String operator, String device) {
     return new Dossier(
-        operator, device, 0, Need.NOTHING, 0, 0, Latecomers.NONE, List.of(), NONE, List.of(), null, List.of());
+        operator,
+        device,
+        0,
+        Need.NOTHING,
+        0,
+        0,
+        Latecomers.NONE,
+        List.of(),
+        NONE,
+        List.of(),
+        null,
+        List.of());
   }
 
   int slot() {
@@ -136,7 +147,13 @@ record Dossier(
   /// After an entry has shown that late positions change a visit at `millis`.
   Dossier lateAt(long entry, long millis) {
     return widened(
-        entry, Need.REVIEW, millis, millis, latecomers.and(entry, millis, millis), List.of(), progress);
+        entry,
+        Need.REVIEW,
+        millis,
+        millis,
+        latecomers.and(entry, millis, millis),
+        List.of(),
+        progress);
   }
 
   /// After an entry has presumed an alert at `millis` from the silence after position `seq`.

@@ -14,8 +14,8 @@ import java.util.Set;
 /// Gives the visits of a review's [Splice]s their unobserved time from beyond its window.
 ///
 /// As a rule that is what was published, less what the window had without the late positions. But
-/// that tells nothing of which side it lies on, and it must be known just which positions
-/// the published visit lacks. Where that fails, it is counted from the track.
+/// that tells nothing of which side it lies on, and it must be known just which positions the
+/// published visit lacks. Where that fails, it is counted from the track.
 final class Joinery {
   /// A run of the window with only those of the late positions that have these times.
   @FunctionalInterface
@@ -32,7 +32,12 @@ final class Joinery {
   private final Uncorrected uncorrected;
   private final Map<Set<Long>, Earlier> uncorrectedRuns = new HashMap<>();
 
-  Joinery(Archive archive, Present present, TimelyRun truth, boolean maySubtract, Uncorrected uncorrected) {
+  Joinery(
+      Archive archive,
+      Present present,
+      TimelyRun truth,
+      boolean maySubtract,
+      Uncorrected uncorrected) {
     this.truth = truth;
     this.uncorrected = uncorrected;
     dossier = present.dossier();
@@ -57,7 +62,10 @@ final class Joinery {
     long ofStart = graft.beginsOutside() ? left(graft.start(), splice.afterMillis()) : 0;
     if (graft.isShared()) {
       Visit last = Splice.at(splice.truth(), splice.untilMillis());
-      long later = ofStart == 0 || last == null ? 0 : countAfter(last, graft.start()) - truth.awaitedIn(last);
+      long later =
+          ofStart == 0 || last == null
+              ? 0
+              : countAfter(last, graft.start()) - truth.awaitedIn(last);
       return Math.max(0, ofStart - later) + countAfter(graft.visit(), graft.end());
     }
     if (!graft.beginsOutside() && !graft.endsOutside()) {

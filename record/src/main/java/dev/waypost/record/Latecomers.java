@@ -36,7 +36,8 @@ record Latecomers(long stamp, List<Span> spans) {
     long millis = row.timeMillis();
     return row.arrivalMillis() >= stamp / 1000
         && (isVague()
-            || spans.stream().anyMatch(span -> span.fromMillis <= millis && millis <= span.toMillis));
+            || spans.stream()
+                .anyMatch(span -> span.fromMillis <= millis && millis <= span.toMillis));
   }
 
   void writeTo(ByteWriter out) {

@@ -40,7 +40,8 @@ final class MendedVisits {
         Selection.of(dossier.operator())
             .withDevice(dossier.device())
             .between(fromMillis - 1, Long.MAX_VALUE);
-    long fromStamp = Math.max(0, dossier.latecomers().stamp() - 1000 * 2 * Limits.OUTAGE_WAIT_MILLIS);
+    long fromStamp =
+        Math.max(0, dossier.latecomers().stamp() - 1000 * 2 * Limits.OUTAGE_WAIT_MILLIS);
     List<Correction> versions =
         archive.visits().newestVersions(period, fromStamp, present.stamp(), Review.MOST_VISITS);
     List<Visit> published = Review.published(archive, present, period, versions);

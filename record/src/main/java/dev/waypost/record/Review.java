@@ -187,7 +187,10 @@ final class Review {
     track = isAllJudged ? saved : saved.only(row -> row.timeMillis() <= liveMillis);
     leavesSomeOut =
         !isAllJudged
-            && saved.withoutOvertaken(row -> row.timeMillis() > liveMillis && dossier.cameLate(row)).rows().size()
+            && saved
+                    .withoutOvertaken(row -> row.timeMillis() > liveMillis && dossier.cameLate(row))
+                    .rows()
+                    .size()
                 < saved.rows().size();
     ending = !isAllJudged ? Ending.CUT : present.isEnd() ? Ending.END_OF_FILE : Ending.SILENCE;
   }
@@ -257,7 +260,7 @@ final class Review {
       rightUntil = Math.min(rightUntil, splice.untilMillis());
       findings.replace(splice.replaced(), joinery.visitsOf(splice));
     }
-    if (canGoBack && !mayStayCold && findings.movesAnyVisit()) {
+    if (canGoBack && (!mayStayCold || !isWarm) && findings.movesAnyVisit()) {
       return null; // Few reviews get here, so these can afford to be surer of the filter's state.
     }
     return conclude(findings, since, until, rightUntil);

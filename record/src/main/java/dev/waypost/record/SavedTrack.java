@@ -118,7 +118,9 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
   long gapsIn(SavedTrack thinner) {
     Set<Integer> kept = thinner.rows.stream().map(SavedRow::number).collect(toSet());
     IntPredicate isLacking = i -> i >= 0 && !kept.contains(rows.get(i).number());
-    return IntStream.range(0, rows.size()).filter(i -> isLacking.test(i) && !isLacking.test(i - 1)).count();
+    return IntStream.range(0, rows.size())
+        .filter(i -> isLacking.test(i) && !isLacking.test(i - 1))
+        .count();
   }
 
   /// How many positions were taken before a time.

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /// @param status the device at the end, unless it was retired
 /// @param lastDoubtMillis the time of the last position that the engine did not take as it came
 /// @param awaitedMillis the gaps at the track's end that the engine had yet to give up
-record TimelyRun(List<Visit> visits, @Nullable DeviceStatus status, long lastDoubtMillis, long awaitedMillis) {
+record TimelyRun(
+    List<Visit> visits, @Nullable DeviceStatus status, long lastDoubtMillis, long awaitedMillis) {
   private static final int MOST_ALERTS = 150_000;
 
   /// What became of a track after its last position.

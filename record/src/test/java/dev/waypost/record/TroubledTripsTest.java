@@ -118,6 +118,12 @@ class TroubledTripsTest {
   }
 
   @Test
+  void aTruckThatSeldomReportsIsNotMovedInsideByAColdRun() {
+    Trial trial = new Trial(folder, Delivery::troubled, _ -> {}).ofLongTrips();
+    assertThat(trial.run(IntStream.of(424)).wrong).isEmpty();
+  }
+
+  @Test
   void alsoIfStragglersMoveTheirVisits() {
     Trial trial = new Trial(folder, Delivery::stragglingOnTheMove, _ -> {});
     assertThat(trial.inEveryDetail().run(IntStream.range(FIRST, FIRST + TRIPS)).wrong).isEmpty();
