@@ -49,8 +49,8 @@ We also meant to call a row a copy if the archive has it twice. But our own fail
 
 ## What is left
 
-- Once retention has dropped the track, or `replay` has forgotten it, nothing is left to compare with, and pace decides as before.
+- Once retention has dropped the track, nothing is left to compare with, and pace decides as before.
 - A receiver that repeats every place exactly, at the same times by a new clock, is a replay by definition.
 - Rows that another gateway cut to six or five decimals count as copies. For any others within noise of the old track, such as a parked truck's by a new clock, pace decides. If those come in batches, they may not be heard until it moves.
-- Only the first 4,096 positions of a run are compared while they show nothing.
+- Two more limits, of 4,096 positions in a run and 25 million in a file, [have since gone](looking-up-each-position.md).
 - One look-up is not cut short. In a very long archive it can hold up other operators' look-ups, though nothing else of theirs. This was not measured under load.

@@ -4,6 +4,7 @@ import dev.waypost.catalog.UnsavedZones;
 import dev.waypost.cli.replay.EditHistory;
 import dev.waypost.cli.replay.FileOrder;
 import dev.waypost.cli.replay.HeldRows;
+import dev.waypost.cli.replay.ScratchSpill;
 import dev.waypost.engine.Replay;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
@@ -113,7 +114,7 @@ final class ReplayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     InputFile.read(zones, this::load);
-    Replay replay = new Replay(catalog.catalog());
+    Replay replay = new Replay(catalog.catalog(), new ScratchSpill());
     long refused =
         visits
             ? printVisits(replay)

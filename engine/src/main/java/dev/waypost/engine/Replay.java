@@ -4,6 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.recall.KeptTracks;
 import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
@@ -38,7 +39,7 @@ public final class Replay {
   private final PositionBatch batch = new PositionBatch();
   private final ExportedWaits waits = new ExportedWaits();
   private final FileClock clock = new FileClock();
-  private final KeptTracks kept = new KeptTracks();
+  private final KeptTracks kept;
 
   /// A row that would move the clock far, and those after it.
   private final List<Position> ahead = new ArrayList<>();
@@ -49,6 +50,12 @@ public final class Replay {
   private Listener listener = new Listener() {};
 
   public Replay(ZoneCatalog catalog) {
+    this(catalog, Spill.HEAP);
+  }
+
+  /// @param spill takes the rows that have come, so that their copies can be known
+  public Replay(ZoneCatalog catalog, Spill spill) {
+    kept = new KeptTracks(spill);
     this.catalog = catalog;
     engine = new Engine(catalog);
   }

@@ -29,7 +29,7 @@ class JourneyTest {
   private static final int MOST_WRONG_PERCENT = 3;
 
   /// One of each kind.
-  private static final long[] STILL_WRONG = {1_008_879, 1_002_819, 1_002_079, 7_011_478, 7_017_731};
+  private static final long[] STILL_WRONG = {1_008_879, 7_011_478, 7_017_731};
 
   /// From best to worst.
   enum Outcome {
@@ -101,6 +101,12 @@ class JourneyTest {
     "7019276, the length of the whole way",
     "7006595, the first position after a hole",
     "7005066, the likeliest way through two clocks",
+    "1002819, a look-up of live positions that fit a judged count",
+    "7013684, a look-up of a late backlog that fits one",
+    "1002079, a look-up of a late backlog with the times of the front",
+    "1010068, a look-up that finds nothing where a count lost none",
+    "11018853, a look-up within a count whose first time is wild",
+    "1012868, the arrival of a retry of a batch that raised a question",
   })
   void twoFaultsAreToldApartBy(long seed, String evidence) {
     assertThat(wrong(Variant.STRAIGHT, seed)).as(evidence).isEmpty();

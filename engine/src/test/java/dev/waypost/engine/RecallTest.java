@@ -107,6 +107,19 @@ class RecallTest {
         .containsExactly(again.get(23).timeMillis());
   }
 
+  @Test
+  void alsoAfterMoreParkedPositionsThanAreLookedUpAtOnce() {
+    Trip trip = Trip.nearA().strict();
+    trip.stepMillis = 1_000;
+    trip.seconds(6_000).send(trip.record(OUT, 6_000).stream().map(Trip::withoutSeq).toList());
+    trip.timeMillis -= 5_500 * trip.stepMillis;
+    List<Position> again = join(trip.record(OUT.east(3), 5_000), trip.record(IN, 10));
+    trip.seconds(5_010).send(again.stream().map(Trip::withoutSeq).toList()).seconds(300);
+    assertThat(trip.alerts())
+        .extracting(Alert::timeMillis)
+        .containsExactly(again.get(5_000).timeMillis());
+  }
+
   private static void assertRight(Predicate<Shuttle> story) {
     assertThat(
             LongStream.concat(Story.seeds(SEEDS), LongStream.of(LONE_LOSSES))

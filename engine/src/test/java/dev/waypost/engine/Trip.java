@@ -57,7 +57,7 @@ final class Trip {
   CatalogWriter zones = CatalogWriter.inMemory();
   Engine engine;
   private final Spill spill;
-  private final KeptTracks kept = new KeptTracks();
+  private final KeptTracks kept = new KeptTracks(Spill.HEAP);
   private final AlertWriter out = new AlertWriter();
 
   /// Our clock.
@@ -87,10 +87,17 @@ final class Trip {
     engine.recalls().answerFrom(kept);
   }
 
-  /// Goes on from a snapshot. Counts of events start afresh.
-  Trip restart() throws IOException {
+  /// Leaves look-ups unanswered until the next [#restart].
+  Trip answerNone() throws IOException {
     byte[] state = Replica.bytes(engine.capture());
     engine = Engine.restore(zones.catalog(), spill, new ByteArrayInputStream(state), SlotRange.ALL);
+    engine.recalls().expect();
+    return this;
+  }
+
+  /// Goes on from a snapshot. Counts of events start afresh.
+  Trip restart() throws IOException {
+    answerNone();
     engine.recalls().answerFrom(kept);
     return this;
   }

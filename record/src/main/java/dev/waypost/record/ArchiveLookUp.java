@@ -34,8 +34,10 @@ public final class ArchiveLookUp {
     long earliestMillis = Math.min(lookUp.fromMillis(), lookUp.sinceMillis());
     for (long leadMillis : LEADS_MILLIS) {
       long stamp = Math.max(0, earliestMillis - leadMillis) * 1000;
+      comparison = new Comparison(lookUp);
       show(archive.readSince(period, stamp, MOST_ROWS), comparison);
-      if (!comparison.isEmpty() || stamp <= archive.oldestStamp()) {
+      boolean mayHaveOtherClock = lookUp.isOfEach() && leadMillis < Limits.DAY;
+      if (!(comparison.isEmpty() || mayHaveOtherClock) || stamp <= archive.oldestStamp()) {
         break;
       }
     }
@@ -47,7 +49,7 @@ public final class ArchiveLookUp {
       if (row.timeMillis() != ABSENT
           && Position.hasFix(row.latE7(), row.lonE7(), row.accuracyDm())) {
         comparison.add(
-            new Sighting(row.timeMillis(), row.latE7(), row.lonE7()), SavedRow.arrivalOf(row));
+            new Sighting(row.timeMillis(), row.latE7(), row.lonE7(), SavedRow.arrivalOf(row)));
       }
     }
   }

@@ -29,12 +29,15 @@ public final class HeldRows implements Closeable {
   private @Nullable MemorySegment mapped;
 
   public HeldRows() throws IOException {
-    file =
-        FileChannel.open(
-            Files.createTempFile("waypost-replay", ".rows"),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+    file = temporaryFile();
+  }
+
+  static FileChannel temporaryFile() throws IOException {
+    return FileChannel.open(
+        Files.createTempFile("waypost-replay", ".rows"),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
   }
 
   public void add(PositionWriter rows) throws IOException {

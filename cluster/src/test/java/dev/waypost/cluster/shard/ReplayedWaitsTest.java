@@ -204,6 +204,36 @@ class ReplayedWaitsTest {
     open(shard.capture());
     assertThat(logged()).hasSize(2);
 
+    answerLookUp();
+    assertReplayedAlike(setBack ? 4 : 2);
+  }
+
+  /// The van starts its counter and its clock afresh from the same values, and drives elsewhere.
+  @Test
+  void soItDoesForCountedPositionsThatSeemToBeCopies() throws IOException {
+    long startMillis = nowMillis;
+    for (int round = 0; round < 2; round++) {
+      int count = round == 0 ? 40 : 15;
+      double shift = round * 1e-5;
+      pass(300_000);
+      arrive(
+          IntStream.range(0, count)
+              .mapToObj(
+                  i -> {
+                    double lat = (i >= 5 && i < 10 ? IN : OUT) + shift;
+                    return Position.of(OPERATOR, "van", i + 1, startMillis + i * 5_000L, lat, 10);
+                  })
+              .toList());
+    }
+    shard.history().cut();
+    open(shard.capture());
+    assertThat(logged()).hasSize(2);
+
+    answerLookUp();
+    assertReplayedAlike(4);
+  }
+
+  private void answerLookUp() throws IOException {
     Recalls recalls = ((Engine) shard.engine()).recalls();
     var lookUp = recalls.lookUpOf(recalls.askers(1).getFirst()).orElseThrow();
     var answer = ArchiveLookUp.answer(lookUp, shard.history().positions());
@@ -212,7 +242,6 @@ class ReplayedWaitsTest {
     pass(100_000);
 
     assertThat(recalls.areAwaited()).isFalse();
-    assertReplayedAlike(setBack ? 4 : 2);
   }
 
   private List<Position> overtake(int count) {

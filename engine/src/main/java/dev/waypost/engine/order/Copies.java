@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /// are in. With a counter and a clock that is nearly proof. With only one of them it is not, so the
 /// position is held as `seen`, and is a copy unless it turns out to be live.
 final class Copies {
+  /// A copy whose degrees were cut to five decimals is no further from its original.
+  private static final double ROUNDING_METERS = 2;
+
   private Copies() {}
 
   /// The latest run of the past that a position may be a copy from.
@@ -61,7 +64,7 @@ final class Copies {
         .allMatch(
             twin ->
                 twin.timeMillis != position.fromMillis
-                    && Run.of(twin, true).metersTo(position) > Trail.NOISE_METERS);
+                    && Run.of(twin, true).metersTo(position) > ROUNDING_METERS);
   }
 
   /// Where its hash would have shown a copy, only a differing one is left, and that takes a `seq`.

@@ -28,7 +28,7 @@ final class Hearing {
     Run front = ledger.front();
     if (front == null
         || front.lastTurn > turnsBefore
-        || device.wallMillis() - unheard.heardMillis < Rhythm.BURST_MILLIS
+        || device.wallAt(fix) - unheard.heardMillis < Rhythm.BURST_MILLIS
         || fix.arrivedAt == front.arrivedAt
         || unheard.fixes.size() == Patience.RELAPSE_POSITIONS
         || Tracker.isUnusable(device, fix)
@@ -37,7 +37,7 @@ final class Hearing {
     }
     if (unheard.fixes.isEmpty()) {
       unheard.turns = turnsBefore;
-      unheard.firstMillis = device.wallMillis();
+      unheard.firstMillis = device.wallAt(fix);
       unheard.leftToLookUp = true;
     }
     unheard.leftToLookUp &= leftToLookUp;
@@ -45,9 +45,7 @@ final class Hearing {
     return unheard.fixes.size() == Patience.RELAPSE_POSITIONS
         && !unheard.leftToLookUp
         && leadsOn(
-            ledger,
-            front,
-            (device.wallMillis() - unheard.firstMillis) / (unheard.fixes.size() - 1));
+            ledger, front, (device.wallAt(fix) - unheard.firstMillis) / (unheard.fixes.size() - 1));
   }
 
   private static boolean leadsOn(Ledger ledger, Run front, long beatMillis) {

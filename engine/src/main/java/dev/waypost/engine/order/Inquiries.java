@@ -1,5 +1,6 @@
 package dev.waypost.engine.order;
 
+import static dev.waypost.engine.recall.LookUp.MOST_POSITIONS;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.recall.Askers;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /// Only the places of the first time round tell them apart, and the engine keeps none. So a device
 /// has such a run looked up, one at a time, and its held positions wait for the answer.
 public final class Inquiries {
-  /// So many of a run's first positions are looked up: over an hour's, at one a second.
-  private static final int MOST_POSITIONS = 4_096;
+  /// A long run is looked up in parts, which share so many positions.
+  private static final int OVERLAP = 64;
 
   private final World world;
   private final Askers askers;
@@ -38,10 +39,7 @@ public final class Inquiries {
   }
 
   /// Notes a position that has just had its turn, and is not known to be a copy.
-  void note(Device device, Ledger ledger, Run position) {
-    if (ledger.ignoresCounter && askers.kept != null) {
-      askers.kept.follow(device.key());
-    }
+  void note(Device device, Ledger ledger, Fix fix, Run position) {
     Run front = ledger.front();
     if (position.byTime
         && askers.answered
@@ -49,10 +47,7 @@ public final class Inquiries {
         && (position.seen || position.fromMillis < front.toMillis)
         && (ledger.inquiry == null || front.lastTurn >= ledger.inquiry.sinceTurn)) {
       withdraw(device, ledger);
-      ledger.inquiry =
-          new Inquiry(
-              position.datedMillis == 0 ? world.wallMillis : position.datedMillis,
-              position.firstTurn);
+      ledger.inquiry = new Inquiry(device.wallAt(fix), position.firstTurn);
     }
   }
 
@@ -72,8 +67,10 @@ public final class Inquiries {
     }
     Run front = requireNonNull(ledger.front());
     boolean overtaken = Pace.arrivals(run.pace) > 1 && run.lastTurn < front.lastTurn;
-    boolean grown = run.size >= run.lookedUp + Patience.RELAPSE_POSITIONS;
-    return ((overtaken && run.lookedUp == 0) || (grown && run.lookedUp < MOST_POSITIONS))
+    // Each look-up reads the run from its start, so a very long one is looked up less often.
+    boolean grown =
+        run.size >= run.lookedUp + Patience.RELAPSE_POSITIONS + run.lookedUp / MOST_POSITIONS;
+    return ((overtaken && run.lookedUp == 0) || grown)
         && front.arrivedAt - run.arrivedAt < Limits.LONGEST_WAIT_MILLIS / 2;
   }
 
@@ -128,17 +125,29 @@ public final class Inquiries {
   private void withdraw(Device device, Ledger ledger) {
     if (ledger.inquiry != null && ledger.inquiry.run != 0) {
       ledger.inquiry.run = 0;
+      strikeOff(askers, device);
+    }
+  }
+
+  /// Takes a device off the list, unless it has another question.
+  static void strikeOff(Askers askers, Device device) {
+    if (!isAwaited(device)) {
       askers.remove(askerOf(device));
     }
   }
 
-  private static Asker askerOf(Device device) {
+  static Sighting sightingOf(Fix fix) {
+    return new Sighting(fix.timeMillis, fix.latE7, fix.lonE7, fix.wallMillis);
+  }
+
+  static Asker askerOf(Device device) {
     return new Asker(device.operator().name, device.name());
   }
 
   /// Whether a device waits for an answer.
   public static boolean isAwaited(Device device) {
-    return device.has(Device.BUSY) && asked(device.ledger()) != null;
+    return device.has(Device.BUSY)
+        && (asked(device.ledger()) != null || Vetting.isAwaited(device.ledger()));
   }
 
   private static @Nullable Run asked(Ledger ledger) {
@@ -160,29 +169,33 @@ public final class Inquiries {
 
   /// What a device that [waits][#isAwaited] asks.
   public LookUp lookUpOf(Device device) {
+    if (Vetting.isAwaited(device.ledger())) {
+      return Vetting.lookUpOf(device);
+    }
     Inquiry inquiry = requireNonNull(device.ledger().inquiry);
     Run run = requireNonNull(asked(device.ledger()));
-    List<Fix> fixes = first(run, MOST_POSITIONS);
+    int from =
+        run.size <= MOST_POSITIONS ? 0 : Math.clamp(run.lookedUp - OVERLAP, 0, run.size - OVERLAP);
+    List<Fix> fixes = part(run, from);
     // Any that came before the inquiry would be taken for their own copies.
     List<Fix> since = fixes.stream().filter(fix -> fix.serial >= inquiry.sinceTurn).toList();
     List<Sighting> held =
-        (since.isEmpty() ? fixes : since)
-            .stream().map(fix -> new Sighting(fix.timeMillis, fix.latE7, fix.lonE7)).toList();
+        (since.isEmpty() ? fixes : since).stream().map(Inquiries::sightingOf).toList();
     return new LookUp(
         device.operator().name,
         device.name(),
         inquiry.sinceMillis,
         inquiry.run,
-        run.size,
+        from + fixes.size(),
         device.usualIntervalMillis(),
         held);
   }
 
-  private static List<Fix> first(Run run, int count) {
+  private static List<Fix> part(Run run, int from) {
     List<Fix> fixes = new ArrayList<>();
-    requireNonNull(run.rows)
-        .copy(Spill.HEAP)
-        .release(() -> fixes.size() == count, fixes::add, Spill.HEAP);
+    Backlog rows = requireNonNull(run.rows).copy(Spill.HEAP);
+    rows.release(() -> rows.size() == run.size - from, _ -> {}, Spill.HEAP);
+    rows.release(() -> fixes.size() == MOST_POSITIONS, fixes::add, Spill.HEAP);
     return fixes;
   }
 
@@ -190,8 +203,14 @@ public final class Inquiries {
   /// operator next has credit.
   public void take(Device device, Recall recall) {
     Ledger ledger = device.ledger();
-    Inquiry inquiry = requireNonNull(ledger.inquiry);
-    if (inquiry.run != recall.run() || inquiry.sinceMillis != recall.sinceMillis()) {
+    if (!recall.verdicts().isEmpty()) {
+      new Vetting(world).take(device, recall);
+      return;
+    }
+    Inquiry inquiry = ledger.inquiry;
+    if (inquiry == null
+        || inquiry.run != recall.run()
+        || inquiry.sinceMillis != recall.sinceMillis()) {
       return;
     }
     Run run = requireNonNull(asked(ledger));
@@ -199,7 +218,7 @@ public final class Inquiries {
     ledger.held.remove(run);
     int old = recall.oldThroughMillis() == Recall.NONE_OLD ? 0 : dropOld(device, run, recall);
     if (old == 0) {
-      run.lookedUp = Math.min(recall.size(), MOST_POSITIONS);
+      run.lookedUp = recall.size();
       run.seen &= !recall.elsewhere() || isPartOfBacklog(device, ledger, run);
     }
     if (run.size > 0) {
@@ -223,19 +242,23 @@ public final class Inquiries {
   /// Takes a replay off the start of a run, and returns how long it was. Its positions are reported
   /// as late, since some may have been lost the first time.
   private int dropOld(Device device, Run run, Recall recall) {
-    List<Fix> fixes = first(run, MOST_POSITIONS + 1);
-    int old =
-        (int)
-            fixes.stream()
-                .limit(MOST_POSITIONS)
-                .filter(fix -> fix.timeMillis <= recall.oldThroughMillis())
-                .count();
     Backlog rows = requireNonNull(run.rows);
+    List<Fix> kept = new ArrayList<>();
+    Backlog rest = rows.copy(Spill.HEAP);
+    rest.release(
+        () -> !kept.isEmpty(),
+        fix -> {
+          if (fix.timeMillis > recall.oldThroughMillis()) {
+            kept.add(fix);
+          }
+        },
+        Spill.HEAP);
+    int old = run.size - rest.size() - kept.size();
     run.size -= old;
     run.lookedUp = 0;
     rows.release(() -> rows.size() == run.size, fix -> world.late.add(device, fix), world.spill);
     if (run.size > 0) {
-      Run head = Front.runOf(device, fixes.get(old), 0);
+      Run head = Front.runOf(device, kept.getFirst(), 0);
       run.firstSeq = head.firstSeq;
       run.fromSeq = head.fromSeq;
       run.fromMillis = head.fromMillis;

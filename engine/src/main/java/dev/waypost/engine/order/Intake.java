@@ -4,11 +4,12 @@ import static dev.waypost.model.Position.ABSENT;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.recall.Verdict;
+import dev.waypost.engine.sequence.Doubted;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Gap;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Pace;
-import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Runs;
@@ -36,6 +37,7 @@ final class Intake {
       @Nullable Gap above,
       long timeMillis) {
     static final Taken DROPPED = new Taken(false, null, false, null, 0);
+    static final Taken SET_ASIDE = new Taken(false, null, false, null, Run.NO_TIME);
 
     boolean isAlone() {
       return isFirstOfRun && above == null;
@@ -49,16 +51,19 @@ final class Intake {
   private final Front front;
   private final Past past;
   private final Inquiries inquiries;
+  private final Vetting vetting;
 
   Intake(World world, Front front, Past past) {
     this.world = world;
     this.front = front;
     this.past = past;
     inquiries = new Inquiries(world);
+    vetting = new Vetting(world);
   }
 
-  Taken take(Device device, Ledger ledger, Fix fix) {
-    int hash = Recent.hash(fix);
+  /// @param hash that of the position as it was sent
+  /// @param verdict what is known of a position that was set aside, and now comes again
+  Taken take(Device device, Ledger ledger, Fix fix, int hash, @Nullable Verdict verdict) {
     if (ledger.ignoresCounter
         && Copies.isOfFormerCount(
             ledger, Front.runOf(device, fix, 0), past.costs(device, ledger))) {
@@ -79,16 +84,23 @@ final class Intake {
                 && !costs.runsAhead(ledger.judged.getLast(), position)
             ? null
             : Copies.source(ledger, position);
-    position.seen = source != null;
-    boolean certain = Copies.isCertain(ledger, position, costs);
     boolean known = ledger.recent.contains(hash);
-    if (certain || known) {
+    boolean doubted = source != null && !known && vetting.doubts(device, position, source, costs);
+    if (doubted && verdict == null) {
+      vetting.setAside(device, ledger, Doubted.Entry.of(fix, hash));
+      return Taken.SET_ASIDE;
+    }
+    boolean cleared = doubted && Vetting.clears(verdict, source, position);
+    source = cleared ? null : source;
+    position.seen = source != null;
+    boolean certain = !cleared && Copies.isCertain(ledger, position, costs);
+    if (certain || known || (doubted && verdict == Verdict.COPY)) {
       past.dropCopiesBefore(device, ledger, position);
       past.dropCopy(device, ledger, fix, known ? null : source);
       return Taken.DROPPED;
     }
     ledger.recent.add(hash, ++ledger.turns);
-    inquiries.note(device, ledger, position);
+    inquiries.note(device, ledger, fix, position);
     if (recovered) {
       return judge(device, ledger, fix, position, false);
     }
@@ -169,6 +181,7 @@ final class Intake {
         && source != null
         && Copies.fitsInto(source, position, ledger.front(), rhythm)
         && !Past.countsOnFromLate(device, position, rhythm)) {
+      vetting.noteDismissed(ledger, fix, position, costs);
       past.dropCopy(device, ledger, fix, source);
       return Taken.DROPPED;
     }
@@ -383,7 +396,7 @@ final class Intake {
       fix.ignoreCounter();
       Run position = Front.runOf(device, fix, fix.serial);
       position.seen = Copies.source(ledger, position) != null;
-      inquiries.note(device, ledger, position);
+      inquiries.note(device, ledger, fix, position);
       position.gap = new Gap(Gap.Kind.SMALL, device.arrivalAt(), device.has(Device.BEHIND_BACKLOG));
       position.keep(fix, world.spill);
       last = hold(ledger, position, Neighbours.of(position, ledger.held, rhythm), rhythm);

@@ -93,6 +93,7 @@ public final class Ledgers {
     Run front = ledger.front();
     boolean idle =
         ledger.heldPositions() == 0
+            && ledger.dismissed.isEmpty()
             && ledger.ties.isEmpty()
             && ledger.unheard.fixes.isEmpty()
             && ledger.wary == 0

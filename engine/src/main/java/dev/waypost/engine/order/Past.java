@@ -391,7 +391,7 @@ final class Past {
     return holes;
   }
 
-  private static boolean liesInHole(Ledger ledger, Run run, Costs costs) {
+  static boolean liesInHole(Ledger ledger, Run run, Costs costs) {
     List<Run> judged = ledger.judged;
     for (int i = judged.size() - 1; i > 0 && run.toMillis < judged.get(i).fromMillis; i--) {
       if (costs.liesBetween(judged.get(i - 1), run, judged.get(i))) {

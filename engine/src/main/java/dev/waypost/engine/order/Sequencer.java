@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.recall.Verdict;
+import dev.waypost.engine.sequence.Doubted;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Gap;
 import dev.waypost.engine.sequence.Ledger;
@@ -45,6 +47,7 @@ public final class Sequencer {
   private final Past past;
   private final Intake intake;
   private final Inquiries inquiries;
+  private final Vetting vetting;
 
   public Sequencer(World world, Timeline timeline, LateVisits lateVisits) {
     this.world = world;
@@ -53,6 +56,7 @@ public final class Sequencer {
     past = new Past(world, lateVisits);
     intake = new Intake(world, front, past);
     inquiries = new Inquiries(world);
+    vetting = new Vetting(world);
   }
 
   /// Whether a position follows the device's last, with nothing unusual in the way.
@@ -84,19 +88,42 @@ public final class Sequencer {
       return;
     }
     Ledger ledger = Ledgers.open(device);
+    if (ledger.doubted == null) {
+      take(device, ledger, fix, Recent.hash(fix), null, device.now());
+    } else {
+      vetting.setAside(device, ledger, Doubted.Entry.of(fix, Recent.hash(fix)));
+    }
+    Ledgers.close(device, ledger);
+  }
+
+  /// Takes a position that was set aside as if its answer had come at once.
+  private void takeAgain(Device device, Ledger ledger, Doubted.Entry entry, Verdict verdict) {
+    Fix fix = entry.fix();
+    fix.floor = entry.floor();
+    long then = Math.min(device.now(), fix.arrivedAt);
+    if (ledger.deadline <= then) {
+      settle(device, ledger, then);
+    }
+    take(device, ledger, fix, entry.hash(), verdict, then);
+  }
+
+  private void take(
+      Device device, Ledger ledger, Fix fix, int hash, @Nullable Verdict verdict, long now) {
     long floor = fix.floor;
     long epoch = fix.epoch;
     long turns = ledger.turns;
     long late = world.counts[Counter.LATE.ordinal()];
     boolean waited = false;
-    boolean repeated = ledger.recent.contains(Recent.hash(fix));
-    Intake.Taken taken = intake.take(device, ledger, fix);
+    boolean repeated = ledger.recent.contains(hash);
+    Intake.Taken taken = intake.take(device, ledger, fix, hash, verdict);
+    if (taken.equals(Intake.Taken.SET_ASIDE)) {
+      return;
+    }
     if (ledger.interrupted == null
         && !ledger.held.isEmpty()
         && (taken.isNew() || floor != ABSENT)) {
       List<Run> line =
-          past.sort(
-              device, ledger, device.now(), taken.run() == null ? ledger.front() : taken.run());
+          past.sort(device, ledger, now, taken.run() == null ? ledger.front() : taken.run());
       Gaps.note(device, ledger, line, taken, floor, past.costs(device, ledger));
       Run run = taken.run();
       waited = run != null && line.contains(run);
@@ -106,10 +133,10 @@ public final class Sequencer {
       if (run != null && !past.isPlainlyAhead(device, ledger, run)) {
         past.report(device, fix, run);
       }
-      advance(device, ledger, line, device.now());
+      advance(device, ledger, line, now);
       world.count(Counter.WAITED, waited && ledger.waiting > 0 ? 1 : 0);
     } else if (ledger.held.isEmpty()) {
-      advance(device, ledger, past.sort(device, ledger, device.now(), null), device.now());
+      advance(device, ledger, past.sort(device, ledger, now, null), now);
     }
     fix.epoch = epoch;
     if ((waited && ledger.awaited != Awaited.PROOF)
@@ -122,8 +149,8 @@ public final class Sequencer {
             device, ledger, fix, turns, taken.run() != null && inquiries.mayBeCopy(ledger, fix))) {
       judgeUnheard(device, ledger);
     }
-    ledger.unheard.heardMillis = world.wallMillis;
-    Ledgers.close(device, ledger);
+    ledger.unheard.heardMillis = device.wallAt(fix);
+    vetting.reviewDismissed(device, ledger);
   }
 
   /// Judges the unheard positions as they came, after all that was waiting ahead of them.
@@ -158,17 +185,30 @@ public final class Sequencer {
     if (!device.has(Device.BUSY)) {
       return Limits.NEVER;
     }
-    return device.ledger().interrupted != null ? Limits.LONG_AGO : device.ledger().deadline;
+    Ledger ledger = device.ledger();
+    if (ledger.doubted != null) {
+      return Vetting.deadline(ledger.doubted);
+    }
+    return ledger.interrupted != null ? Limits.LONG_AGO : ledger.deadline;
   }
 
   /// Does what is due by `now`. At the end of time, no more positions will come.
   public void attend(Device device, long now) {
     Ledger ledger = Ledgers.open(device);
+    boolean resumes = ledger.doubted != null;
+    vetting.release(
+        device, ledger, now, (entry, verdict) -> takeAgain(device, ledger, entry, verdict));
+    if (ledger.doubted == null && (!resumes || deadline(device) <= now || now == END_OF_TIME)) {
+      settle(device, ledger, now);
+    }
+    Ledgers.close(device, ledger);
+  }
+
+  private void settle(Device device, Ledger ledger, long now) {
     boolean going = ledger.interrupted == null || front.resume(device, ledger);
     intake.reviewCounter(device, ledger);
     List<Run> line = going ? past.sort(device, ledger, now, arriving(ledger, now)) : List.of();
     advance(device, ledger, line, now);
-    Ledgers.close(device, ledger);
   }
 
   /// The latest run of a batch that may not have ended. A look-up can be answered in its midst.
@@ -188,7 +228,9 @@ public final class Sequencer {
   /// Takes up the first few positions of a new count without waiting for more, and returns whether
   /// there were any.
   public boolean believeRestart(Device device) {
-    if (!device.has(Device.BUSY) || device.ledger().awaited != Awaited.PROOF) {
+    if (!device.has(Device.BUSY)
+        || device.ledger().awaited != Awaited.PROOF
+        || device.ledger().doubted != null) {
       return false;
     }
     Ledger ledger = device.ledger();
@@ -335,6 +377,7 @@ public final class Sequencer {
     if (ledger.failures > MOST_FAILURES) {
       ledger.held.all().forEach(ledger.held::remove);
       ledger.interrupted = null;
+      ledger.doubted = null;
     }
     ledger.failedWith = ledger.heldPositions();
     ledger.deadline = ledger.failedWith > 0 ? Limits.LONG_AGO : Limits.NEVER;

@@ -62,6 +62,7 @@ public final class Recalls {
   private void take(Recall recall) {
     if (findsWaiting(new Asker(recall.operator(), recall.device()))) {
       try {
+        pipeline.table.retireUnlessHeard(device);
         pipeline.inquiries.take(device, recall);
       } catch (RuntimeException e) {
         pipeline.onFault(device, e);
@@ -86,6 +87,7 @@ public final class Recalls {
       given.forEach(this::take);
       given.clear();
       catchUp.run();
+      pipeline.table.retireUnheard();
     }
     KeptTracks kept = askers.kept;
     if (kept == null) {
@@ -97,6 +99,7 @@ public final class Recalls {
         lookUpOf(asker).map(kept::answer).ifPresent(this::take);
       }
       catchUp.run();
+      pipeline.table.retireUnheard();
     }
   }
 }

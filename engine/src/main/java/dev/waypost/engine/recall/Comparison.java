@@ -1,29 +1,33 @@
 package dev.waypost.engine.recall;
 
 import dev.waypost.engine.tick.Limits;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /// Answers one [LookUp] from the saved positions that it is shown, in any order.
 public final class Comparison {
-  private static final double NOISE_METERS = 50;
+  /// So many saved positions on either side of one bear on its [Verdict].
+  private static final int NEIGHBOURS = 8;
 
   /// Two saved positions with none between them.
   private record Step(Sighting from, Sighting to) {
     /// Whether a position is missing here, and this could be it.
     boolean lacks(Sighting one, long intervalMillis) {
-      return to.timeMillis() - from.timeMillis() > intervalMillis * 3 / 2 && !isFarFrom(one);
+      return isGap(intervalMillis) && !one.isFarFrom(from, to);
     }
 
-    boolean isFarFrom(Sighting other) {
-      return Math.min(from.metersTo(other), to.metersTo(other)) > NOISE_METERS + from.metersTo(to);
+    boolean isGap(long intervalMillis) {
+      return to.timeMillis() - from.timeMillis() > intervalMillis * 3 / 2;
     }
   }
 
@@ -35,6 +39,12 @@ public final class Comparison {
   /// Those that had come before any that is held.
   private final NavigableMap<Long, Sighting> former = new TreeMap<>();
 
+  /// The times that several of those have at different places. Such a clock shows no gap.
+  private final Set<Long> sharedTimes = new HashSet<>();
+
+  /// All of them, if each position is to have a [Verdict].
+  private final NavigableMap<Long, List<Sighting>> all = new TreeMap<>();
+
   public Comparison(LookUp lookUp) {
     this.lookUp = lookUp;
     lookUp.held().forEach(one -> held.putIfAbsent(one.timeMillis(), one));
@@ -42,19 +52,22 @@ public final class Comparison {
 
   /// Takes a position with a fix. The held ones are saved too, and twice if they were retried, so
   /// only an earlier arrival makes one a copy.
-  public void add(Sighting saved, long arrivalMillis) {
+  public void add(Sighting saved) {
     long millis = saved.timeMillis();
     if (millis < lookUp.fromMillis() || millis >= lookUp.toMillis()) {
       return;
     }
-    boolean earlier = arrivalMillis < lookUp.sinceMillis();
-    if (earlier) {
-      former.putIfAbsent(millis, saved);
+    boolean earlier = saved.arrivalMillis() < lookUp.sinceMillis();
+    if (earlier && !former.computeIfAbsent(millis, _ -> saved).hasPlaceOf(saved)) {
+      sharedTimes.add(millis);
+    }
+    if (lookUp.isOfEach()) {
+      all.computeIfAbsent(millis, _ -> new ArrayList<>(2)).add(saved);
     }
     Sighting twin = held.get(millis);
     if (twin == null || !twin.hasPlaceOf(saved)) {
       others.putIfAbsent(millis, saved);
-    } else if (earlier) {
+    } else if (earlier || saved.cameBefore(twin)) {
       copyTimes.add(millis);
     }
   }
@@ -78,12 +91,31 @@ public final class Comparison {
         lookUp.run(),
         lookUp.size(),
         away.isEmpty() && fillOneGap() ? lookUp.held().getLast().timeMillis() : lastCopyMillis,
-        elsewhere);
+        elsewhere,
+        lookUp.isOfEach() ? lookUp.held().stream().map(this::verdictOn).toList() : List.of());
+  }
+
+  private Verdict verdictOn(Sighting one) {
+    long millis = one.timeMillis();
+    long reachMillis = lookUp.reachMillis();
+    Step step = stepAt(former, one);
+    return Verdict.on(
+        one,
+        all.getOrDefault(millis, List.of()),
+        nearest(all.subMap(millis - reachMillis, true, millis, true).descendingMap()),
+        nearest(all.subMap(millis, true, millis + reachMillis, true)),
+        step != null && !step.isGap(lookUp.intervalMillis()));
+  }
+
+  private static List<Sighting> nearest(Map<Long, List<Sighting>> side) {
+    return side.values().stream().flatMap(List::stream).limit(NEIGHBOURS).toList();
   }
 
   private boolean isElsewhere(Sighting one) {
     Step step = stepAt(others, one);
-    return step != null && step.isFarFrom(one) && !copyTimes.contains(one.timeMillis());
+    return step != null
+        && one.isFarFrom(step.from, step.to)
+        && !copyTimes.contains(one.timeMillis());
   }
 
   private boolean fillOneGap() {
@@ -91,6 +123,11 @@ public final class Comparison {
     return first != null
         && (held.size() > 1 || first.lacks(lookUp.held().getFirst(), lookUp.intervalMillis()))
         && !first.from.equals(first.to)
+        && others
+            .subMap(lookUp.held().getFirst().timeMillis(), lookUp.held().getLast().timeMillis())
+            .isEmpty()
+        && !sharedTimes.contains(first.from.timeMillis())
+        && !sharedTimes.contains(first.to.timeMillis())
         && first.equals(stepAt(former, lookUp.held().getLast()));
   }
 

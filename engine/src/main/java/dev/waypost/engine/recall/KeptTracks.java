@@ -1,120 +1,120 @@
 package dev.waypost.engine.recall;
 
 import static dev.waypost.model.Position.ABSENT;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import dev.waypost.model.ByteReader;
-import dev.waypost.model.ByteWriter;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Halves;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/// Stands in for the archive where there is none, as for a file. It keeps the positions of devices
-/// that are ordered by time, at about 9 bytes each, and forgets the oldest beyond a fixed size.
+/// Stands in for the archive where there is none, as for a file. It keeps every position as it
+/// came, in pages that go to a [Spill]. Each leads to the one before it of the same device.
 public final class KeptTracks {
-  private static final int BLOCK_BYTES = 480;
-  private static final int MOST_BLOCKS = 500_000;
+  // The words of a position.
+  private static final int PREVIOUS = 0;
+  private static final int TIME = 1;
+  private static final int PLACE = 2;
+  private static final int ARRIVAL = 3;
 
-  private record Block(long fromMillis, long toMillis, byte[] bytes) {}
+  private static final int PAGE_WORDS = 1 << 19;
+  private static final int STRETCH_POSITIONS = 256;
 
-  private final Long2ObjectMap<Track> tracks = new Long2ObjectOpenHashMap<>();
+  /// Some positions that came one after another from one device.
+  private static final class Stretch {
+    final @Nullable Stretch before;
+    long fromMillis = Long.MAX_VALUE;
+    long toMillis = Long.MIN_VALUE;
+    long lastAddress;
+    int size;
 
-  /// The track of each block, oldest first.
-  private final Deque<Track> owners = new ArrayDeque<>();
-
-  /// Keeps a device's positions from now on, although they have a `seq`.
-  public void follow(byte[] key) {
-    trackOf(DeviceKey.tableHash(key, 0));
+    Stretch(@Nullable Stretch before) {
+      this.before = before;
+    }
   }
 
-  private Track trackOf(long hash) {
-    return tracks.computeIfAbsent(hash, _ -> new Track());
+  private final Spill spill;
+  private final Long2ObjectMap<Stretch> latest = new Long2ObjectOpenHashMap<>();
+  private final List<MemorySegment> pages = new ArrayList<>();
+  private final LongArrayList lastPage = new LongArrayList();
+
+  public KeptTracks(Spill spill) {
+    this.spill = spill;
   }
 
   public void add(PositionBatch rows, long arrivalMillis) {
     for (int row = 0; row < rows.size(); row++) {
-      long hash = rows.tableHash(row);
-      Track track = rows.seq(row) == ABSENT ? trackOf(hash) : tracks.get(hash);
-      if (track != null
-          && rows.timeMillis(row) != ABSENT
+      if (rows.timeMillis(row) != ABSENT
           && Position.hasFix(rows.latE7(row), rows.lonE7(row), rows.accuracyDm(row))) {
-        track.add(rows.timeMillis(row), rows.latE7(row), rows.lonE7(row), arrivalMillis);
-        if (track.tail.size() >= BLOCK_BYTES) {
-          cut(track);
-        }
+        long place = Halves.pair(rows.latE7(row), rows.lonE7(row));
+        add(withRoom(rows.tableHash(row)), rows.timeMillis(row), place, arrivalMillis);
       }
     }
   }
 
-  private void cut(Track track) {
-    track.cut();
-    owners.add(track);
-    if (owners.size() > MOST_BLOCKS) {
-      owners.remove().blocks.remove();
+  private void add(Stretch stretch, long millis, long place, long arrivalMillis) {
+    long address = (long) pages.size() * PAGE_WORDS + lastPage.size();
+    lastPage.add(stretch.lastAddress);
+    lastPage.add(millis);
+    lastPage.add(place);
+    lastPage.add(arrivalMillis);
+    stretch.lastAddress = address;
+    stretch.fromMillis = Math.min(stretch.fromMillis, millis);
+    stretch.toMillis = Math.max(stretch.toMillis, millis);
+    stretch.size++;
+    if (lastPage.size() == PAGE_WORDS) {
+      MemorySegment words = MemorySegment.ofArray(lastPage.elements());
+      pages.add(spill.keep(words.asSlice(0, (long) PAGE_WORDS * Long.BYTES).toArray(JAVA_BYTE)));
+      lastPage.clear();
     }
+  }
+
+  private Stretch withRoom(long device) {
+    Stretch stretch = latest.get(device);
+    if (stretch == null || stretch.size == STRETCH_POSITIONS) {
+      stretch = new Stretch(stretch);
+      latest.put(device, stretch);
+    }
+    return stretch;
   }
 
   public Recall answer(LookUp lookUp) {
-    Track track = trackOf(DeviceKey.tableHash(DeviceKey.of(lookUp.operator(), lookUp.device()), 0));
-    var comparison = new Comparison(lookUp);
-    for (Block block : track.blocks) {
-      if (block.fromMillis < lookUp.toMillis() && block.toMillis >= lookUp.fromMillis()) {
-        show(block.bytes, comparison);
+    long device = DeviceKey.tableHash(DeviceKey.of(lookUp.operator(), lookUp.device()), 0);
+    List<Sighting> found = new ArrayList<>();
+    for (Stretch stretch = latest.get(device); stretch != null; stretch = stretch.before) {
+      if (stretch.fromMillis < lookUp.toMillis() && stretch.toMillis >= lookUp.fromMillis()) {
+        readBackward(stretch, found);
       }
     }
-    show(track.tail.toByteArray(), comparison);
+    var comparison = new Comparison(lookUp);
+    found.reversed().forEach(comparison::add);
     return comparison.answer();
   }
 
-  private static void show(byte[] block, Comparison comparison) {
-    var last = new Sighting(0, 0, 0);
-    long lagMillis = 0;
-    for (var in = new ByteReader(block); in.hasMore(); ) {
-      last =
-          new Sighting(
-              last.timeMillis() + in.signed(),
-              last.latE7() + (int) in.signed(),
-              last.lonE7() + (int) in.signed());
-      lagMillis += in.signed();
-      comparison.add(last, last.timeMillis() + lagMillis);
+  private void readBackward(Stretch stretch, List<Sighting> into) {
+    long at = stretch.lastAddress;
+    for (int i = 0; i < stretch.size; i++) {
+      long place = word(at + PLACE);
+      into.add(
+          new Sighting(word(at + TIME), Halves.high(place), Halves.low(place), word(at + ARRIVAL)));
+      at = word(at + PREVIOUS);
     }
   }
 
-  /// Each position is written as its differences from the one before it in its block.
-  private static final class Track {
-    final Deque<Block> blocks = new ArrayDeque<>(0);
-    final ByteWriter tail = new ByteWriter(32);
-    private long fromMillis = Long.MAX_VALUE;
-    private long toMillis = Long.MIN_VALUE;
-    private long lastMillis;
-    private int lastLatE7;
-    private int lastLonE7;
-    private long lastLagMillis;
-
-    void add(long millis, int latE7, int lonE7, long arrivalMillis) {
-      tail.signed(millis - lastMillis).signed(latE7 - lastLatE7).signed(lonE7 - lastLonE7);
-      tail.signed(arrivalMillis - millis - lastLagMillis);
-      setLast(millis, latE7, lonE7, arrivalMillis - millis);
-      fromMillis = Math.min(fromMillis, millis);
-      toMillis = Math.max(toMillis, millis);
-    }
-
-    void cut() {
-      blocks.add(new Block(fromMillis, toMillis, tail.toByteArray()));
-      tail.clear();
-      setLast(0, 0, 0, 0);
-      fromMillis = Long.MAX_VALUE;
-      toMillis = Long.MIN_VALUE;
-    }
-
-    private void setLast(long millis, int latE7, int lonE7, long lagMillis) {
-      lastMillis = millis;
-      lastLatE7 = latE7;
-      lastLonE7 = lonE7;
-      lastLagMillis = lagMillis;
-    }
+  private long word(long address) {
+    int page = (int) (address / PAGE_WORDS);
+    int index = (int) (address % PAGE_WORDS);
+    return page == pages.size()
+        ? lastPage.getLong(index)
+        : pages.get(page).getAtIndex(JAVA_LONG_UNALIGNED, index);
   }
 }

@@ -7,8 +7,8 @@ import java.util.List;
 /// before. A [Comparison] answers it.
 ///
 /// @param sinceMillis by our clock, none of them came before this, unless as an earlier copy
-/// @param run stands for the run that they are in
-/// @param size how many positions that run has
+/// @param run stands for the run that they are in. It is negative if they are in none yet
+/// @param size how many of that run's positions, or of those in none, will have been looked up
 /// @param intervalMillis the device's usual one, or 0
 /// @param held in the order of their times, and at least one
 public record LookUp(
@@ -19,6 +19,13 @@ public record LookUp(
     int size,
     long intervalMillis,
     List<Sighting> held) {
+  /// So many are looked up at once: over an hour's, at one a second.
+  public static final int MOST_POSITIONS = 4_096;
+
+  /// Whether each of them is to have a [Verdict] of its own.
+  public boolean isOfEach() {
+    return run < 0;
+  }
 
   /// The earliest time of a saved position that bears on the answer.
   public long fromMillis() {
@@ -33,7 +40,8 @@ public record LookUp(
   /// Two positions that are no further apart in time show where the device was between them.
   long reachMillis() {
     long spanMillis = held.getLast().timeMillis() - held.getFirst().timeMillis();
-    long stepMillis = held.size() == 1 ? intervalMillis : spanMillis / (held.size() - 1);
+    long stepMillis =
+        (held.size() == 1 || isOfEach()) ? intervalMillis : spanMillis / (held.size() - 1);
     return Math.max(Limits.SMALL_GAP_SPAN_MILLIS, Limits.QUIET_INTERVALS * stepMillis);
   }
 }

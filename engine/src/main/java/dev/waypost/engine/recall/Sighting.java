@@ -3,8 +3,10 @@ package dev.waypost.engine.recall;
 import dev.waypost.geo.shape.Ground;
 import java.util.List;
 
-/// Where a device said that it was, at a time by its own clock.
-public record Sighting(long timeMillis, int latE7, int lonE7) {
+/// Where a device said that it was, at a time by its own clock, and when by ours that came.
+public record Sighting(long timeMillis, int latE7, int lonE7, long arrivalMillis) {
+  private static final double NOISE_METERS = 50;
+
   /// Gateways cut degrees down to six or five decimals.
   private static final List<Integer> UNITS_E7 = List.of(1, 10, 100);
 
@@ -16,11 +18,20 @@ public record Sighting(long timeMillis, int latE7, int lonE7) {
         .anyMatch(unit -> apart < unit && (isRound(unit) || other.isRound(unit)));
   }
 
+  boolean cameBefore(Sighting other) {
+    return arrivalMillis < other.arrivalMillis;
+  }
+
+  /// Whether it cannot lie on the way between two others.
+  boolean isFarFrom(Sighting from, Sighting to) {
+    return Math.min(from.metersTo(this), to.metersTo(this)) > NOISE_METERS + from.metersTo(to);
+  }
+
   private boolean isRound(int unit) {
     return latE7 % unit == 0 && lonE7 % unit == 0;
   }
 
-  double metersTo(Sighting other) {
+  private double metersTo(Sighting other) {
     return Ground.meters(lonE7, latE7, other.lonE7, other.latE7);
   }
 }

@@ -48,6 +48,13 @@ public final class Ledger {
 
   public @Nullable Inquiry inquiry;
 
+  /// It is never empty.
+  public @Nullable Doubted doubted;
+
+  /// Positions that ended a silence and were taken for copies. The rest of their backlog may yet
+  /// put them in doubt.
+  public final List<Doubted.Entry> dismissed = new ArrayList<>(0);
+
   /// Positions with the `seq` and time of the last, at other places.
   public final List<Fix> ties = new ArrayList<>(0);
 
@@ -138,13 +145,18 @@ public final class Ledger {
 
   public int heldPositions() {
     return held.positions()
+        + doubtedPositions()
         + (interrupted == null || interrupted.rows == null ? 0 : interrupted.rows.size());
+  }
+
+  private int doubtedPositions() {
+    return doubted == null ? 0 : doubted.entries.size();
   }
 
   /// An estimate.
   public long heapBytes() {
     return 200L * (1 + judged.size() + spent.size() + ties.size())
-        + 112L * unheard.fixes.size()
+        + 112L * (unheard.fixes.size() + doubtedPositions() + dismissed.size())
         + held.heapBytes()
         + recent.heapBytes()
         + (interrupted == null ? 0 : interrupted.heapBytes());
@@ -159,6 +171,8 @@ public final class Ledger {
     out.optional(interrupted, run -> run.writeTo(out));
     out.optional(replayed, run -> run.writeTo(out));
     out.optional(inquiry, open -> open.writeTo(out.bytes));
+    out.optional(doubted, some -> some.writeTo(out));
+    out.each(dismissed, entry -> entry.writeTo(out));
     out.each(ties, fix -> fix.writeTo(out.bytes));
     out.bytes.varint(wary).bool(sticks).bool(ignoresCounter).signed(ignoredSeq).varint(rises);
     out.bytes
@@ -193,6 +207,8 @@ public final class Ledger {
     ledger.interrupted = in.optional(() -> Run.readFrom(in));
     ledger.replayed = in.optional(() -> Run.readFrom(in));
     ledger.inquiry = in.optional(() -> Inquiry.readFrom(bytes));
+    ledger.doubted = in.optional(() -> Doubted.readFrom(in));
+    in.each(() -> ledger.dismissed.add(Doubted.Entry.readFrom(in)));
     in.each(() -> ledger.ties.add(Fix.readFrom(bytes)));
     ledger.wary = bytes.count();
     ledger.sticks = bytes.bool();

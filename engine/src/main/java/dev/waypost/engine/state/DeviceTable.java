@@ -4,6 +4,7 @@ import static dev.waypost.model.Halves.high;
 import static dev.waypost.model.Halves.low;
 import static dev.waypost.model.Halves.pair;
 
+import dev.waypost.engine.sequence.Doubted;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.search.ZoneProbe;
@@ -135,13 +136,24 @@ public final class DeviceTable {
   /// Frees the rows that [#findOrAdd] gave to retired devices, unless they have sent something new.
   public void retireUnheard() {
     for (Resumed each : resumed) {
-      if (found.moveTo(each.index).lastMark().compareTo(each.last) == 0
-          && !found.has(Device.GAPS | Device.WAITING)) {
+      boolean unheard = found.moveTo(each.index).lastMark().compareTo(each.last) == 0;
+      if (unheard && !found.has(Device.GAPS | Device.WAITING)) {
         found.operator().retired.add(found);
         remove(found);
+      } else if (unheard && found.has(Device.BUSY) && found.ledger().doubted != null) {
+        found.ledger().doubted.ofRetired = true;
       }
     }
     resumed.clear();
+  }
+
+  /// Has [#retireUnheard] look again at a retired device that has its row only for a look-up.
+  public void retireUnlessHeard(Device device) {
+    Doubted doubted = device.ledger().doubted;
+    if (doubted != null && doubted.ofRetired) {
+      doubted.ofRetired = false;
+      resumed.add(new Resumed(device.index(), device.lastMark()));
+    }
   }
 
   /// Gives a row of zeros to a key that is not there, and returns its number.

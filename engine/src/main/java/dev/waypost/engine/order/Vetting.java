@@ -1,0 +1,215 @@
+package dev.waypost.engine.order;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.engine.recall.LookUp;
+import dev.waypost.engine.recall.Recall;
+import dev.waypost.engine.recall.Sighting;
+import dev.waypost.engine.recall.Verdict;
+import dev.waypost.engine.sequence.Doubted;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Recent;
+import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.tick.Limits;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// A position that lies inside a judged run is nearly always a copy. But while a device's counter
+/// or clock is going wrong, a new one can land there too. It is then set aside and looked up, and
+/// comes again with a [Verdict]. Later positions queue behind it, so that it does not matter how
+/// long the answer takes. At all other times a repeat costs no look-up.
+final class Vetting {
+  /// So many of the latest judged runs are searched for a fault.
+  private static final int LATEST_RUNS = 8;
+
+  private final World world;
+
+  Vetting(World world) {
+    this.world = world;
+  }
+
+  /// Whether a position that may be a copy from `source` is to be looked up.
+  boolean doubts(Device device, Run position, Run source, Costs costs) {
+    Ledger ledger = device.ledger();
+    if (!canBeLookedUp(position)
+        || Copies.isDue(ledger, position, costs)
+        || source.endsWith(position)) {
+      return false;
+    }
+    if (source.beginsWith(position) && !source.startsAt(position)) {
+      return true; // Some trackers start both afresh from the same values.
+    }
+    Run front = requireNonNull(ledger.front());
+    boolean mayBeBacklog =
+        LateVisits.isComing(device)
+            || (source != front && endsSilence(position, costs))
+            || mayCoverHole(source, costs);
+    return (mayBeBacklog && hasHadFault(ledger, costs)) || holdsFault(ledger, costs);
+  }
+
+  /// Whether a young count after a hole spans more time than its positions took. With a wild first
+  /// time, it takes in the times of that hole.
+  private static boolean mayCoverHole(Run run, Costs costs) {
+    long steps = run.lastSeq - run.firstSeq;
+    return run.outage != 0
+        && !run.byTime
+        && steps < Recent.MOST
+        && run.toMillis - run.fromMillis
+            > steps * costs.rhythm().intervalMillis() + costs.rhythm().reachMillis();
+  }
+
+  private static boolean endsSilence(Run position, Costs costs) {
+    return position.cameAfterMillis(requireNonNull(costs.front())) > costs.rhythm().reachMillis();
+  }
+
+  /// Notes a position that was taken for a copy, because it fits a judged run.
+  void noteDismissed(Ledger ledger, Fix fix, Run position, Costs costs) {
+    if (canBeLookedUp(position)
+        && endsSilence(position, costs)
+        && !holdsFault(ledger, costs)
+        && ledger.dismissed.size() < Recent.MOST) {
+      // Its own hash has been noted, and would make it a known copy.
+      ledger.dismissed.add(Doubted.Entry.of(fix, ~Recent.hash(fix)));
+    }
+  }
+
+  /// Sets those aside after all if a fault has shown since. Forgets them once the device has gone
+  /// on.
+  void reviewDismissed(Device device, Ledger ledger) {
+    if (ledger.dismissed.isEmpty()) {
+      return;
+    }
+    long cameAt = ledger.dismissed.getLast().fix().arrivedAt;
+    if (holdsFault(ledger, Costs.of(world, device, ledger))) {
+      ledger.dismissed.forEach(entry -> setAside(device, ledger, entry));
+      ledger.dismissed.clear();
+    } else if (requireNonNull(ledger.front()).arrivedAt > cameAt + Limits.SMALL_GAP_WAIT_MILLIS) {
+      ledger.dismissed.clear();
+    }
+  }
+
+  private boolean canBeLookedUp(Run position) {
+    return world.askers.answered && position.isTimed() && Run.isKnown(position.fromPlace);
+  }
+
+  private static boolean holdsFault(Ledger ledger, Costs costs) {
+    return !ledger.held.isEmpty()
+        && ledger.nearest().stream().anyMatch(run -> showsFault(ledger, run, costs));
+  }
+
+  /// Whether a held run is more than a sound device's news, backlog or repeat.
+  private static boolean showsFault(Ledger ledger, Run run, Costs costs) {
+    return !run.seen
+        && !costs.goesOn(requireNonNull(ledger.front()), run)
+        && (hasHadFault(ledger, costs)
+            || !(Past.liesInHole(ledger, run, costs)
+                || costs.goesOn(run, ledger.judged.getFirst())));
+  }
+
+  void setAside(Device device, Ledger ledger, Doubted.Entry entry) {
+    Doubted doubted = ledger.doubted == null ? new Doubted() : ledger.doubted;
+    ledger.doubted = doubted;
+    doubted.entries.add(entry);
+    world.askers.add(Inquiries.askerOf(device));
+  }
+
+  /// Whether a verdict shows that a position is not from `source`. One that is not saved is not, if
+  /// that run lost none and is too young for retention to have dropped any.
+  static boolean clears(@Nullable Verdict verdict, @Nullable Run source, Run position) {
+    return verdict == Verdict.NEW
+        || (verdict == Verdict.ABSENT
+            && source != null
+            && !source.loose
+            && source.firstTurn > 0
+            && position.arrivedAt - source.firstArrivedAt < Limits.HOUR);
+  }
+
+  private static boolean hasHadFault(Ledger ledger, Costs costs) {
+    List<Run> runs = ledger.judged;
+    for (int i = Math.max(1, runs.size() - LATEST_RUNS); i < runs.size(); i++) {
+      if (!costs.goesOn(runs.get(i - 1), runs.get(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean isAwaited(Ledger ledger) {
+    return ledger.doubted != null && ledger.doubted.areAsked();
+  }
+
+  /// When the first that is set aside comes again, with an answer or without.
+  static long deadline(Doubted doubted) {
+    return doubted.areAsked()
+        ? doubted.first().arrivedAt + Limits.LONGEST_WAIT_MILLIS
+        : Limits.LONG_AGO;
+  }
+
+  static LookUp lookUpOf(Device device) {
+    Doubted doubted = requireNonNull(device.ledger().doubted);
+    List<Sighting> asked = byTime(first(doubted, LookUp.MOST_POSITIONS));
+    return new LookUp(
+        device.operator().name,
+        device.name(),
+        doubted.first().wallMillis,
+        ~doubted.gone,
+        asked.size(),
+        device.usualIntervalMillis(),
+        asked);
+  }
+
+  private static Stream<Sighting> first(Doubted doubted, int count) {
+    return doubted.entries.stream().limit(count).map(entry -> Inquiries.sightingOf(entry.fix()));
+  }
+
+  private static List<Sighting> byTime(Stream<Sighting> sightings) {
+    return sightings.sorted(Comparator.comparingLong(Sighting::timeMillis)).toList();
+  }
+
+  /// Takes an answer, unless the device no longer waits for that one.
+  void take(Device device, Recall recall) {
+    Doubted doubted = device.ledger().doubted;
+    if (doubted == null
+        || !doubted.areAsked()
+        || recall.run() != ~doubted.gone
+        || recall.sinceMillis() != doubted.first().wallMillis) {
+      return;
+    }
+    List<Sighting> asked = byTime(first(doubted, recall.size()));
+    Map<Sighting, Verdict> verdicts = new HashMap<>();
+    for (int i = 0; i < asked.size(); i++) {
+      verdicts.put(asked.get(i), recall.verdicts().get(i));
+    }
+    first(doubted, recall.size()).map(verdicts::get).forEach(doubted.verdicts::add);
+    Inquiries.strikeOff(world.askers, device);
+    world.meter.putOff(device);
+  }
+
+  /// Lets those come again whose time it is by `now`, while the operator's credit lasts.
+  void release(Device device, Ledger ledger, long now, BiConsumer<Doubted.Entry, Verdict> arrival) {
+    while (ledger.doubted != null && deadline(ledger.doubted) <= now) {
+      Doubted doubted = ledger.doubted;
+      Doubted.Entry entry = doubted.entries.remove();
+      Verdict verdict = doubted.verdicts.isEmpty() ? Verdict.UNKNOWN : doubted.verdicts.remove();
+      doubted.gone++;
+      ledger.doubted = doubted.entries.isEmpty() ? null : doubted;
+      world.meter.chargeHeld(device);
+      arrival.accept(entry, verdict);
+      if (now != Sequencer.END_OF_TIME && world.meter.isSpent(device.operator())) {
+        world.meter.putOff(device);
+        break;
+      }
+    }
+    if (isAwaited(ledger)) {
+      world.askers.add(Inquiries.askerOf(device));
+    }
+  }
+}
