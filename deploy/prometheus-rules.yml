@@ -78,6 +78,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The last backup is three intervals old, or over a day if it does not repeat. See what `waypost backup` prints.
+      - alert: WaypostArchiveBehind
+        expr: max(waypost_archive_lag_seconds) > 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: History is not reaching the archive, so the disks are filling. The nodes' logs give the store's error.
+      - alert: WaypostArchiveDamaged
+        expr: increase(waypost_archive_damaged_reads_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An object of the archive is damaged or missing. The query that met it was told its name.
       - alert: WaypostSourceLostRecords
         expr: increase(waypost_tracker_lost_total{protocol="kafka"}[1h]) > 0
         labels: {severity: critical}

@@ -8,6 +8,9 @@ joinSecret: ""
 # A Secret of the type kubernetes.io/tls. With it, clients are served over TLS.
 tlsSecret: ""
 
+# A Secret whose keys are the AWS_* settings, for history in a bucket. See docs/archive.md.
+bucketSecret: ""
+
 # Drain the pods with the highest numbers before you lower this. See docs/kubernetes.md.
 replicas: 3
 

@@ -88,6 +88,10 @@ spec:
             # A pod comes back at a new IP address, and Java would keep the old one for 30 s.
             - name: WAYPOST_JAVA_OPTS
               value: {{ print "-Dsun.net.inetaddr.ttl=2 " .Values.javaOptions | trim | quote }}
+          {{- with .Values.bucketSecret }}
+          envFrom:
+            - secretRef: {name: {{ quote . }}}
+          {{- end }}
           ports:
             {{- range $offset, $name := list "http" "binary" "peers" "mqtt" }}
             - {name: {{ $name }}, containerPort: {{ add $.Values.port $offset }}}

@@ -10,6 +10,7 @@ scene() {
     GET\ * | PUT\ * | POST\ * | DELETE\ *) echo as_a_request ;;
     *'systemctl enable'*) echo as_a_service ;;
     'helm template '*) echo with_the_chart ;;
+    *'--archive s3://'*) echo with_an_archive ;;
     *s3://*) echo with_a_bucket ;;
     *--restore*) echo after_a_backup ;;
     *--upgrade-from*) echo with_an_earlier_jar ;;
@@ -147,7 +148,7 @@ on_three_machines() {
   fill; is_filled
 }
 
-with_a_bucket() {
+start_a_store() {
   local s3=$((PORT + 30))
   unset "${!AWS_@}"
   export AWS_ENDPOINT_URL=http://127.0.0.1:$s3 AWS_REGION=us-east-1 AWS_ACCESS_KEY_ID=tester AWS_SECRET_ACCESS_KEY=secret
@@ -155,7 +156,17 @@ with_a_bucket() {
   "$CHECKOUT/testing/seaweedfs" store "$s3" >store.log 2>&1 &
   curl -sf --retry 60 --retry-delay 1 --retry-all-errors --aws-sigv4 aws:amz:us-east-1:s3 --user tester:secret \
     -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' -X PUT "$AWS_ENDPOINT_URL/backups"
+}
 
+with_an_archive() {
+  start_a_store; start fleet 1; fill
+  eval "${EXAMPLE/24h/1s}"
+  until curl -s "$WAYPOST_URL/metrics" | grep '^waypost_archive_size_bytes.* [1-9]'; do sleep 1; done
+  is_filled
+}
+
+with_a_bucket() {
+  start_a_store
   start fleet 1; fill
   eval "exec $(head -1 <<<"$EXAMPLE")" &
   until curl -s "$WAYPOST_URL/metrics" | grep '^waypost_backup_age_seconds.* [0-9]'; do kill -0 $!; sleep 1; done

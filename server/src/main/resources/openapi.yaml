@@ -1539,6 +1539,8 @@ components:
         max_bytes: { type: integer, format: int64, minimum: 1 }
         spool_bytes: { type: integer, format: int64, minimum: 1, description: "By default, 1 GiB." }
         backlog_s: { type: integer, format: int64, minimum: 1, description: "How much longer replaced and deleted zones are kept. By default, 3 days." }
+        archive: { type: string, description: "The s3://BUCKET/PATH that older history moves to. It does not go with max_bytes." }
+        keep_local_s: { type: integer, format: int64, minimum: 1, description: "With an archive, how long history stays on the nodes' disks. By default, a day." }
     Place:
       type: object
       description: A device's last believed position.

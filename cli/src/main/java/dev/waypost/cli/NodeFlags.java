@@ -2,6 +2,7 @@ package dev.waypost.cli;
 
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.joining.NodeConfig;
+import dev.waypost.cluster.objects.BucketStore;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
@@ -95,6 +96,13 @@ final class NodeFlags {
           "With --restore: erase these before serving. It is what 'waypost erasures list' printed.")
   private @Nullable Path erasures;
 
+  @Option(
+      names = "--restore-archive",
+      paramLabel = "URL",
+      description =
+          "With --restore: put archived history in this s3://BUCKET/PATH, and not on the disks.")
+  private @Nullable String restoreArchive;
+
   NodeConfig config(DataFolder folder) throws IOException {
     Address bound = Address.parse(listen);
     Address reached = advertise == null ? bound : Address.parse(advertise);
@@ -107,6 +115,9 @@ final class NodeFlags {
     }
     if (erasures != null && restore == null) {
       throw new IllegalArgumentException("--erasures goes with --restore");
+    }
+    if (restoreArchive != null && restore == null) {
+      throw new IllegalArgumentException("--restore-archive goes with --restore");
     }
     List<Address> others =
         Arrays.stream(join.split(",")).filter(s -> !s.isBlank()).map(Address::parse).toList();
@@ -121,7 +132,8 @@ final class NodeFlags {
         rebuildAfter,
         rest,
         restore,
-        erasures);
+        erasures,
+        restoreArchive == null ? null : new BucketStore(restoreArchive).toString());
   }
 
   private JoinSecret secret(DataFolder folder, boolean alone) throws IOException {

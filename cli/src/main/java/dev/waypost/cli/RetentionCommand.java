@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
@@ -54,6 +55,18 @@ final class RetentionCommand implements Callable<Integer> {
           "Keep replaced and deleted zones this much longer than positions and alerts, for backlogs to be judged by. Default: 3d.")
   private @Nullable String backlog;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description = "Move older history to this s3://BUCKET/PATH, where queries still reach it.")
+  private @Nullable String archive;
+
+  @Option(
+      names = "--keep-local",
+      paramLabel = "AGE",
+      description = "With an archive: keep history on the nodes' disks this long. Default: 24h.")
+  private @Nullable String keepLocal;
+
   @Mixin private ClusterOptions cluster;
 
   @Override
@@ -66,6 +79,12 @@ final class RetentionCommand implements Callable<Integer> {
       set(policy, "max_bytes", maxSize, RetentionCommand::bytes);
       set(policy, "spool_bytes", spool, RetentionCommand::bytes);
       set(policy, "backlog_s", backlog, RetentionCommand::seconds);
+      if ("none".equals(archive)) {
+        policy.remove(List.of("archive", "keep_local_s"));
+      } else if (archive != null) {
+        policy.put("archive", archive);
+      }
+      set(policy, "keep_local_s", keepLocal, RetentionCommand::seconds);
       if (!policy.equals(before)) {
         client.http().send("PUT", PATH, "application/json", policy.toString().getBytes(UTF_8));
       }

@@ -12,7 +12,9 @@ import dev.waypost.cluster.objects.BucketStore;
 import dev.waypost.cluster.objects.FolderStore;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.shard.Command;
+import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.testing.S3Server;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,14 +36,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIfEnvironmentVariable(named = "WEED", matches = ".+")
 class BucketTest {
-  private static SeaweedFs server;
+  private static S3Server server;
 
   @TempDir Path folder;
-  private final ObjectStore bucket = server.newPlace();
+  private final ObjectStore bucket = newPlace();
 
   @BeforeAll
   static void startServer(@TempDir Path data) throws IOException {
-    server = new SeaweedFs(data);
+    server = new S3Server(data, FreePorts.find(8));
   }
 
   @AfterAll
@@ -195,7 +198,7 @@ class BucketTest {
     assertThatThrownBy(() -> BackupWriter.beginIn(bucket))
         .hasMessageContaining("something other than a backup");
     try (var _ = server.with("aws.secretAccessKey", "wrong")) {
-      assertThatThrownBy(() -> BackupWriter.beginIn(server.newPlace()))
+      assertThatThrownBy(() -> BackupWriter.beginIn(newPlace()))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("signature");
     }
@@ -238,5 +241,9 @@ class BucketTest {
         .flatMap(shard -> shard.segments().stream())
         .findAny()
         .orElseThrow();
+  }
+
+  private static BucketStore newPlace() {
+    return new BucketStore("s3://" + S3Server.BUCKET + "/our fleet/" + UUID.randomUUID());
   }
 }

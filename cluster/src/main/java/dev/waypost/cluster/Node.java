@@ -1,5 +1,6 @@
 package dev.waypost.cluster;
 
+import dev.waypost.cluster.archive.Archive;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.catalog.Compactor;
@@ -14,6 +15,7 @@ import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.membership.Administration;
 import dev.waypost.cluster.membership.Membership;
 import dev.waypost.cluster.membership.joining.Foothold;
+import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.joining.NodeConfig;
 import dev.waypost.cluster.membership.joining.Parts;
 import dev.waypost.cluster.peer.Peers;
@@ -42,6 +44,7 @@ public final class Node implements AutoCloseable {
   private final Queries queries;
   private final UsageWatch usage;
   private final Exports exports;
+  private final Archive archive;
   private final Erasures erasures;
   private final Membership membership;
 
@@ -77,8 +80,14 @@ public final class Node implements AutoCloseable {
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
     Rescue rescue = new Rescue(shards, raft(), registry());
     parts.add(new Compactor(catalog, shards, peers(), control(), registry()));
+    String clusterId = Founding.of(control().view()).clusterId();
+    archive =
+        parts
+            .add(new Archive(clusterId, shards, raft(), exports, peers(), control()))
+            .measuredIn(registry());
     erasures =
-        new Erasures(peers(), new Leftovers(stateFolder(), raft(), shards, exports, control()));
+        new Erasures(
+            peers(), new Leftovers(stateFolder(), raft(), shards, exports, control(), archive));
     shards.start();
     parts.add(new Chore("erase history", Duration.ofSeconds(1), erasures::round));
     parts.add(
@@ -163,6 +172,10 @@ public final class Node implements AutoCloseable {
 
   public Erasures erasures() {
     return erasures;
+  }
+
+  public Archive archive() {
+    return archive;
   }
 
   public Exports exports() {

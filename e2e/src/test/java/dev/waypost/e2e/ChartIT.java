@@ -58,6 +58,13 @@ class ChartIT {
   }
 
   @Test
+  void theSettingsOfABucketComeFromTheirSecret() throws Exception {
+    assertThat(render("").container().has("envFrom")).isFalse();
+    assertThat(render("--set bucketSecret=s3").container().at("/envFrom/0/secretRef/name").asText())
+        .isEqualTo("s3");
+  }
+
+  @Test
   void foundsRollsOutGrowsAndShrinksWithNothingLost() throws Exception {
     try (HttpClient http = HttpClient.newHttpClient()) {
       found(render(""), http);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Reads a shard's alerts in log order, as the groups that were stored.
@@ -49,6 +50,26 @@ public final class AlertLog {
     boolean isFull();
 
     byte[] groups();
+  }
+
+  /// The segments that a reader cannot pass over, and the list that it reads in each.
+  record Wanted(Predicate<SegmentId> segments, String list) {
+    static Wanted visits(Selection period, String list) {
+      return new Wanted(id -> id.mayOverlap(period), list);
+    }
+
+    static Wanted amendments(String list) {
+      return new Wanted(id -> !id.isArchived() || id.object().amends(), list);
+    }
+
+    Wanted before(long stamp) {
+      return new Wanted(segments.and(id -> id.afterStamp() < stamp), list);
+    }
+
+    private boolean rehearse(Pack.Part part) throws IOException {
+      var _ = new AlertSegment(part.pages(), part.afterStamp()).list(list, null);
+      return true;
+    }
   }
 
   private record Alerts(ByteWriter out) implements Gatherer {
@@ -141,6 +162,7 @@ public final class AlertLog {
     forEachPart(
         view,
         start.stamp(),
+        new Wanted(_ -> true, operator == null ? AlertRecords.SAMPLE : operator),
         records ->
             operator == null
                 ? records.forEach(start, scan)
@@ -194,6 +216,7 @@ public final class AlertLog {
     if (!searched) {
       forEachPart(
           0,
+          Wanted.amendments(AlertRecords.SAMPLE),
           records -> {
             if (!records.amendedOperators().isEmpty()) {
               amended = true;
@@ -269,24 +292,32 @@ public final class AlertLog {
   /// Gives `reading` each segment, and then the head, that may hold this stamp or later ones, for
   /// as long as it returns true.
   void forEachPart(long fromStamp, SegmentReads.Visitor<AlertRecords> reading) throws IOException {
-    forEachPart(series.view(), fromStamp, reading);
+    forEachPart(fromStamp, new Wanted(_ -> true, AlertRecords.SAMPLE), reading);
+  }
+
+  void forEachPart(long fromStamp, Wanted wanted, SegmentReads.Visitor<AlertRecords> reading)
+      throws IOException {
+    forEachPart(series.view(), fromStamp, wanted, reading);
   }
 
   private void forEachPart(
       SegmentSeries.View<AlertHead> view,
       long fromStamp,
+      Wanted wanted,
       SegmentReads.Visitor<AlertRecords> reading)
       throws IOException {
     int first = view.segments().size();
     while (first > 0 && view.segments().get(first - 1).id().lastStamp() >= fromStamp) {
       first--;
     }
-    for (Segment<AlertHead> segment : view.segments().subList(first, view.segments().size())) {
-      if (!forEachPart(segment, fromStamp, reading)) {
-        return;
-      }
+    List<Segment<AlertHead>> segments = view.segments().subList(first, view.segments().size());
+    if (segments.isEmpty()
+        || new ReadAhead(reads.folder(), wanted::rehearse)
+            .forEach(
+                segments.stream().filter(each -> wanted.segments.test(each.id())).toList(),
+                segment -> forEachPart(segment, fromStamp, reading))) {
+      reading.visit(unerased(view.head().records()));
     }
-    reading.visit(unerased(view.head().records()));
   }
 
   private AlertRecords unerased(AlertRecords records) {

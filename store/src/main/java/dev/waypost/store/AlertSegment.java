@@ -108,6 +108,15 @@ final class AlertSegment implements AlertRecords {
     return offsets;
   }
 
+  /// Adds the periods outside which [#list] gives nothing for a selection.
+  void addVisitTimesTo(Hours.Builder times) throws IOException {
+    for (Directory.Extent list : Directory.readAll(file).values()) {
+      for (ByteReader in = list.read(file); in.hasMore(); in.skip(in.count())) {
+        VisitFilter.addPeriodTo(times, in);
+      }
+    }
+  }
+
   @Override
   public Set<String> names() throws IOException {
     return Directory.readAll(file).keySet();

@@ -4,11 +4,16 @@ import java.io.IOException;
 import java.io.Serial;
 import java.nio.file.Path;
 
-/// A segment file is missing, cut short or fails a checksum. Nothing was read from the bad part.
+/// A segment's file or object is missing, cut short or fails a checksum. Nothing was read from the
+/// bad part.
 public final class DamagedSegmentException extends IOException {
   @Serial private static final long serialVersionUID = 1;
 
   DamagedSegmentException(Path file, String fault) {
-    super("Segment " + file.getFileName() + " is damaged: " + fault);
+    this(String.valueOf(file.getFileName()), fault);
+  }
+
+  DamagedSegmentException(String name, String fault) {
+    super("Segment " + name + " is damaged: " + fault);
   }
 }

@@ -97,7 +97,8 @@ public final class ExpiringTimes {
         if (readBytes > MAX_READ_BYTES || !isRead(segment, reading, latest)) {
           latest.add(EVERY_OPERATOR, latest.arrivedByMillis());
         }
-        readBytes += reads.folder().sizeBytes(segment.id());
+        SegmentId id = segment.id();
+        readBytes += id.isArchived() ? id.object().sizeBytes() : reads.folder().sizeBytes(id);
       }
     }
     return byOperator;

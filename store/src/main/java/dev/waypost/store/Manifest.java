@@ -4,10 +4,12 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// A shard's history as of the entry with `stamp`: the part that it plays in a checkpoint.
 ///
@@ -31,13 +33,33 @@ public record Manifest(
   public record Series(List<SegmentId> segments, long headAfterStamp) {
     private void writeTo(ByteWriter out) {
       out.varint(segments.size());
-      segments.forEach(segment -> segment.writeTo(out));
+      String place = "";
+      for (SegmentId segment : segments) {
+        segment.writeTo(out, place);
+        place = segment.isArchived() ? segment.object().place() : place;
+      }
       out.varint(headAfterStamp);
     }
 
     private static Series readFrom(ByteReader in) {
+      List<SegmentId> segments = new ArrayList<>();
+      String place = "";
+      for (int left = in.count(); left > 0; left--) {
+        SegmentId segment = SegmentId.readFrom(in, place);
+        segments.add(segment);
+        place = segment.isArchived() ? segment.object().place() : place;
+      }
+      return new Series(List.copyOf(segments), in.varint());
+    }
+
+    private Series withArchiveAt(@Nullable String place) {
       return new Series(
-          Stream.generate(() -> SegmentId.readFrom(in)).limit(in.count()).toList(), in.varint());
+          segments.stream()
+              .map(
+                  id ->
+                      id.with(id.isArchived() && place != null ? id.object().movedTo(place) : null))
+              .toList(),
+          headAfterStamp);
     }
   }
 
@@ -57,6 +79,32 @@ public record Manifest(
         alertsDroppedStamp,
         progress,
         folder.lengthsOf(newPositions, newAlerts));
+  }
+
+  /// The same history, once its archived segments have been copied to another place, or to the disk
+  /// if that is null.
+  public Manifest withArchiveAt(@Nullable String place) {
+    Map<String, Long> all = new HashMap<>(lengths);
+    if (place == null) {
+      archived().forEach(id -> all.put(id.fileName(), id.object().sizeBytes()));
+    }
+    return new Manifest(
+        slots,
+        stamp,
+        positions.withArchiveAt(place),
+        alerts.withArchiveAt(place),
+        alertsDroppedStamp,
+        purged,
+        all);
+  }
+
+  public List<SegmentId> archived() {
+    return segments().stream().filter(SegmentId::isArchived).toList();
+  }
+
+  /// The segments of which every replica has a file.
+  public List<SegmentId> local() {
+    return segments().stream().filter(id -> !id.isArchived()).toList();
   }
 
   public List<SegmentId> segments() {

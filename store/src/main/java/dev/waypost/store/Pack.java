@@ -37,6 +37,14 @@ final class Pack {
     return true;
   }
 
+  /// The same for any segment. One that is no pack is its own only part.
+  static boolean forEach(SegmentId segment, PageReader file, SegmentReads.Visitor<Part> visitor)
+      throws IOException {
+    return (segment.isRepacked() && file.isPack())
+        ? forEach(file, visitor)
+        : visitor.visit(new Part(segment.afterStamp(), segment.lastStamp(), file));
+  }
+
   void add(Part part) throws IOException {
     part.pages().copyTo(out);
     list(part, part.pages().pageCount());

@@ -23,7 +23,10 @@ public record Packing(long bytes, long spanMicros, boolean narrows) {
 
   /// A spool stays as it is, since it has a limit of its own.
   boolean isTooWide(SegmentId segment, SlotRange slots) {
-    return narrows && segment.spooled().isEmpty() && !segment.slots().equals(slots);
+    return narrows
+        && !segment.isArchived()
+        && segment.spooled().isEmpty()
+        && !segment.slots().equals(slots);
   }
 
   /// The runs to merge, each of two or more.

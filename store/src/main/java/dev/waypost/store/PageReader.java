@@ -35,8 +35,33 @@ final class PageReader implements Closeable {
 
   private static final int MAX_PAGES_PER_READ = 64;
 
-  private final Path file;
-  private final FileChannel channel;
+  /// Where the pages lie.
+  interface Source extends Closeable {
+    /// As [FileChannel#read(ByteBuffer, long)].
+    int read(ByteBuffer into, long offset) throws IOException;
+
+    DamagedSegmentException damaged(String fault);
+  }
+
+  private record OnDisk(Path file, FileChannel channel) implements Source {
+    @Override
+    public int read(ByteBuffer into, long offset) throws IOException {
+      return channel.read(into, offset);
+    }
+
+    @Override
+    public DamagedSegmentException damaged(String fault) {
+      return new DamagedSegmentException(file, fault);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+
+  private final String name;
+  private final Source source;
   private final long offsetPages;
   private final long pageCount;
   private ByteBuffer pages = ByteBuffer.allocate(0);
@@ -44,20 +69,26 @@ final class PageReader implements Closeable {
   private int loadedPages;
 
   /// @param length what the file's must be, if that is known
-  PageReader(Path file, @Nullable Long length) throws IOException {
-    this.file = file;
+  static PageReader of(Path file, @Nullable Long length) throws IOException {
     try {
-      channel = FileChannel.open(file);
+      FileChannel channel = FileChannel.open(file);
+      return new PageReader(
+          file.toString(), new OnDisk(file, channel), length == null ? channel.size() : length);
     } catch (NoSuchFileException e) {
       throw new DamagedSegmentException(file, "the file is missing");
     }
+  }
+
+  PageReader(String name, Source source, long length) {
+    this.name = name;
+    this.source = source;
     offsetPages = 0;
-    pageCount = (length == null ? channel.size() : length) / PAGE_BYTES;
+    pageCount = length / PAGE_BYTES;
   }
 
   private PageReader(PageReader whole, long offsetPages, long pageCount) {
-    file = whole.file;
-    channel = whole.channel;
+    name = whole.name;
+    source = whole.source;
     this.offsetPages = offsetPages;
     this.pageCount = pageCount;
   }
@@ -91,15 +122,15 @@ final class PageReader implements Closeable {
     int format = trailer.getInt(Integer.BYTES);
     int known = format >>> Byte.SIZE == PACK_FORMAT >>> Byte.SIZE ? PACK_FORMAT : FORMAT;
     if (trailer.getLong(Long.BYTES) != pageCount || format >>> Byte.SIZE != known >>> Byte.SIZE) {
-      throw new DamagedSegmentException(file, "it is cut short");
+      throw source.damaged("it is cut short");
     }
-    UnknownFormatException.unlessEqual(file, (byte) format, (byte) known);
+    UnknownFormatException.unlessEqual(name, (byte) format, (byte) known);
     return trailer;
   }
 
   byte[] read(long offset, int length) throws IOException {
     if (offset < 0 || offset + length > pageCount * CONTENT_BYTES) {
-      throw new DamagedSegmentException(file, "it is cut short");
+      throw source.damaged("it is cut short");
     }
     byte[] bytes = new byte[length];
     long lastPage = (offset + length - 1) / CONTENT_BYTES;
@@ -148,15 +179,14 @@ final class PageReader implements Closeable {
     }
     loadedPages = 0;
     for (pages.clear().limit(count * PAGE_BYTES); pages.hasRemaining(); ) {
-      if (channel.read(pages, (offsetPages + from) * PAGE_BYTES + pages.position()) < 0) {
-        throw new DamagedSegmentException(file, "it is cut short");
+      if (source.read(pages, (offsetPages + from) * PAGE_BYTES + pages.position()) < 0) {
+        throw source.damaged("it is cut short");
       }
     }
     for (int i = 0; i < count; i++) {
       if (pages.getInt(i * PAGE_BYTES + CONTENT_BYTES)
           != checksum(from + i, pages.array(), i * PAGE_BYTES)) {
-        throw new DamagedSegmentException(
-            file, "page " + (offsetPages + from + i) + " fails its checksum");
+        throw source.damaged("page " + (offsetPages + from + i) + " fails its checksum");
       }
     }
     firstPage = from;
@@ -165,6 +195,6 @@ final class PageReader implements Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    source.close();
   }
 }

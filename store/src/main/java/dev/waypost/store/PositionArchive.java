@@ -7,6 +7,7 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class PositionArchive {
   /// A page ends after looking at this many rows, so that a narrow query also answers promptly.
   private static final int MAX_ROWS_SCANNED = 4_000_000;
+
+  /// For the same reason, it ends at the first archived segment that it comes to after this long.
+  private static final Duration ARCHIVE_PATIENCE = Duration.ofSeconds(2);
 
   /// Where a read goes on: in the segment that starts after a stamp, at an operator and rank, past
   /// some rows. It stays valid when the head is cut and when the shard splits.
@@ -47,15 +51,21 @@ public final class PositionArchive {
   /// Up to `limit` of the positions that the selection picks among `slots`. A position with no time
   /// counts as taken when it was received. The selection's zone plays no part.
   public Page read(Selection selection, SlotRange slots, Place from, int limit) throws IOException {
-    return read(selection, slots, from, 0, limit);
+    return read(selection, slots, from, 0, limit, ARCHIVE_PATIENCE);
   }
 
   /// The first page, passing over the segments that end before a stamp.
   public Page readSince(Selection selection, long stamp, int limit) throws IOException {
-    return read(selection, SlotRange.ALL, Place.START, stamp, limit);
+    return read(selection, SlotRange.ALL, Place.START, stamp, limit, null);
   }
 
-  private Page read(Selection selection, SlotRange slots, Place from, long sinceStamp, int limit)
+  private Page read(
+      Selection selection,
+      SlotRange slots,
+      Place from,
+      long sinceStamp,
+      int limit,
+      @Nullable Duration patience)
       throws IOException {
     var found = new PositionWriter();
     int[] scanned = {0};
@@ -71,7 +81,7 @@ public final class PositionArchive {
           }
           return true;
         };
-    Place next = scan(new Scan(selection, slots, from, taker), sinceStamp);
+    Place next = scan(new Scan(selection, slots, from, taker), sinceStamp, selection, patience);
     return new Page(found.toByteArray(), found.rows(), next);
   }
 
@@ -81,7 +91,7 @@ public final class PositionArchive {
       String operator, String device, long stamp, Predicate<PositionCursor> taker)
       throws IOException {
     Selection track = Selection.of(operator).withDevice(device);
-    return scan(new Scan(track, SlotRange.ALL, Place.START, taker), stamp) == null;
+    return scan(new Scan(track, SlotRange.ALL, Place.START, taker), stamp, track, null) == null;
   }
 
   /// Every position after this stamp is kept.
@@ -99,23 +109,50 @@ public final class PositionArchive {
   }
 
   /// Returns where it stopped, or null at the end.
-  private @Nullable Place scan(Scan scan, long sinceStamp) throws IOException {
+  private @Nullable Place scan(
+      Scan scan, long sinceStamp, Selection period, @Nullable Duration patience)
+      throws IOException {
     SegmentSeries.View<PositionHead> view = series.view();
     Place from = scan.from;
-    for (Segment<PositionHead> segment : view.segments()) {
-      if (segment.id().lastStamp() > from.afterStamp()
-          && segment.id().lastStamp() >= sinceStamp
-          && !reads.forEach(
+    long firstStamp = Math.max(sinceStamp, from.afterStamp() + 1);
+    List<Segment<PositionHead>> segments =
+        view.segments().stream()
+            .filter(each -> each.id().lastStamp() >= firstStamp && each.id().mayOverlap(period))
+            .toList();
+    long startNanos = System.nanoTime();
+    SegmentReads.Visitor<Segment<PositionHead>> reader =
+        segment -> {
+          SegmentId id = segment.id();
+          if (patience != null
+              && id.isArchived()
+              && !segment.equals(segments.getFirst())
+              && System.nanoTime() - startNanos > patience.toNanos()
+              && scan.stopBefore(id)) {
+            return false;
+          }
+          return reads.forEach(
               segment,
-              head -> !scan.enter(segment.id().afterStamp()) || scan.head(head),
+              head -> !scan.enter(id.afterStamp()) || scan.head(head),
               part ->
                   part.lastStamp() < sinceStamp
                       || !scan.enter(part.afterStamp())
-                      || scan.file(part.pages()))) {
-        return scan.place(from.last());
-      }
+                      || scan.file(part.pages()));
+        };
+    if (!new ReadAhead(
+            reads.folder(), part -> part.lastStamp() < firstStamp || rehearse(period, part))
+        .forEach(segments, reader)) {
+      return scan.place(from.last());
     }
     return scan.enter(view.headAfterStamp()) && !scan.head(view.head()) ? scan.place(true) : null;
+  }
+
+  /// Reads the block with the device's track, or else the directory.
+  private static boolean rehearse(Selection selection, Pack.Part part) throws IOException {
+    if (selection.device() == null) {
+      return Directory.find(part.pages(), selection.operator()) != null;
+    }
+    long rank = CodedTrack.rankOf(DeviceKey.of(selection.operator(), selection.device()), 0);
+    return PositionSegment.forEach(part.pages(), selection.operator(), rank, rank + 1, _ -> true);
   }
 
   static long takenAtMillis(PositionCursor row) {
@@ -149,6 +186,14 @@ public final class PositionArchive {
       afterStamp = segmentAfterStamp;
       codec = new TrackCodec(afterStamp);
       return from.last() ? afterStamp == from.afterStamp() : afterStamp >= from.afterStamp();
+    }
+
+    /// Has its place be the start of a segment, and says whether that is still to be read.
+    boolean stopBefore(SegmentId segment) {
+      operator = "";
+      rank = 0;
+      rowsAtRank = 0;
+      return enter(segment.afterStamp());
     }
 
     boolean head(PositionHead head) throws IOException {

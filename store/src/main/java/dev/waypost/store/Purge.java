@@ -11,14 +11,10 @@ import java.util.Set;
 /// [Repacker], no reader sees a difference, and the old files go when the new manifest is saved.
 /// For one thread at a time.
 ///
-/// Whatever keeps segments elsewhere than in the [SegmentFolder] must replace them in [#purge], and
-/// have deleted the old ones before [ShardHistory#isRidOf] says so.
+/// [Archiving] does the same for archived segments, and a pass is over only once it has.
 public final class Purge {
   /// A checkpoint waits for about this much reading and writing at most.
   private static final long MOST_BYTES = 128 << 20;
-
-  /// What it takes to find one device's track.
-  private static final long LOOK_UP_BYTES = 16 << 10;
 
   /// How far a manifest has come.
   ///
@@ -29,6 +25,7 @@ public final class Purge {
   }
 
   private final SegmentReads reads;
+  private final Archiving archiving;
 
   /// The files that the pass under way has done with. A new owner looks at them again.
   private final Set<SegmentId> clean = new HashSet<>();
@@ -37,9 +34,10 @@ public final class Purge {
   private long passStamp;
 
   private Erased pending = Erased.NOTHING;
-  private long spentBytes;
+  private long copiedBytes;
 
-  Purge(SegmentReads reads) {
+  Purge(SegmentReads reads, Archiving archiving) {
+    this.archiving = archiving;
     this.reads = reads;
   }
 
@@ -58,9 +56,10 @@ public final class Purge {
     if (pending.all().isEmpty()) {
       return Optional.empty();
     }
-    spentBytes = 0;
-    Manifest.Series positions = purge(manifest.positions(), manifest);
-    Manifest.Series alerts = purge(manifest.alerts(), manifest);
+    copiedBytes = 0;
+    var sieve = new Sieve(reads, pending);
+    Manifest.Series positions = purge(manifest.positions(), manifest, sieve);
+    Manifest.Series alerts = purge(manifest.alerts(), manifest, sieve);
     boolean isOver =
         clean.containsAll(positions.segments()) && clean.containsAll(alerts.segments());
     boolean isSame = positions.equals(manifest.positions()) && alerts.equals(manifest.alerts());
@@ -71,83 +70,25 @@ public final class Purge {
     return Optional.of(manifest.withFiles(positions, alerts, after, reads.folder()));
   }
 
-  private Manifest.Series purge(Manifest.Series series, Manifest manifest) throws IOException {
+  private Manifest.Series purge(Manifest.Series series, Manifest manifest, Sieve sieve)
+      throws IOException {
     List<SegmentId> segments = new ArrayList<>(series.segments());
-    for (int i = 0; i < segments.size() && spentBytes < MOST_BYTES; i++) {
+    for (int i = 0; i < segments.size() && copiedBytes + sieve.spentBytes() < MOST_BYTES; i++) {
       SegmentId segment = segments.get(i);
       if (clean.contains(segment)
-          || reads.forEachPart(segment, part -> isClean(segment.kind(), part))) {
+          || (segment.isArchived()
+              ? archiving.isClean(segment, passStamp)
+              : sieve.isClean(segment))) {
         clean.add(segment);
-      } else if (segment.madeStamp() < manifest.stamp()) { // Otherwise both would have one name.
-        segments.set(i, rewrite(segment, manifest));
-        clean.add(segments.get(i));
+      } else if (!segment.isArchived()
+          && segment.madeStamp() < manifest.stamp()) { // Otherwise both would have one name.
+        SegmentId copy = segment.rewritten(manifest.slots(), manifest.stamp());
+        reads.folder().write(copy, out -> sieve.writeRest(segment, copy.slots(), out));
+        copiedBytes += reads.folder().sizeBytes(segment);
+        segments.set(i, copy);
+        clean.add(copy);
       }
     }
     return new Manifest.Series(List.copyOf(segments), series.headAfterStamp());
-  }
-
-  private boolean isClean(SegmentId.Kind kind, Pack.Part part) throws IOException {
-    Set<String> operators = new HashSet<>();
-    for (Erased.Logged each : pending.all()) {
-      if (part.afterStamp() >= each.stamp()) {
-        continue;
-      }
-      String operator = each.order().operator();
-      if (kind == SegmentId.Kind.POSITIONS) {
-        spentBytes += LOOK_UP_BYTES;
-        if (!new TrackPurge(part, pending).leavesAlone(each.order())) {
-          return false;
-        }
-      } else if (operators.add(operator)) {
-        UnerasedRecords records = alertsOf(part);
-        spentBytes += LOOK_UP_BYTES + records.weight(operator);
-        if (!records.leavesAlone(operator)) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /// The copy has only the shard's own slots, as the other half of a split makes one too.
-  private SegmentId rewrite(SegmentId old, Manifest manifest) throws IOException {
-    var copy =
-        new SegmentId(
-            old.kind(),
-            manifest.slots(),
-            old.afterStamp(),
-            old.lastStamp(),
-            manifest.stamp(),
-            old.spooled());
-    boolean isPack = !reads.forEachPart(old, part -> part.lastStamp() == old.lastStamp());
-    reads
-        .folder()
-        .write(
-            copy,
-            out -> {
-              var pack = new Pack(out);
-              reads.forEachPart(
-                  old,
-                  part -> {
-                    pack.add(part, pages -> writeRest(copy, part, pages));
-                    return true;
-                  });
-              if (isPack) {
-                pack.finish();
-              }
-            });
-    spentBytes += reads.folder().sizeBytes(old);
-    return copy;
-  }
-
-  private void writeRest(SegmentId copy, Pack.Part part, PageWriter out) throws IOException {
-    switch (copy.kind()) {
-      case POSITIONS -> new TrackPurge(part, pending).writeTo(copy.slots(), out);
-      case ALERTS -> AlertHead.copy(alertsOf(part), copy.slots(), out);
-    }
-  }
-
-  private UnerasedRecords alertsOf(Pack.Part part) throws IOException {
-    return new UnerasedRecords(new AlertSegment(part.pages(), part.afterStamp()), pending);
   }
 }

@@ -67,6 +67,7 @@ final class Repacker {
   /// The halves of a split share their earlier files, and would each get a copy.
   private boolean mayMerge(SegmentId segment) {
     return segment.spooled().isEmpty()
+        && !segment.isArchived()
         && segment.madeStamp() <= sharedStamp
         && segment.slots().equals(manifest.slots());
   }

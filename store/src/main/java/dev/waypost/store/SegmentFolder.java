@@ -32,6 +32,7 @@ public final class SegmentFolder {
   private static final String UNFINISHED = ".tmp";
 
   private final Path path;
+  private final ArchiveReads archive;
 
   /// As in [Manifest#lengths], for all the manifests in use.
   private final Map<String, Long> lengths = new ConcurrentHashMap<>();
@@ -42,8 +43,18 @@ public final class SegmentFolder {
     byte[] chunk(String fileName, long offset) throws IOException;
   }
 
+  /// One that cannot read archived segments.
   public SegmentFolder(Path path) throws IOException {
+    this(path, ArchiveReads.NONE);
+  }
+
+  public SegmentFolder(Path path, ArchiveReads archive) throws IOException {
+    this.archive = archive;
     this.path = DurableFiles.createDirectories(path);
+  }
+
+  public ArchiveReads archive() {
+    return archive;
   }
 
   public Path file(SegmentId segment) {
@@ -59,7 +70,7 @@ public final class SegmentFolder {
   Map<String, Long> lengthsOf(Manifest.Series positions, Manifest.Series alerts) {
     Map<String, Long> listed = new HashMap<>();
     for (SegmentId segment : Manifest.segmentsOf(positions, alerts)) {
-      if (segment.isRepacked()) {
+      if (segment.isRepacked() && !segment.isArchived()) {
         Long known = lengths.get(segment.fileName());
         listed.put(segment.fileName(), known == null ? sizeBytes(segment) : known);
       }
@@ -71,7 +82,7 @@ public final class SegmentFolder {
 
   /// The manifest's segments that are not here.
   public List<SegmentId> missing(Manifest manifest) {
-    return manifest.segments().stream().filter(segment -> !Files.exists(file(segment))).toList();
+    return manifest.local().stream().filter(segment -> !Files.exists(file(segment))).toList();
   }
 
   /// The bytes of a segment file from `offset`: [#CHUNK_BYTES] of them, or fewer at its end.
@@ -97,7 +108,7 @@ public final class SegmentFolder {
 
   /// Copies a segment here, over any file of that name, if every page of the copy passes its check.
   public void fetch(SegmentId segment, Source source) throws IOException {
-    Path copy = Files.createTempFile(path, segment.fileName(), UNFINISHED);
+    Path copy = newDraft(segment);
     try {
       try (OutputStream out = Files.newOutputStream(copy)) {
         long offset = 0;
@@ -113,6 +124,11 @@ public final class SegmentFolder {
     } finally {
       Files.deleteIfExists(copy);
     }
+  }
+
+  /// An empty file, which a restart deletes.
+  Path newDraft(SegmentId segment) throws IOException {
+    return Files.createTempFile(path, segment.fileName(), UNFINISHED);
   }
 
   /// Takes the manifest's segments from a folder on the same disk, without copying them.
@@ -153,7 +169,7 @@ public final class SegmentFolder {
   private static void verify(Path file, @Nullable Long length) throws IOException {
     DiskThreads.run(
         () -> {
-          try (var reader = new PageReader(file, length)) {
+          try (var reader = PageReader.of(file, length)) {
             reader.verify();
             return true;
           }
@@ -161,12 +177,14 @@ public final class SegmentFolder {
   }
 
   PageReader open(SegmentId segment) throws IOException {
-    return new PageReader(file(segment), lengths.get(segment.fileName()));
+    return segment.isArchived()
+        ? archive.open(segment)
+        : PageReader.of(file(segment), lengths.get(segment.fileName()));
   }
 
   /// The size of a segment's file, or 0 if it has none at the moment.
   long sizeBytes(SegmentId segment) {
-    return file(segment).toFile().length();
+    return segment.isArchived() ? 0 : file(segment).toFile().length();
   }
 
   /// Two checkpoints with no entry between them write the same file, so writes take turns.
@@ -179,7 +197,7 @@ public final class SegmentFolder {
 
   /// Deletes the segments that the manifest has outlived. Newer ones stay.
   void deleteOutlived(Manifest manifest) throws IOException {
-    Set<String> listed = manifest.segments().stream().map(SegmentId::fileName).collect(toSet());
+    Set<String> listed = manifest.local().stream().map(SegmentId::fileName).collect(toSet());
     for (String name : fileNames()) {
       long made = SegmentId.madeStampOf(name);
       if (made >= 0 && made <= manifest.stamp() && !listed.contains(name)) {
@@ -191,7 +209,7 @@ public final class SegmentFolder {
 
   /// Whether a segment that begins before a stamp is here, whole or not, that a manifest lacks.
   boolean hasUnlistedBefore(long stamp, Manifest manifest) throws IOException {
-    Set<String> listed = manifest.segments().stream().map(SegmentId::fileName).collect(toSet());
+    Set<String> listed = manifest.local().stream().map(SegmentId::fileName).collect(toSet());
     return fileNames().stream()
         .anyMatch(name -> !listed.contains(name) && SegmentId.beginsBefore(name, stamp));
   }

@@ -1,10 +1,14 @@
 package dev.waypost.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -17,19 +21,35 @@ import org.jspecify.annotations.Nullable;
 /// @param madeStamp the entry that gave it its content: `lastStamp`, the retention that thinned it,
 ///   or the checkpoint that repacked it
 /// @param spooled the operators left in a segment that retention has thinned, else empty
+/// @param archived null unless it lies in a bucket
 public record SegmentId(
     Kind kind,
     SlotRange slots,
     long afterStamp,
     long lastStamp,
     long madeStamp,
-    List<String> spooled) {
+    List<String> spooled,
+    @Nullable Archived archived) {
   private static final Pattern FILE_NAME =
       Pattern.compile("[a-z]+-\\d+-\\d+-(\\d+)(?:-\\d+)?-(\\d+)\\.segment");
+
+  /// Added to the kind, in a manifest.
+  private static final int ARCHIVED = 0x80;
 
   public enum Kind {
     POSITIONS,
     ALERTS
+  }
+
+  /// Of a segment on the replicas' disks.
+  public SegmentId(
+      Kind kind,
+      SlotRange slots,
+      long afterStamp,
+      long lastStamp,
+      long madeStamp,
+      List<String> spooled) {
+    this(kind, slots, afterStamp, lastStamp, madeStamp, spooled, null);
   }
 
   static SegmentId whole(Kind kind, SlotRange slots, long afterStamp, long lastStamp) {
@@ -42,6 +62,42 @@ public record SegmentId(
 
   SegmentId repacked(long after, long last, long stamp) {
     return new SegmentId(kind, slots, after, last, stamp, List.of());
+  }
+
+  SegmentId rewritten(SlotRange keptSlots, long stamp) {
+    return new SegmentId(kind, keptSlots, afterStamp, lastStamp, stamp, spooled);
+  }
+
+  /// The same bytes in another object, or on disk if that is null.
+  public SegmentId with(@Nullable Archived object) {
+    return new SegmentId(kind, slots, afterStamp, lastStamp, madeStamp, spooled, object);
+  }
+
+  public boolean isArchived() {
+    return archived != null;
+  }
+
+  public Archived object() {
+    return requireNonNull(archived, "the segment is not archived");
+  }
+
+  /// False only if it has no position, or no visit, in the selection's period.
+  boolean mayOverlap(Selection period) {
+    return archived == null || archived.times().overlap(period);
+  }
+
+  /// The day on which it ends, which is the folder of its object.
+  public LocalDate day() {
+    return LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(lastStamp));
+  }
+
+  /// That of its object, within [Archived#place].
+  public String objectName() {
+    return day() + "/" + fileName() + "." + Long.toHexString(object().upload());
+  }
+
+  String url() {
+    return object().place() + "/" + objectName();
   }
 
   /// Whether it is a [Pack], or was taken out of one or of a wider file.
@@ -95,19 +151,25 @@ public record SegmentId(
     return name.lookingAt() && Long.parseLong(name.group(1)) < stamp;
   }
 
-  void writeTo(ByteWriter out) {
-    slots.writeTo(out.u8(kind.ordinal()));
+  /// @param lastPlace that of the last archived segment before it in its list
+  void writeTo(ByteWriter out, String lastPlace) {
+    slots.writeTo(out.u8(kind.ordinal() | (archived == null ? 0 : ARCHIVED)));
     out.varint(afterStamp).varint(lastStamp).varint(madeStamp).varint(spooled.size());
     spooled.forEach(out::text);
+    if (archived != null) {
+      archived.writeTo(out, lastPlace);
+    }
   }
 
-  static SegmentId readFrom(ByteReader in) {
+  static SegmentId readFrom(ByteReader in, String lastPlace) {
+    int tag = in.u8();
     return new SegmentId(
-        Kind.values()[in.u8()],
+        Kind.values()[tag & ~ARCHIVED],
         SlotRange.readFrom(in),
         in.varint(),
         in.varint(),
         in.varint(),
-        Stream.generate(in::text).limit(in.count()).toList());
+        Stream.generate(in::text).limit(in.count()).toList(),
+        (tag & ARCHIVED) == 0 ? null : Archived.readFrom(in, lastPlace));
   }
 }

@@ -39,13 +39,13 @@ record SegmentReads(
     boolean opened = false;
     try (PageReader file = folder.open(segment)) {
       opened = true;
-      return (segment.isRepacked() && file.isPack())
-          ? Pack.forEach(file, visitor)
-          : visitor.visit(new Pack.Part(segment.afterStamp(), segment.lastStamp(), file));
+      return Pack.forEach(segment, file, visitor);
     } catch (DamagedSegmentException e) {
       List<SegmentId> successors = opened ? List.of() : successorsOf(segment);
       if (successors.isEmpty()) {
-        onDamage.accept(segment);
+        if (!segment.isArchived()) { // No replica has a copy to repair an object from.
+          onDamage.accept(segment);
+        }
         throw e;
       }
       for (SegmentId successor : successors) {
@@ -60,19 +60,23 @@ record SegmentReads(
     }
   }
 
-  /// The files that hold all of a segment, if it has been repacked since the reader saw it listed.
+  /// The files that hold all of a segment, if it has been repacked or archived since the reader saw
+  /// it listed.
   private List<SegmentId> successorsOf(SegmentId gone) {
     List<SegmentId> now = current.get().stream().filter(gone::overlaps).toList();
     boolean whole =
         !now.isEmpty()
             && !now.contains(gone)
-            && now.stream().allMatch(each -> each.isRepacked() || each.isSpoolOfTheSame(gone))
+            && now.stream()
+                .allMatch(
+                    each -> each.isRepacked() || each.isArchived() || each.isSpoolOfTheSame(gone))
             && now.getFirst().afterStamp() <= gone.afterStamp();
     return whole ? now : List.of();
   }
 
   boolean isTooLongAPack(SegmentId segment, Packing packing) throws IOException {
     return segment.isRepacked()
+        && !segment.isArchived()
         && packing.isTooLong(segment)
         && !forEachPart(segment, part -> part.lastStamp() == segment.lastStamp());
   }
@@ -103,6 +107,7 @@ record SegmentReads(
       if (segment.afterStamp() != stamp
           || !segment.slots().equals(pack.slots())
           || !segment.spooled().isEmpty()
+          || segment.isArchived()
           || !Files.exists(folder.file(segment))) {
         return;
       }

@@ -62,7 +62,8 @@ final class SegmentSeries<H extends Head> {
         }
         continue;
       }
-      if (!checked.contains(id)
+      if (!id.isArchived()
+          && !checked.contains(id)
           && (saved.segments().size() - segments.size() <= FILES_OPENED
               || folder.sizeBytes(id) == 0)) {
         try (PageReader file = folder.open(id)) {
@@ -94,8 +95,9 @@ final class SegmentSeries<H extends Head> {
   }
 
   boolean isOnDisk(SegmentId id) {
-    return view.segments().stream()
-        .anyMatch(segment -> segment.id().equals(id) && segment.draft() == null);
+    return !id.isArchived()
+        && view.segments().stream()
+            .anyMatch(segment -> segment.id().equals(id) && segment.draft() == null);
   }
 
   /// Cuts the head after the entry with this stamp if it is full.

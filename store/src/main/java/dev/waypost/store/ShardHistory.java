@@ -10,6 +10,7 @@ import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ public final class ShardHistory {
   private volatile long newestAlertStamp;
   private volatile long newestDroppedAlertStamp;
   private volatile @Nullable Packing packing;
+  private final Archiving archiving;
   private final Purge purge;
   private volatile Erased erased = Erased.NOTHING;
   private volatile Purge.Progress purged;
@@ -135,7 +137,8 @@ public final class ShardHistory {
     positions = new PositionArchive(positionSeries, reads);
     alerts = new AlertLog(alertSeries, reads, () -> lastStamp, () -> newestDroppedAlertStamp);
     visits = new VisitLog(alerts);
-    purge = new Purge(reads);
+    archiving = new Archiving(reads);
+    purge = new Purge(reads, archiving);
     purged = manifest.purged();
     saved = manifest;
   }
@@ -187,17 +190,38 @@ public final class ShardHistory {
   }
 
   /// Merges the small files of a checkpoint that is being written, and takes apart any pack that is
-  /// too long for retention. A [Purge] goes first. [#adopt] the result once it is saved.
-  public Manifest repack(Manifest manifest) throws IOException {
-    Optional<Manifest> rest =
-        manifest.stamp() > savedStamp ? purge.run(manifest, erased) : Optional.empty();
+  /// too long for retention. [Archiving] and a [Purge] go first. [#adopt] the result once it is
+  /// saved.
+  public Manifest repack(Manifest captured) throws IOException {
+    if (captured.stamp() <= savedStamp) {
+      return captured;
+    }
+    Manifest manifest = archiving.listIn(captured);
+    Optional<Manifest> rest = purge.run(manifest, erased);
     if (rest.isPresent()) {
       return rest.get();
     }
     Packing limits = packing;
-    return limits == null || manifest.stamp() <= savedStamp
-        ? manifest
-        : new Repacker(reads, limits, manifest, savedStamp).run();
+    return limits == null ? manifest : new Repacker(reads, limits, manifest, savedStamp).run();
+  }
+
+  public Archiving archiving() {
+    return archiving;
+  }
+
+  /// The archived segments that this replica reads, would read after a restart, or may come to.
+  public List<SegmentId> neededObjects() {
+    // An object goes through these lists in this order, so none is missed.
+    List<SegmentId> all = new ArrayList<>(archiving.unlisted().toList());
+    withOriginals().forEach(all::add);
+    all.addAll(saved.archived());
+    return all.stream().filter(SegmentId::isArchived).toList();
+  }
+
+  private Stream<SegmentId> withOriginals() {
+    return Stream.concat(
+            positionSeries.view().segments().stream(), alertSeries.view().segments().stream())
+        .flatMap(Segment::withOriginals);
   }
 
   /// Whether retention cannot keep to its limits until [#repack] has run.
@@ -503,7 +527,7 @@ public final class ShardHistory {
   /// @throws DamagedSegmentException if it is wrong, and then it is among the [#damaged]
   public Optional<Path> requireSound(String fileName) throws IOException {
     for (SegmentId segment : segments()) {
-      if (segment.fileName().equals(fileName)) {
+      if (!segment.isArchived() && segment.fileName().equals(fileName)) {
         verify(segment);
         return Optional.of(folder.file(segment));
       }
@@ -531,11 +555,7 @@ public final class ShardHistory {
   /// The segments that a read or a scrub found damaged, and that still await [#repair].
   public Set<SegmentId> damaged() {
     if (!damaged.isEmpty()) {
-      damaged.retainAll(
-          Stream.concat(
-                  positionSeries.view().segments().stream(), alertSeries.view().segments().stream())
-              .flatMap(Segment::withOriginals)
-              .collect(toSet()));
+      damaged.retainAll(withOriginals().collect(toSet()));
     }
     return Set.copyOf(damaged);
   }

@@ -66,6 +66,17 @@ final class VisitFilter {
     return true;
   }
 
+  /// Reads a filter, and adds the period outside which nothing passes it.
+  static void addPeriodTo(Hours.Builder times, ByteReader in) {
+    long first = in.signed();
+    long last = first + in.signed();
+    int words = in.count();
+    in.skip(words * Long.BYTES);
+    if (words > 0) {
+      times.add(first, last);
+    }
+  }
+
   private static long hash(String id) {
     return HASH.hashBytesToLong(id.getBytes(UTF_8));
   }

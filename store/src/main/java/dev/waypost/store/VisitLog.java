@@ -10,6 +10,7 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertLog.Wanted;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,7 +84,9 @@ public final class VisitLog {
         };
     if (!episodes.isEmpty()) {
       log.forEachPart(
-          from.stamp(), records -> records.forEach(records.list(operator, period), from, finder));
+          from.stamp(),
+          Wanted.visits(period, operator),
+          records -> records.forEach(records.list(operator, period), from, finder));
     }
     return stamps;
   }
@@ -143,6 +146,7 @@ public final class VisitLog {
     var scan = new VisitScan(logged, slots, from, throughStamp, overlay, taker);
     log.forEachPart(
         from.stamp(),
+        Wanted.visits(logged, selection.operator()),
         records -> records.forEach(records.list(selection.operator(), logged), from, scan));
   }
 
@@ -178,6 +182,7 @@ public final class VisitLog {
         };
     log.forEachPart(
         fromStamp,
+        Wanted.visits(period, list).before(throughStamp),
         records ->
             records.afterStamp() < throughStamp
                 && records.forEach(
@@ -193,6 +198,7 @@ public final class VisitLog {
     if (log.mayHoldAmendments()) {
       log.forEachPart(
           0,
+          Wanted.amendments(list),
           records ->
               records.forEach(
                   records.list(list, anyTime),

@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import static dev.waypost.store.Traffic.erase;
 import static dev.waypost.store.Traffic.save;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
@@ -9,7 +10,6 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
-import dev.waypost.model.Erasure;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
@@ -19,9 +19,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -216,18 +213,6 @@ class PurgeTest {
   private static ShardHistory unfiltered(ShardHistory history, Manifest saved) throws IOException {
     return ShardHistory.open(
         history.folder(), saved.slots(), Manifest.fromBytes(saved.toBytes()), Runnable::run);
-  }
-
-  private static Erased.Logged erase(
-      ShardHistory history, @Nullable String device, long from, long to) {
-    long stamp = history.lastStamp() + 2_000_000;
-    var order = new Erasure("" + stamp, OPERATOR, device, from, to, stamp / 1000);
-    var logged = new Erased.Logged(order, stamp, stamp, Set.of());
-    history.cut();
-    history.setErased(
-        new Erased(Stream.concat(history.erased().all().stream(), Stream.of(logged)).toList()));
-    history.append(stamp, new PositionBatch(), new byte[0], 0);
-    return logged;
   }
 
   /// One at a time.

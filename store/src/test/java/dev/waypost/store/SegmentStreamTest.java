@@ -58,7 +58,7 @@ class SegmentStreamTest {
     var out = new ByteArrayOutputStream();
     var pack = new Pack(out);
     for (int pages : parts) {
-      try (var part = new PageReader(Files.write(folder.resolve("part"), segment(pages)), null)) {
+      try (var part = PageReader.of(Files.write(folder.resolve("part"), segment(pages)), null)) {
         pack.add(new Pack.Part(0, 1, part));
       }
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
@@ -17,6 +18,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Seeded log entries for a history, and plain lists of what went into it.
 final class Traffic {
@@ -118,6 +122,18 @@ final class Traffic {
       }
     }
     out.endGroup();
+  }
+
+  /// Logs an erasure of the operator `acme`.
+  static Erased.Logged erase(ShardHistory history, @Nullable String device, long from, long to) {
+    long stamp = history.lastStamp() + 2_000_000;
+    var order = new Erasure("" + stamp, "acme", device, from, to, stamp / 1000);
+    var logged = new Erased.Logged(order, stamp, stamp, Set.of());
+    history.cut();
+    history.setErased(
+        new Erased(Stream.concat(history.erased().all().stream(), Stream.of(logged)).toList()));
+    history.append(stamp, new PositionBatch(), new byte[0], 0);
+    return logged;
   }
 
   /// Does what the owner's next checkpoint does.

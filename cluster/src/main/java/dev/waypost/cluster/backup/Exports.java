@@ -1,5 +1,7 @@
 package dev.waypost.cluster.backup;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
@@ -15,6 +17,7 @@ import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
+import dev.waypost.store.SegmentId;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -26,7 +29,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 
 /// Copies of shards that their owners hold still while a backup reads them, through any node. A
 /// copy is hard links to the segments and one file of engine state, so it takes little room or
@@ -45,7 +47,8 @@ public final class Exports implements AutoCloseable {
 
   public record Export(String node, String id, SlotRange slots, List<String> segments) {}
 
-  private record Held(Shard shard, long usedNanos) {}
+  /// @param archived the copy's archived segments, by the names that their files had
+  private record Held(Shard shard, Map<String, SegmentId> archived, long usedNanos) {}
 
   private final Path folder;
   private final Peers peers;
@@ -72,6 +75,11 @@ public final class Exports implements AutoCloseable {
   /// Whether this node holds any copy.
   public boolean holdsAny() {
     return !held.isEmpty();
+  }
+
+  /// The archived segments of those copies.
+  public List<SegmentId> neededObjects() {
+    return held.values().stream().flatMap(copy -> copy.archived().values().stream()).toList();
   }
 
   /// Has the shard with this slot copied.
@@ -107,26 +115,37 @@ public final class Exports implements AutoCloseable {
   private Export takeHere(Shard shard) throws IOException {
     shard.history().requireFiles();
     String id = UUID.randomUUID().toString();
-    held.put(id, new Held(shard, System.nanoTime()));
-    SlotRange slots = shard.export(folder.resolve(id)).slots();
-    try (Stream<Path> segments = Files.list(fileOf(folder.resolve(id), ""))) {
-      return new Export(
-          peers.self().id().text(),
-          id,
-          slots,
-          segments.map(file -> String.valueOf(file.getFileName())).sorted().toList());
-    }
+    held.put(id, new Held(shard, Map.of(), System.nanoTime()));
+    ShardCopy copy = shard.export(folder.resolve(id));
+    Manifest manifest = copy.manifest();
+    held.put(
+        id,
+        new Held(
+            shard,
+            manifest.archived().stream().collect(toMap(SegmentId::fileName, each -> each)),
+            System.nanoTime()));
+    return new Export(
+        peers.self().id().text(),
+        id,
+        copy.slots(),
+        manifest.segments().stream().map(SegmentId::fileName).sorted().toList());
   }
 
   private byte[] chunkHere(ByteReader request) {
     String id = request.text();
     String name = request.text();
     long offset = request.varint();
-    Held copy = held.computeIfPresent(id, (_, was) -> new Held(was.shard(), System.nanoTime()));
+    Held copy =
+        held.computeIfPresent(
+            id, (_, was) -> new Held(was.shard(), was.archived(), System.nanoTime()));
     if (copy == null || !name.matches("\\w[\\w.-]*")) {
       throw new IllegalArgumentException("this node has no such copy of a shard");
     }
     try {
+      SegmentId object = copy.archived().get(name);
+      if (object != null) {
+        return copy.shard().history().folder().archive().chunk(object, offset);
+      }
       Path file = fileOf(folder.resolve(id), name);
       if (offset == 0 && !name.equals(STATE)) {
         mend(copy.shard(), ShardCopy.read(folder.resolve(id)).manifest(), file);

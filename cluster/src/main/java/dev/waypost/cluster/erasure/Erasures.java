@@ -225,8 +225,12 @@ public final class Erasures {
     if (others == null) {
       return all(question, "it is starting");
     }
-    Map<String, String> reasons = shedding.held(question.orders.stream().map(Erasure::id).toList());
+    List<String> ids = question.orders.stream().map(Erasure::id).toList();
+    Map<String, String> reasons = shedding.held(ids);
     reasons.replaceAll((_, group) -> "its replica of " + group + " has yet to be rewritten");
+    if (leftovers.archive().isSendingStale()) {
+      return all(question, "it is still sending an old segment to the archive");
+    }
     if (!question.sweep) {
       return new Holdings(reasons);
     }
@@ -236,7 +240,7 @@ public final class Erasures {
     for (Holder holder : others) {
       holder.erase(question.orders);
     }
-    return leftovers.sweep().map(reason -> all(question, reason)).orElse(new Holdings(Map.of()));
+    return leftovers.sweep(ids).map(reason -> all(question, reason)).orElse(new Holdings(Map.of()));
   }
 
   private static Holdings all(Question question, String reason) {

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.erasure;
 
+import dev.waypost.cluster.archive.Archive;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Placement;
@@ -22,11 +23,16 @@ import java.util.Set;
 /// The copies of history that a node keeps outside its replicas. Nothing rewrites them, so an
 /// erasure is done only once they are gone.
 public record Leftovers(
-    Path stateFolder, RaftHost raft, Shards shards, Exports exports, Control control) {
+    Path stateFolder,
+    RaftHost raft,
+    Shards shards,
+    Exports exports,
+    Control control,
+    Archive archive) {
 
   /// Deletes what was set aside as damaged or stale, and says what is left, if anything is. Call it
   /// only while every replica in the cluster runs, so that no such copy can be needed.
-  Optional<String> sweep() throws IOException {
+  Optional<String> sweep(List<String> erasures) throws IOException {
     List<Path> unique = new ArrayList<>();
     for (Map.Entry<Path, String> copy : raft.setAsideCopies(Placement::isShard).entrySet()) {
       discard(copy.getKey(), copy.getValue().equals(RaftHost.OVERRIDDEN), unique);
@@ -50,7 +56,9 @@ public record Leftovers(
     if (!shards.missedHalves().isEmpty()) {
       return Optional.of("it keeps a copy of a shard whose split it missed");
     }
-    return exports.holdsAny() ? Optional.of("a backup is reading from it") : Optional.empty();
+    return exports.holdsAny()
+        ? Optional.of("a backup is reading from it")
+        : archive.sweepFor(erasures);
   }
 
   private static void discard(Path copy, boolean mayBeUnique, List<Path> unique)

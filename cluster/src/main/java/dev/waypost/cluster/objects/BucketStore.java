@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -41,10 +42,17 @@ public final class BucketStore implements ObjectStore {
   /// Empty, or ends in a slash.
   private final String prefix;
 
+  private final @Nullable Duration readPatience;
   private @Nullable S3Client client;
 
   /// @throws MalformedException unless it is `s3://BUCKET` or `s3://BUCKET/PATH`
   public BucketStore(String url) {
+    this(url, null);
+  }
+
+  /// @param readPatience the longest that [#read] may take, with its retries
+  BucketStore(String url, @Nullable Duration readPatience) {
+    this.readPatience = readPatience;
     Matcher parts = URL.matcher(url);
     if (!parts.matches()) {
       throw new MalformedException("'" + url + "' is not of the form s3://BUCKET/PATH");
@@ -101,7 +109,12 @@ public final class BucketStore implements ObjectStore {
         name,
         s3 -> {
           try {
-            return s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name).range(range))
+            return s3.getObjectAsBytes(
+                    get ->
+                        get.bucket(bucket)
+                            .key(prefix + name)
+                            .range(range)
+                            .overrideConfiguration(call -> call.apiCallTimeout(readPatience)))
                 .asByteArrayUnsafe();
           } catch (S3Exception e) {
             if (e.statusCode() == PAST_THE_END) {

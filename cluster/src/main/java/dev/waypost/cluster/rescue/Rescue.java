@@ -66,7 +66,8 @@ public final class Rescue {
   }
 
   private boolean save(DroppedHistory history) throws IOException {
-    return history.offerBeyond(shards.lineageAt(history.slots().from()), this::save);
+    return history.offerBeyond(
+        shards.lineageAt(history.slots().from()), shards.archiveReads(), this::save);
   }
 
   /// Operator by operator, so that one at a limit holds up no other.

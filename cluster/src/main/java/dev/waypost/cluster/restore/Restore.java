@@ -4,18 +4,22 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 
 import dev.waypost.catalog.CatalogStream;
 import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.archive.Archive;
 import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.Placement;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.Founding;
+import dev.waypost.cluster.objects.BucketStore;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.ShardCopy;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.store.SegmentFolder;
+import dev.waypost.store.SegmentId;
+import dev.waypost.store.SegmentStream;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -24,9 +28,14 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +99,9 @@ public final class Restore {
         Catalog.found(node.raft(), founders(placement), Voter.founder(self), catalogVersion);
       }
     }
+    String url = node.config().restoreArchive();
+    ObjectStore archive =
+        url == null ? null : new BucketStore(Archive.placeOf(url, founding.clusterId()));
     for (Backup.ShardFiles shard : backup.shards()) {
       Placement placement =
           founding.placements().stream()
@@ -97,7 +109,7 @@ public final class Restore {
               .findAny()
               .orElseThrow();
       if (placement.replicas().contains(self)) {
-        copy(shard, backup.stats(), store, passing)
+        copy(shard, backup.stats(), store, passing, archive)
             .found(node.raft(), shard.slots(), founders(placement), Voter.founder(self));
       }
     }
@@ -140,15 +152,31 @@ public final class Restore {
 
   /// Segments that are in `copy` from an earlier shard stay, so that the halves of a split link the
   /// same files.
+  ///
+  /// @param archive where archived segments go, instead of to the disk
   static ShardCopy copy(
-      Backup.ShardFiles shard, Map<String, ObjectStore.Stat> listed, ObjectStore store, Path copy)
+      Backup.ShardFiles shard,
+      Map<String, ObjectStore.Stat> listed,
+      ObjectStore store,
+      Path copy,
+      @Nullable ObjectStore archive)
       throws IOException {
     DurableFiles.createDirectories(Exports.fileOf(copy, ""));
     try (OutputStream state = Files.newOutputStream(Exports.fileOf(copy, Exports.STATE))) {
       shard.state().copyTo(store, state);
     }
     ShardCopy whole = ShardCopy.read(copy);
-    for (String segment : shard.segments()) {
+    Set<String> local = new LinkedHashSet<>(shard.segments());
+    if (archive != null) {
+      // Each of the shard's founders sends what the others have not, so they share the work.
+      List<SegmentId> archived = new ArrayList<>(whole.manifest().archived());
+      Collections.shuffle(archived);
+      for (SegmentId segment : archived) {
+        sendUnlessThere(segment, store, archive);
+        local.remove(segment.fileName());
+      }
+    }
+    for (String segment : local) {
       Path file = Exports.fileOf(copy, segment);
       if (!Files.exists(file)) {
         try (InputStream saved = Backup.open(store, segment)) {
@@ -158,6 +186,20 @@ public final class Restore {
         SegmentFolder.verify(file, whole.manifest());
       }
     }
-    return whole;
+    return whole.withArchiveAt(archive == null ? null : archive.toString());
+  }
+
+  private static void sendUnlessThere(SegmentId segment, ObjectStore backup, ObjectStore archive)
+      throws IOException {
+    if (archive.stat(segment.objectName()).isPresent()) {
+      return;
+    }
+    String name = segment.fileName();
+    var listed = new ObjectStore.Stat(segment.object().sizeBytes(), "");
+    try (InputStream saved = Backup.open(backup, name)) {
+      archive.write(
+          segment.objectName(),
+          out -> Backup.requireSize(backup, name, listed, SegmentStream.copy(name, saved, out)));
+    }
   }
 }

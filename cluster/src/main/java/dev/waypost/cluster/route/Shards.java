@@ -11,6 +11,7 @@ import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.membership.report.Splitter;
+import dev.waypost.cluster.objects.NodeBuckets;
 import dev.waypost.cluster.owner.Owner;
 import dev.waypost.cluster.owner.Owners;
 import dev.waypost.cluster.peer.NodeId;
@@ -37,6 +38,7 @@ import dev.waypost.cluster.shard.ShardState;
 import dev.waypost.cluster.shard.Surroundings;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.SegmentFolder;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.File;
@@ -92,6 +94,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
 
   private final RaftHost raft;
   private final NodeId self;
+  private final NodeBuckets buckets = new NodeBuckets();
   private final Surroundings node;
   private final MissedSplits missedSplits;
   private final Owners owners;
@@ -130,6 +133,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             raft,
             catalog,
             new SegmentTransfer(peers, control, this::segmentFolder),
+            buckets.newReads(),
             new RoleOrders(peers, control, machines::get),
             disk,
             owners,
@@ -291,6 +295,14 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   public void watch(Runnable watcher) {
     watchers.add(watcher);
     node.onChange().run();
+  }
+
+  public NodeBuckets buckets() {
+    return buckets;
+  }
+
+  public ArchiveReads archiveReads() {
+    return node.archive();
   }
 
   /// Another node's copies of a shard's segments.

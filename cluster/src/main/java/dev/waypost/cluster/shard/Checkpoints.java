@@ -142,6 +142,7 @@ public final class Checkpoints {
     preamble.manifest().positions().segments().stream()
         .filter(
             segment -> segment.madeStamp() > forgottenStamp && segment.madeStamp() <= previousStamp)
+        .filter(segment -> !segment.isArchived())
         .map(history.folder()::file)
         .forEach(PageCache::forget);
     forgottenStamp = previousStamp;

@@ -4,6 +4,7 @@ import dev.waypost.model.DurableFiles;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.PositionArchive;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
@@ -53,10 +54,12 @@ public final class DroppedHistory {
 
   /// Offers `save` the positions that were logged after this history parted from the shard's, and
   /// returns whether it took them all.
-  public boolean offerBeyond(Lineage shards, Predicate<DroppedRows.Lot> save) throws IOException {
+  public boolean offerBeyond(Lineage shards, ArchiveReads objects, Predicate<DroppedRows.Lot> save)
+      throws IOException {
     long stamp = Lineage.of(preamble.ledger(), preamble.notes()).sharedThrough(shards);
     PositionArchive archive =
-        ShardHistory.open(ShardState.segments(folder), slots(), preamble.manifest(), Runnable::run)
+        ShardHistory.open(
+                ShardState.segments(folder, objects), slots(), preamble.manifest(), Runnable::run)
             .positions();
     Selection all = Selection.of(Selection.ALL_OPERATORS);
     boolean saved = true;

@@ -52,7 +52,7 @@ final class Salvage implements Replay {
     if (!slots.contains(part.from()) || slots.to() < part.to()) {
       throw new IOException(source + " no longer has the slots " + part + "; try again");
     }
-    SegmentFolder segments = ShardState.segments(folder);
+    SegmentFolder segments = ShardState.segments(folder, node.archive());
     segments.linkFrom(ShardState.segments(node.raft().folder(source)), preamble.manifest());
     ShardState restored =
         new ShardState(

@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A shard's whole state in a folder of its own: the file `state`, and its segments under
 /// `history`. It is how a shard is backed up, and how half of one becomes a new shard.
@@ -45,6 +46,12 @@ public final class ShardCopy {
 
   public Manifest manifest() {
     return preamble.manifest();
+  }
+
+  /// See [Manifest#withArchiveAt].
+  public ShardCopy withArchiveAt(@Nullable String place) {
+    return new ShardCopy(
+        folder, new Preamble(preamble.ledger(), preamble.notes(), manifest().withArchiveAt(place)));
   }
 
   /// A replica made from this copy starts only on a node that holds this version.

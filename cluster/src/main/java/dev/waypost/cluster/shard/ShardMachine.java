@@ -171,7 +171,7 @@ public final class ShardMachine implements Machine {
     try {
       ShardHistory history =
           ShardHistory.open(
-              ShardState.segments(folder()),
+              ShardState.segments(folder(), node.archive()),
               preamble.ledger().slots(),
               preamble.manifest(),
               background);

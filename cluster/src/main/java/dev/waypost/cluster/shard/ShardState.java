@@ -20,6 +20,7 @@ import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.Dossiers;
 import dev.waypost.record.Verdict;
+import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.ShardHistory;
@@ -122,6 +123,10 @@ public final class ShardState {
 
   static SegmentFolder segments(Path replicaFolder) throws IOException {
     return new SegmentFolder(segmentsPath(replicaFolder));
+  }
+
+  static SegmentFolder segments(Path replicaFolder, ArchiveReads archive) throws IOException {
+    return new SegmentFolder(segmentsPath(replicaFolder), archive);
   }
 
   static Path segmentsPath(Path replicaFolder) {

@@ -2,6 +2,7 @@ package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.store.ArchiveReads;
 import java.util.function.Consumer;
 
 /// What all the shard replicas on a node share.
@@ -14,6 +15,7 @@ public record Surroundings(
     RaftHost raft,
     CatalogSource catalog,
     SegmentTransfer segments,
+    ArchiveReads archive,
     RoleOrders roles,
     DiskSpace disk,
     Ownership.Factory owners,

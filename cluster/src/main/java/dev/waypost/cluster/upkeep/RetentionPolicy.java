@@ -5,13 +5,14 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.model.MalformedException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// How much history the cluster keeps. What is null has no limit, but for the last two, which have
-/// defaults.
+/// How much history the cluster keeps. What is null has no limit, but the spool, the backlog and
+/// `keepLocalS` have defaults.
 ///
 /// @param positionsS how long positions are kept after they arrive, in seconds
 /// @param alertsS the same for alerts, and so for visits
@@ -20,30 +21,47 @@ import org.jspecify.annotations.Nullable;
 ///   before that operator's positions are refused
 /// @param backlogS how many seconds further back than any position or alert the zones' history is
 ///   kept
+/// @param archive the URL of the bucket that older history moves to
+/// @param keepLocalS how long it stays on the nodes' disks before that
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RetentionPolicy(
     @Nullable Long positionsS,
     @Nullable Long alertsS,
     @Nullable Long maxBytes,
     @Nullable Long spoolBytes,
-    @Nullable Long backlogS) {
+    @Nullable Long backlogS,
+    @Nullable String archive,
+    @Nullable Long keepLocalS) {
   public static final Table<RetentionPolicy> TABLE =
       new Table<>("retention", RetentionPolicy.class);
 
   private static final String KEY = "cluster";
   private static final long DEFAULT_SPOOL_BYTES = 1L << 30;
+  private static final Duration DEFAULT_KEEP_LOCAL = Duration.ofDays(1);
   private static final long DEFAULT_BACKLOG_S = TimeUnit.DAYS.toSeconds(3);
 
   public static RetentionPolicy in(ControlView view) {
-    return view.get(TABLE, KEY).orElse(new RetentionPolicy(null, null, null, null, null));
+    return view.get(TABLE, KEY)
+        .orElse(new RetentionPolicy(null, null, null, null, null, null, null));
   }
 
   public void saveTo(Control control) {
-    if (Stream.of(positionsS, alertsS, maxBytes, spoolBytes, backlogS)
+    if (Stream.of(positionsS, alertsS, maxBytes, spoolBytes, backlogS, keepLocalS)
         .anyMatch(limit -> limit != null && limit <= 0)) {
       throw new MalformedException("a limit must be above 0; leave it out to have none");
     }
+    if (archive == null && keepLocalS != null) {
+      throw new MalformedException("a time to keep history local goes with an archive");
+    }
+    if (archive != null && maxBytes != null) {
+      throw new MalformedException(
+          "a limit on size drops the oldest history, which is the archive's; give only one of the two");
+    }
     control.put(TABLE, KEY, this);
+  }
+
+  public Duration keepLocal() {
+    return keepLocalS == null ? DEFAULT_KEEP_LOCAL : Duration.ofSeconds(keepLocalS);
   }
 
   long spoolQuotaBytes() {

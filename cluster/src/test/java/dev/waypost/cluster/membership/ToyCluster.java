@@ -102,6 +102,7 @@ final class ToyCluster implements AutoCloseable {
         rebuildAfter,
         Rest.AUTO,
         restore == null ? null : new FolderStore(restore),
+        null,
         null);
   }
 

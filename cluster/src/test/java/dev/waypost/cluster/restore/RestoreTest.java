@@ -39,7 +39,7 @@ class RestoreTest {
     for (SlotRange half : SlotRange.ALL.split(2)) {
       Backup.ShardFiles files = writeShard(backup, half, segment);
 
-      assertThat(Restore.copy(files, Map.of(), backup, copy).slots()).isEqualTo(half);
+      assertThat(Restore.copy(files, Map.of(), backup, copy, null).slots()).isEqualTo(half);
       links.add(Files.createLink(root.resolve("in " + half), Exports.fileOf(copy, segment)));
     }
 
@@ -58,11 +58,11 @@ class RestoreTest {
     byte[] bytes = Files.readAllBytes(file);
     bytes[9] ^= 1;
     Files.write(file, bytes);
-    assertThatThrownBy(() -> Restore.copy(files, Map.of(), backup, root.resolve("first")))
+    assertThatThrownBy(() -> Restore.copy(files, Map.of(), backup, root.resolve("first"), null))
         .hasMessageContainingAll(name, "fails its checksum");
 
     Files.delete(file);
-    assertThatThrownBy(() -> Restore.copy(files, Map.of(), backup, root.resolve("second")))
+    assertThatThrownBy(() -> Restore.copy(files, Map.of(), backup, root.resolve("second"), null))
         .hasMessage("the backup is damaged: " + file + " is missing");
   }
 
@@ -74,7 +74,7 @@ class RestoreTest {
     Backup.ShardFiles files = writeShard(backup, SlotRange.ALL, segment);
     var listed = Map.of(segment, new ObjectStore.Stat(1 << 20, ""));
 
-    assertThatThrownBy(() -> Restore.copy(files, listed, backup, root.resolve("copy")))
+    assertThatThrownBy(() -> Restore.copy(files, listed, backup, root.resolve("copy"), null))
         .hasMessageContainingAll(segment, "bytes instead of 1048576");
   }
 

@@ -66,7 +66,7 @@ class DroppedAlertsTest {
     Change level = new Change();
     Level.found(level);
     control.commit(level);
-    new RetentionPolicy(null, 1L, null, null, null).saveTo(control);
+    new RetentionPolicy(null, 1L, null, null, null, null, null).saveTo(control);
     NodeId id = cluster.owner(FIRST);
     TestShards.Node node = cluster.nodes.get(id);
     try (var _ = new Upkeep(node.shards(), control, id, _ -> Map.of(), node.metrics())) {

@@ -47,7 +47,7 @@ class StaleSpoolTest {
           lower.retain(new Retention(0, Long.MAX_VALUE, Long.MAX_VALUE, UNDELIVERED)).join();
         });
     var control = new MemoryControl();
-    new RetentionPolicy(null, null, null, 1L, null).saveTo(control);
+    new RetentionPolicy(null, null, null, 1L, null, null, null).saveTo(control);
 
     try (Parts upkeep = new Parts()) {
       cluster.nodes.forEach(

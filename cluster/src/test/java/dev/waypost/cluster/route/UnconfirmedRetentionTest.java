@@ -63,7 +63,7 @@ class UnconfirmedRetentionTest {
   @Test
   void nothingExpiresByARetentionThatMayHaveBeenLifted(@TempDir Path folder) throws IOException {
     var control = new CutOff();
-    new RetentionPolicy(1L, null, null, null, null).saveTo(control.tables);
+    new RetentionPolicy(1L, null, null, null, null, null, null).saveTo(control.tables);
     try (var cluster = new TestShards(folder, Rest.AUTO)) {
       byte[] row = new PositionWriter().add(Position.of("acme", "van", 1, 0, 52, 21)).toByteArray();
       await()
@@ -86,7 +86,7 @@ class UnconfirmedRetentionTest {
   @Test
   void norByAStampThatIsInDoubt(@TempDir Path folder) throws IOException {
     var control = new MemoryControl();
-    new RetentionPolicy(1L, null, null, null, null).saveTo(control);
+    new RetentionPolicy(1L, null, null, null, null, null, null).saveTo(control);
     try (var cluster = new TestShards(folder, Rest.AUTO)) {
       await().ignoreExceptions().untilAsserted(() -> cluster.send(SlotRange.ALL));
       NodeId id = cluster.owner(TestShards.FIRST);

@@ -96,7 +96,7 @@ class ExpiryTest {
   @Test
   void aFirstRetentionKeepsAtMostAnHourTooMuch() throws IOException {
     long step = TimeUnit.MINUTES.toMicros(10);
-    var none = new RetentionPolicy(null, null, null, null, null);
+    var none = new RetentionPolicy(null, null, null, null, null, null, null);
     for (long now = step; now <= 144 * step; now += step) {
       log(now);
       history.retain(now + 1, new Retention(0, 0, Expiry.cutBefore(none, 0, now), Map.of()));

@@ -12,8 +12,9 @@ class NeededZonesTest {
   private static final long DAY = 1000 * DAY_S;
   private static final Kept EMPTY = new Kept(Long.MAX_VALUE, 0);
   private static final RetentionPolicy BY_AGE =
-      new RetentionPolicy(DAY_S, 7 * DAY_S, null, null, null);
-  private static final RetentionPolicy BY_SIZE = new RetentionPolicy(null, null, 1L, null, DAY_S);
+      new RetentionPolicy(DAY_S, 7 * DAY_S, null, null, null, null, null);
+  private static final RetentionPolicy BY_SIZE =
+      new RetentionPolicy(null, null, 1L, null, DAY_S, null, null);
 
   @Test
   void zonesOutlastTheLongerAgeByABacklog() {
@@ -34,9 +35,13 @@ class NeededZonesTest {
   @Test
   void allAreKeptWhileEitherPositionsOrAlertsAre() {
     var expired = new Kept(80 * DAY, 80 * DAY);
-    assertThat(onDay100(new RetentionPolicy(null, DAY_S, null, null, null), expired)).isEmpty();
-    assertThat(onDay100(new RetentionPolicy(DAY_S, null, null, null, null), expired)).isEmpty();
-    assertThat(onDay100(new RetentionPolicy(DAY_S, DAY_S, null, null, Long.MAX_VALUE), expired))
+    assertThat(onDay100(new RetentionPolicy(null, DAY_S, null, null, null, null, null), expired))
+        .isEmpty();
+    assertThat(onDay100(new RetentionPolicy(DAY_S, null, null, null, null, null, null), expired))
+        .isEmpty();
+    assertThat(
+            onDay100(
+                new RetentionPolicy(DAY_S, DAY_S, null, null, Long.MAX_VALUE, null, null), expired))
         .isEmpty();
   }
 

@@ -63,6 +63,13 @@ public record StorageApi(Node node) {
 
   private void setRetention(Call call) {
     RetentionPolicy policy = call.body(RetentionPolicy.class);
+    ControlView view = node.control().view();
+    if (policy.archive() != null && !policy.archive().equals(RetentionPolicy.in(view).archive())) {
+      if (Level.isBeforeV4(view)) {
+        throw new Problem(409, "an archive needs every node to run release 0.4.0 or later");
+      }
+      node.archive().requireUsable(policy.archive());
+    }
     policy.saveTo(new RequestControl(node.control(), call));
     call.json(policy);
   }

@@ -13,7 +13,6 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -84,17 +83,22 @@ public final class Discovery {
     this.config = config;
     this.isNew = isNew;
     self = new Member(peers.self().id(), config.advertise(), config.rack(), Member.State.ACTIVE);
-    backupId = config.restore() != null && isNew ? idOf(config.restore(), config.erasures()) : null;
+    backupId = config.restore() != null && isNew ? idOf(config.restore(), config) : null;
     peers.register(GREET, this::answer);
   }
 
   /// A node that joins a cluster has no use for its backup, so that may be gone.
-  private static String idOf(ObjectStore backup, @Nullable Path erasures) {
+  private static String idOf(ObjectStore backup, NodeConfig config) {
     try {
-      return Backup.read(backup).id() + ErasureList.read(erasures).fingerprint();
+      return idOf(Backup.read(backup), ErasureList.read(config.erasures()), config);
     } catch (IOException _) {
       return "";
     }
+  }
+
+  /// Founders must agree on all of this, or their replicas would differ.
+  private static String idOf(Backup backup, ErasureList erasures, NodeConfig config) {
+    return backup.id() + erasures.fingerprint() + Objects.toString(config.restoreArchive(), "");
   }
 
   /// Returns once the mirror has a view, however long that takes.
@@ -244,7 +248,7 @@ public final class Discovery {
     }
     ErasureList erasures = ErasureList.read(config.erasures());
     Backup backup = config.restore() == null ? null : erasures.addTo(Backup.read(config.restore()));
-    backupId = backup == null ? null : backup.id() + erasures.fingerprint();
+    backupId = backup == null ? null : idOf(backup, erasures, config);
     Map<Address, Greeting> founders = new HashMap<>(newCallers);
     replies.forEach(reply -> founders.put(reply.from().address(), reply));
     founders.put(self.address(), greeting());
@@ -254,7 +258,7 @@ public final class Discovery {
       }
       if (!Objects.equals(founder.backupId(), backupId)) {
         return founder.from().address()
-            + " and this node differ in --restore; give every founder the same backup and --erasures, or none";
+            + " and this node differ in --restore; give every founder the same backup, --erasures and --restore-archive, or none";
       }
     }
     if (!circle.getFirst().equals(self.id())) {

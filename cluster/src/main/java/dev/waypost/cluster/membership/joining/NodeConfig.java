@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /// @param rebuildAfter how long a node may be silent before its replicas are rebuilt elsewhere
 /// @param restore the place of a backup that a new cluster starts from
 /// @param erasures a file of the erasures that were ordered since that backup
+/// @param restoreArchive the URL to which that backup's archived history goes, instead of to the
+///   disks
 public record NodeConfig(
     Address listen,
     Address advertise,
@@ -31,7 +33,8 @@ public record NodeConfig(
     Duration rebuildAfter,
     Rest rest,
     @Nullable ObjectStore restore,
-    @Nullable Path erasures) {
+    @Nullable Path erasures,
+    @Nullable String restoreArchive) {
 
   public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);
 
@@ -41,6 +44,6 @@ public record NodeConfig(
 
   public static NodeConfig of(Address listen, List<Address> join, JoinSecret secret) {
     return new NodeConfig(
-        listen, listen, join, secret, "", 1, 0, DEFAULT_REBUILD_AFTER, Rest.AUTO, null, null);
+        listen, listen, join, secret, "", 1, 0, DEFAULT_REBUILD_AFTER, Rest.AUTO, null, null, null);
   }
 }

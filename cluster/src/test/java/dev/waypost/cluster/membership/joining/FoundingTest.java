@@ -18,7 +18,8 @@ class FoundingTest {
   @Test
   void aRestoredClusterHasNoLimitThatWouldDeleteWhatWasRestored() {
     var none = new Backup.Checked("none", 0);
-    var saved = Map.of("cluster", Json.toTree(new RetentionPolicy(1L, 2L, 3L, 4L, null)));
+    var saved =
+        Map.of("cluster", Json.toTree(new RetentionPolicy(1L, 2L, 3L, 4L, null, null, null)));
     var backup =
         Backup.of(
             "id",
@@ -32,6 +33,7 @@ class FoundingTest {
 
     ControlView view = Founding.firstView(List.of(founder), 0, backup);
 
-    assertThat(RetentionPolicy.in(view)).isEqualTo(new RetentionPolicy(null, null, null, 4L, null));
+    assertThat(RetentionPolicy.in(view))
+        .isEqualTo(new RetentionPolicy(null, null, null, 4L, null, null, null));
   }
 }

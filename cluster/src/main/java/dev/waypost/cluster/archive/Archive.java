@@ -1,0 +1,153 @@
+package dev.waypost.cluster.archive;
+
+import dev.waypost.cluster.backup.Exports;
+import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.objects.BucketStore;
+import dev.waypost.cluster.objects.ObjectStore;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.model.MalformedException;
+import dev.waypost.store.ArchiveReads;
+import dev.waypost.store.SegmentId;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+
+/// A node's part in keeping history in a bucket. Each owner sends its own shards' segments, and the
+/// member with the least id deletes objects for all.
+public final class Archive implements AutoCloseable {
+  /// The places that may hold objects of this cluster, by URL.
+  static final Table<Boolean> PLACES = new Table<>("archive-places", Boolean.class);
+
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_SWEEPS = Duration.ofHours(1);
+
+  private final Shards shards;
+  private final Control control;
+  private final String self;
+  private final String clusterId;
+  private final Archiver archiver;
+  private final Sweeper sweeper;
+  private final List<Chore> chores;
+
+  public Archive(
+      String clusterId,
+      Shards shards,
+      RaftHost raft,
+      Exports exports,
+      Peers peers,
+      Control control) {
+    this.shards = shards;
+    this.control = control;
+    this.clusterId = clusterId;
+    self = peers.self().id().text();
+    archiver = new Archiver(clusterId, shards, control, System::currentTimeMillis);
+    sweeper =
+        new Sweeper(
+            shards.buckets()::at,
+            new NeededObjects(shards, raft, exports, peers, control)::on,
+            System::nanoTime);
+    chores =
+        List.of(
+            new Chore("archive history", PAUSE, archiver::round),
+            new Chore("sweep the archive", PAUSE, this::sweep));
+  }
+
+  /// Each cluster has a folder of its own, so that none deletes another's objects.
+  public static String placeOf(String url, String clusterId) {
+    return new BucketStore(url) + "/" + clusterId;
+  }
+
+  public Archive measuredIn(MeterRegistry registry) {
+    Gauge.builder("waypost.archive.lag.seconds", archiver::lagSeconds)
+        .description("How long the oldest segment on this node has been due for the archive")
+        .register(registry);
+    Gauge.builder("waypost.archive.size", this::sizeBytes)
+        .baseUnit("bytes")
+        .description("Archived segments of the shards that this node owns")
+        .register(registry);
+    FunctionCounter.builder(
+            "waypost.archive.damaged.reads", shards.archiveReads(), ArchiveReads::damages)
+        .description("Reads that met a damaged or missing object")
+        .register(registry);
+    return this;
+  }
+
+  /// @throws MalformedException unless this node can write, read, list and delete there
+  public void requireUsable(String url) {
+    ObjectStore store = shards.buckets().at(placeOf(url, clusterId));
+    String name = "trial-" + UUID.randomUUID();
+    try {
+      store.write(name, out -> out.write(1));
+      var _ = store.read(name, 0, 1);
+      var _ = store.list("");
+      store.delete(name);
+    } catch (IOException e) {
+      throw new MalformedException("the archive cannot be used: " + e.getMessage());
+    }
+  }
+
+  /// Whether an object may still appear that was made from what no replica here lists any more.
+  public boolean isSendingStale() {
+    return archiver.isSendingStale();
+  }
+
+  /// Why these erasures, which no replica holds anything of, are not done yet. It does not block.
+  public Optional<String> sweepFor(List<String> erasures) {
+    return isSweeping() && !places().isEmpty() ? sweeper.awaitedBy(erasures) : Optional.empty();
+  }
+
+  private void sweep() throws IOException {
+    if (!isSweeping() || places().isEmpty()) {
+      return;
+    }
+    RetentionPolicy policy = RetentionPolicy.in(control.view());
+    String inUse = policy.archive() == null ? "" : placeOf(policy.archive(), clusterId);
+    Duration interval =
+        policy.keepLocal().compareTo(BETWEEN_SWEEPS) < 0 ? policy.keepLocal() : BETWEEN_SWEEPS;
+    for (String empty : sweeper.round(places(), interval)) {
+      if (!empty.equals(inUse)) {
+        control.delete(PLACES, empty);
+      }
+    }
+  }
+
+  private Set<String> places() {
+    return control.view().list(PLACES).keySet();
+  }
+
+  private boolean isSweeping() {
+    return control.view().members().stream()
+        .map(member -> member.id().text())
+        .min(String::compareTo)
+        .equals(Optional.of(self));
+  }
+
+  private long sizeBytes() {
+    return shards.local().stream()
+        .filter(Shard::isOwner)
+        .flatMapToLong(
+            shard ->
+                shard.history().segments().stream()
+                    .filter(SegmentId::isArchived)
+                    .mapToLong(
+                        id -> id.object().sizeBytes() * shard.slots().size() / id.slots().size()))
+        .sum();
+  }
+
+  @Override
+  public void close() {
+    chores.forEach(Chore::close);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.waypost.cluster.archive;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.shard.Command;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.store.Archiving;
+import dev.waypost.store.Retention;
+import dev.waypost.store.SegmentId;
+import dev.waypost.store.ShardHistory;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// Drives the [Archiving] of the shards that this node owns, and orders the checkpoints that take
+/// what it has sent off the disks.
+final class Archiver {
+  private final String clusterId;
+  private final Shards shards;
+  private final Control control;
+  private final LongSupplier clockMillis;
+  private final Random random = new SecureRandom();
+  private volatile @Nullable Shard attended;
+
+  Archiver(String clusterId, Shards shards, Control control, LongSupplier clockMillis) {
+    this.clusterId = clusterId;
+    this.shards = shards;
+    this.control = control;
+    this.clockMillis = clockMillis;
+  }
+
+  /// A shard that fails holds up no other.
+  void round() throws IOException {
+    IOException failure = null;
+    for (Shard shard : shards.local()) {
+      try {
+        if (shard.isOwner()) {
+          attend(shard, RetentionPolicy.in(control.view()));
+        }
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void attend(Shard shard, RetentionPolicy policy) throws IOException {
+    ShardHistory history = shard.history();
+    Archiving archiving = history.archiving();
+    history.segments().stream()
+        .filter(SegmentId::isArchived)
+        .map(id -> id.object().place())
+        .distinct()
+        .forEach(this::note);
+    boolean cut = false;
+    attended = shard;
+    try {
+      if (policy.archive() != null) {
+        long dueStamp = dueStamp(policy);
+        String place = Archive.placeOf(policy.archive(), clusterId);
+        note(place);
+        archiving.sendThrough(dueStamp, place, this::newUpload);
+        cut = history.isChangedBy(new Retention(0, 0, dueStamp, Map.of()));
+      }
+      var _ = archiving.purge(history, this::newUpload);
+    } finally {
+      attended = null;
+      if (cut || archiving.awaitsCheckpoint()) {
+        var _ = shard.log(new Command.Checkpoint(cut, false));
+      }
+    }
+  }
+
+  boolean isSendingStale() {
+    Shard shard = attended;
+    SegmentId source = shard == null ? null : shard.history().archiving().inFlight();
+    return source != null
+        && shards.local().stream().noneMatch(each -> each.history().segments().contains(source));
+  }
+
+  private void note(String place) {
+    if (control.view().get(Archive.PLACES, place).isEmpty()) {
+      control.put(Archive.PLACES, place, true);
+    }
+  }
+
+  double lagSeconds() {
+    RetentionPolicy policy = RetentionPolicy.in(control.view());
+    long dueStamp = policy.archive() == null ? 0 : dueStamp(policy);
+    return shards.local().stream()
+        .flatMap(shard -> shard.history().archiving().localThrough(dueStamp).stream())
+        .mapToDouble(segment -> (dueStamp - segment.lastStamp()) / 1e6)
+        .reduce(0, Math::max);
+  }
+
+  private long dueStamp(RetentionPolicy policy) {
+    long nowMillis = clockMillis.getAsLong();
+    return 1000 * (nowMillis - 1000 * Math.min(policy.keepLocal().toSeconds(), nowMillis / 1000));
+  }
+
+  private long newUpload() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.waypost.cluster.archive;
+
+import dev.waypost.cluster.objects.ObjectStore;
+import dev.waypost.cluster.peer.Peers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+
+/// Deletes the objects that no node needs: those that have expired, that an erasure has replaced,
+/// or that were sent and never listed. One round finds them, and the next asks again before it
+/// deletes, since nodes do not answer at one instant and a checkpoint may pass between them.
+final class Sweeper {
+  private static final Pattern DAY = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern OBJECT = Pattern.compile(".*\\.segment\\.[0-9a-f]+");
+
+  private record Unneeded(String place, String day, List<String> names) {}
+
+  private final Function<String, ObjectStore> stores;
+  private final Function<String, Set<String>> neededOn;
+  private final LongSupplier steadyNanos;
+
+  /// The erasures that await a sweep, that the one under way is for, and that the last were for.
+  private final Set<String> waiting = ConcurrentHashMap.newKeySet();
+
+  private Set<String> serving = Set.of();
+  private final Set<String> served = ConcurrentHashMap.newKeySet();
+
+  private List<Unneeded> found = List.of();
+  private volatile String failure = "";
+  private long lastNanos;
+
+  /// @param neededOn gives the names of a day's objects that any node needs
+  Sweeper(
+      Function<String, ObjectStore> stores,
+      Function<String, Set<String>> neededOn,
+      LongSupplier steadyNanos) {
+    this.stores = stores;
+    this.neededOn = neededOn;
+    this.steadyNanos = steadyNanos;
+    lastNanos = steadyNanos.getAsLong();
+  }
+
+  /// Empty once a sweep has ended that began after the first call for each of these. For any
+  /// thread.
+  Optional<String> awaitedBy(List<String> erasures) {
+    List<String> left = erasures.stream().filter(id -> !served.contains(id)).toList();
+    waiting.addAll(left);
+    return left.isEmpty()
+        ? Optional.empty()
+        : Optional.of("it has yet to delete old objects from the archive" + failure);
+  }
+
+  /// Returns the places that it found empty.
+  List<String> round(Set<String> places, Duration interval) throws IOException {
+    List<String> empty = new ArrayList<>();
+    try {
+      if (!found.isEmpty()) {
+        deleteFound();
+      } else if (!waiting.isEmpty() || steadyNanos.getAsLong() - lastNanos >= interval.toNanos()) {
+        Set<String> erasures = Set.copyOf(waiting);
+        List<Unneeded> unneeded = new ArrayList<>();
+        for (String place : places) {
+          if (search(place, unneeded) == 0) {
+            empty.add(place);
+          }
+        }
+        found = unneeded;
+        serving = erasures;
+        lastNanos = steadyNanos.getAsLong();
+      }
+    } catch (IOException | RuntimeException e) {
+      failure = ": " + Peers.messageOf(e);
+      throw e;
+    }
+    failure = "";
+    if (found.isEmpty()) {
+      served.addAll(serving);
+      waiting.removeAll(serving);
+    }
+    return empty;
+  }
+
+  /// Returns how many objects the place has.
+  private int search(String place, List<Unneeded> unneeded) throws IOException {
+    ObjectStore store = stores.apply(place);
+    int count = 0;
+    for (String day : store.list("").keySet().stream().filter(DAY.asMatchPredicate()).toList()) {
+      List<String> names =
+          store.list(day).keySet().stream()
+              .filter(OBJECT.asMatchPredicate())
+              .map(name -> day + "/" + name)
+              .toList();
+      count += names.size();
+      List<String> spare = spareOf(day, names);
+      if (!spare.isEmpty()) {
+        unneeded.add(new Unneeded(place, day, spare));
+      }
+    }
+    return count;
+  }
+
+  private void deleteFound() throws IOException {
+    for (Unneeded some : found) {
+      for (String name : spareOf(some.day, some.names)) {
+        stores.apply(some.place).delete(name);
+      }
+    }
+    found = List.of();
+  }
+
+  private List<String> spareOf(String day, List<String> names) {
+    Set<String> needed = neededOn.apply(day);
+    return names.stream().filter(name -> !needed.contains(name)).toList();
+  }
+}

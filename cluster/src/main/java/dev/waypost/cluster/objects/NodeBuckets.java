@@ -1,0 +1,121 @@
+package dev.waypost.cluster.objects;
+
+import dev.waypost.model.DurableFiles.Content;
+import dev.waypost.store.ArchiveReads;
+import dev.waypost.store.Buckets;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// A node's clients for the places of its archive. Once a read has failed, others fail at once
+/// until one that is tried in the background succeeds. So a store that hangs does not hold the
+/// threads that also serve live work.
+public final class NodeBuckets implements Buckets {
+  private static final int READS_AHEAD = 64;
+
+  /// Less than a query waits for a shard, so that its error names the store.
+  private static final Duration READ_PATIENCE = Duration.ofSeconds(4);
+
+  private static final class Place {
+    final ObjectStore store;
+    final AtomicBoolean trying = new AtomicBoolean();
+    volatile @Nullable IOException failure;
+
+    Place(ObjectStore store) {
+      this.store = store;
+    }
+
+    byte[] read(String name, long offset, int length) throws IOException {
+      try {
+        byte[] bytes = store.read(name, offset, length);
+        failure = null;
+        return bytes;
+      } catch (NoSuchFileException e) {
+        failure = null;
+        throw e;
+      } catch (IOException e) {
+        failure = e;
+        throw unreadable(e);
+      }
+    }
+
+    void tryAgain(String name, long offset) {
+      try {
+        var _ = read(name, offset, 1);
+      } catch (IOException _) {
+        // The next reader gets it.
+      } finally {
+        trying.set(false);
+      }
+    }
+  }
+
+  private final Function<String, ObjectStore> stores;
+  private final Executor background;
+  private final Map<String, Place> places = new ConcurrentHashMap<>();
+
+  public NodeBuckets() {
+    this(url -> new BucketStore(url, READ_PATIENCE), Thread::startVirtualThread);
+  }
+
+  NodeBuckets(Function<String, ObjectStore> stores, Executor background) {
+    this.stores = stores;
+    this.background = background;
+  }
+
+  /// It has threads only while it reads.
+  public ArchiveReads newReads() {
+    var ahead =
+        new ThreadPoolExecutor(
+            READS_AHEAD,
+            READS_AHEAD,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("archive-", 0).factory());
+    ahead.allowCoreThreadTimeOut(true);
+    // The JDK keeps only five idle connections to a host, unless this says otherwise.
+    System.getProperties().putIfAbsent("http.maxConnections", String.valueOf(2 * READS_AHEAD));
+    return new ArchiveReads(this, ahead);
+  }
+
+  public ObjectStore at(String url) {
+    return placeOf(url).store;
+  }
+
+  @Override
+  public byte[] read(String url, String name, long offset, int length) throws IOException {
+    Place place = placeOf(url);
+    IOException failure = place.failure;
+    if (failure == null) {
+      return place.read(name, offset, length);
+    }
+    if (place.trying.compareAndSet(false, true)) {
+      background.execute(() -> place.tryAgain(name, offset));
+    }
+    throw unreadable(failure);
+  }
+
+  @Override
+  public void write(String url, String name, Content content) throws IOException {
+    at(url).write(name, content);
+  }
+
+  private Place placeOf(String url) {
+    return places.computeIfAbsent(url, _ -> new Place(stores.apply(url)));
+  }
+
+  /// It has no cause, since other nodes are told only the innermost message.
+  private static IOException unreadable(IOException cause) {
+    return new IOException("the archive cannot be read: " + cause.getMessage());
+  }
+}

@@ -1,0 +1,254 @@
+package dev.waypost.store;
+
+import static dev.waypost.store.Traffic.readPositions;
+import static dev.waypost.store.Traffic.save;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Position;
+import dev.waypost.model.SlotRange;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchivingTest {
+  private static final String PLACE = "s3://history/cluster";
+  private static final Selection ACME = Selection.of("acme");
+  private static final Selection TRUCK = ACME.withDevice("truck-7");
+  private static final long HOUR = 3_600_000;
+
+  private static final class Memory implements Buckets {
+    final Map<String, byte[]> objects = new HashMap<>();
+    boolean down;
+    long readBytes;
+
+    @Override
+    public byte[] read(String place, String name, long offset, int length) throws IOException {
+      requireUp();
+      byte[] object = objects.get(name);
+      if (object == null) {
+        throw new NoSuchFileException(name);
+      }
+      readBytes += length;
+      return Arrays.copyOfRange(
+          object,
+          (int) Math.min(offset, object.length),
+          (int) Math.min(offset + length, object.length));
+    }
+
+    @Override
+    public void write(String place, String name, DurableFiles.Content content) throws IOException {
+      requireUp();
+      var out = new ByteArrayOutputStream();
+      content.writeTo(out);
+      objects.put(name, out.toByteArray());
+    }
+
+    private void requireUp() throws IOException {
+      if (down) {
+        throw new IOException("the store is down");
+      }
+    }
+  }
+
+  @TempDir Path root;
+
+  private final Memory bucket = new Memory();
+  private final Traffic traffic = new Traffic(5, SlotRange.ALL);
+  private ShardHistory owner;
+  private long uploads;
+
+  @BeforeEach
+  void fill() throws IOException {
+    owner = open("owner", Manifest.empty(SlotRange.ALL));
+    traffic.entries(600).forEach(entry -> entry.appendTo(owner));
+    owner.cut();
+    owner.setPacking(new Packing(200_000, Long.MAX_VALUE));
+    save(owner);
+    assertThat(save(owner).segments()).anyMatch(SegmentId::isRepacked);
+  }
+
+  @Test
+  void aReplicaWithNoFilesReadsEverything() throws IOException {
+    List<Position> positions = readPositions(owner, ACME, 1000);
+    List<Alert> alerts = alertsOf(owner);
+    List<Visit> visits = visitsOf(owner, ACME);
+    byte[] pack = Files.readAllBytes(owner.folder().file(owner.segments().getFirst()));
+
+    Manifest saved = archive();
+
+    assertThat(root.resolve("owner")).isEmptyDirectory();
+    assertThat(bucket.objects)
+        .hasSameSizeAs(saved.segments())
+        .containsEntry(saved.segments().getFirst().objectName(), pack);
+    ShardHistory fresh = open("fresh", saved);
+    assertThat(fresh.folder().missing(saved)).isEmpty();
+    assertThat(readPositions(fresh, ACME, 77)).isEqualTo(positions);
+    assertThat(alertsOf(fresh)).isNotEmpty().isEqualTo(alerts);
+    assertThat(visitsOf(fresh, ACME)).isNotEmpty().isEqualTo(visits);
+  }
+
+  @Test
+  void aQueryReadsOnlyWhatItNeeds() throws IOException {
+    Selection wild = ACME.between(-1, 1);
+    List<Position> of1970 = readPositions(owner, wild, 1000);
+    archive();
+
+    Selection yesterday = TRUCK.between(1_800_000_000_000L - 25 * HOUR, 1_800_000_000_000L - HOUR);
+    assertThat(readPositions(owner, yesterday, 1000)).isEmpty();
+    assertThat(visitsOf(owner, yesterday)).isEmpty();
+    assertThat(bucket.readBytes).isZero();
+    assertThat(readPositions(owner, TRUCK, 1000)).isNotEmpty();
+    assertThat(bucket.readBytes)
+        .isLessThan(bucket.objects.values().stream().mapToLong(each -> each.length).sum() / 2);
+    assertThat(readPositions(owner, wild, 1000)).isNotEmpty().isEqualTo(of1970);
+  }
+
+  @Test
+  void hoursCoverEveryTimeHoweverManyClocksAreWrong() {
+    long now = 1_800_000_000_000L;
+    long[] times = new Random(1).longs(500, -now, 2 * now).toArray();
+    var builder = new Hours.Builder();
+    Arrays.stream(times).forEach(time -> builder.add(time, time));
+    Hours hours = builder.build(now);
+    assertThat(hours.runs()).hasSize(8);
+    assertThat(Arrays.stream(times)).allMatch(time -> hours.overlap(ACME.between(time, time + 1)));
+  }
+
+  @Test
+  void aDamagedOrMissingObjectIsNamedUntilItIsPutBack() throws IOException {
+    Selection all = Selection.of(Selection.ALL_OPERATORS);
+    List<Position> positions = readPositions(owner, all, 1000);
+    String name = archive().segments().getFirst().objectName();
+    byte[] sound = requireNonNull(bucket.objects.remove(name));
+    assertThatThrownBy(() -> readPositions(owner, all, 1000))
+        .hasMessageContainingAll(PLACE + "/" + name, "missing");
+    for (int length = 0; length < sound.length; length += PageReader.PAGE_BYTES) {
+      bucket.objects.put(name, Arrays.copyOf(sound, length));
+      assertThatThrownBy(() -> readPositions(owner, all, 1000))
+          .hasMessageContainingAll(name, "cut short");
+    }
+    byte[] changed = sound.clone();
+    changed[9] ^= 1;
+    bucket.objects.put(name, changed);
+    assertThatThrownBy(() -> readPositions(owner, all, 1000))
+        .hasMessageContainingAll(name, "checksum");
+
+    bucket.objects.put(name, sound);
+    assertThat(readPositions(owner, all, 1000)).isEqualTo(positions);
+  }
+
+  @Test
+  void aDamagedFileIsNotSentButLeftToBeRepaired() throws IOException {
+    SegmentId first = owner.segments().getFirst();
+    byte[] bytes = Files.readAllBytes(owner.folder().file(first));
+    bytes[9] ^= 1;
+    Files.write(owner.folder().file(first), bytes);
+    assertThat(archive().local()).containsExactly(first);
+    assertThat(owner.damaged()).containsExactly(first);
+  }
+
+  @Test
+  void whileTheStoreIsDownFilesStayAndCheckpointsGoOn() throws IOException {
+    archive();
+    traffic.entries(100).forEach(entry -> entry.appendTo(owner));
+    Erased.Logged erasure = Traffic.erase(owner, "truck-7", Long.MIN_VALUE, Long.MAX_VALUE);
+    bucket.down = true;
+
+    assertThatThrownBy(this::archive).hasMessage("the store is down");
+    Manifest saved = save(owner);
+
+    assertThat(saved.local()).isNotEmpty();
+    assertThat(open("owner", saved).lastStamp()).isEqualTo(owner.lastStamp());
+    assertThat(owner.hasPurged(erasure)).isFalse();
+  }
+
+  @Test
+  void anErasureReplacesObjectsAlsoOneThatWasOnItsWay() throws IOException {
+    archive();
+    traffic.entries(100).forEach(entry -> entry.appendTo(owner));
+    owner.cut();
+    List<Position> rest = readPositions(owner, ACME, 1000);
+    assertThat(rest.removeIf(position -> position.device().equals("truck-7"))).isTrue();
+    owner.archiving().sendThrough(Long.MAX_VALUE, PLACE, () -> ++uploads);
+    Erased.Logged erasure = Traffic.erase(owner, "truck-7", Long.MIN_VALUE, Long.MAX_VALUE);
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(owner.hasPurged(erasure)).isFalse();
+      assertThat(owner.archiving().purge(owner, () -> ++uploads)).isTrue();
+      save(owner);
+    }
+
+    assertThat(owner.isRidOf(erasure)).isTrue();
+    bucket
+        .objects
+        .keySet()
+        .retainAll(owner.neededObjects().stream().map(SegmentId::objectName).toList());
+    ShardHistory unfiltered = open("fresh", save(owner));
+    assertThat(bucket.objects).hasSameSizeAs(unfiltered.segments());
+    assertThat(readPositions(unfiltered, ACME, 1000)).isEqualTo(rest);
+    assertThat(alertsOf(unfiltered))
+        .isNotEmpty()
+        .noneMatch(alert -> alert.device().equals("truck-7"));
+  }
+
+  @Test
+  void anExpiredObjectIsNeededUntilItsSpoolIsSaved() throws IOException {
+    List<Alert> alerts = alertsOf(owner);
+    Manifest saved = archive();
+    long stamp = owner.lastStamp();
+    owner.retain(stamp + 1, new Retention(stamp, stamp, 0, Map.of("acme", 0L)));
+    assertThat(owner.neededObjects()).containsAll(saved.segments());
+
+    save(owner);
+    assertThat(owner.neededObjects()).isEmpty();
+    bucket.down = true;
+    assertThat(alertsOf(owner)).isEqualTo(alerts);
+  }
+
+  private Manifest archive() throws IOException {
+    owner.archiving().sendThrough(Long.MAX_VALUE, PLACE, () -> ++uploads);
+    return save(owner);
+  }
+
+  private ShardHistory open(String name, Manifest manifest) throws IOException {
+    var folder = new SegmentFolder(root.resolve(name), new ArchiveReads(bucket, Runnable::run));
+    return ShardHistory.open(
+        folder,
+        SlotRange.ALL,
+        Manifest.fromBytes(manifest.toBytes()),
+        Runnable::run,
+        Traffic.SMALL);
+  }
+
+  private static List<Alert> alertsOf(ShardHistory history) throws IOException {
+    return AlertCursor.over(
+            history
+                .alerts()
+                .read("acme", SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100_000)
+                .groups())
+        .drain();
+  }
+
+  private static List<Visit> visitsOf(ShardHistory history, Selection selection)
+      throws IOException {
+    return history
+        .visits()
+        .read(selection, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100_000)
+        .visits();
+  }
+}
