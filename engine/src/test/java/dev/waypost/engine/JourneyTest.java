@@ -89,6 +89,7 @@ class JourneyTest {
     "7019851, the distance to a live position that a backlog reaches early",
     "7010447, the judged run that a copy lies in",
     "7038516, the times of the positions after a wild one",
+    "1006084, the neighbours of a wild time that no run lies beside",
     "1018439, the rest of a late batch",
     "7039517, our clock and the distance against a position that has the next time",
     "7004080, our clock and the distance against a step that hides a whole outage",

@@ -273,7 +273,7 @@ final class Trip {
         + " "
         + (alert.epoch() == 0 ? "" : alert.epoch() + ":")
         + alert.seq()
-        + (alert.revision() <= 1 ? "" : " r" + alert.revision())
+        + (alert.revision() == (alert.hasZone() ? 1 : 0) ? "" : " r" + alert.revision())
         + (alert.has(Alert.ZONE_EDIT) ? " zone_edit" : "")
         + (alert.has(Alert.FIRST_SEEN) ? " first_seen" : "")
         + (alert.has(Alert.PRESUMED) ? " presumed" : "")
