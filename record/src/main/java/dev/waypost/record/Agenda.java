@@ -41,6 +41,9 @@ final class Agenda {
 
     boolean wasShelved;
 
+    /// Whether it waits for more of its track only to spare a second review.
+    boolean isSpared;
+
     /// Whether someone waits for it.
     boolean isHurried;
 
@@ -66,7 +69,7 @@ final class Agenda {
 
     void hurry(long nowMillis) {
       isHurried = true;
-      if (wasShelved || dossier.need() != Need.REVIEW) {
+      if (wasShelved || isSpared || dossier.need() != Need.REVIEW) {
         dueMillis = nowMillis;
       }
     }
@@ -126,6 +129,16 @@ final class Agenda {
     return true;
   }
 
+  /// As [#defer], but only to spare a second review, and so not while someone waits for this one.
+  boolean spare(Dossier dossier, long nowMillis) {
+    Item item = itemOf(dossier);
+    if (item == null || item.isHurried) {
+      return false;
+    }
+    item.isSpared = defer(dossier, nowMillis);
+    return item.isSpared;
+  }
+
   boolean mayShelve(Dossier dossier) {
     Item item = itemOf(dossier);
     return item != null && !item.wasShelved && !item.isHurried;
@@ -149,6 +162,7 @@ final class Agenda {
 
   private static Item schedule(Item item, long nowMillis) {
     Need need = item.dossier.need();
+    item.isSpared = false;
     item.latestMillis =
         need == Need.REVIEW
             ? Math.min(item.latestMillis, nowMillis + LONGEST_RUN_MILLIS)

@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 /// was set, stuck or wild, the track instead leaves off at one time, and goes on at another that is
 /// not the next. The counter shows that, or with no counter the rhythm of arrivals and the places.
 final class ClockFaults {
+  /// One glitch can pass for three in a row: itself and its neighbours.
+  private static final int INTRUDERS = 4;
+
   private final List<SavedRow> rows = new ArrayList<>();
   private final Predicate<SavedRow> isInside;
   private final long usualMillis;
@@ -45,8 +48,8 @@ final class ClockFaults {
     var faults = new ClockFaults(sorted, isInside);
     faults.followCounts();
     faults.followArrivals();
-    faults.findRepeated(faults::isStuck);
-    faults.findRepeated(faults::hasIntruder);
+    faults.findRepeated(faults::isStuck, Limits.RESET_POSITIONS);
+    faults.findRepeated(faults::hasIntruder, INTRUDERS);
     return faults.lastMillis;
   }
 
@@ -189,11 +192,11 @@ final class ClockFaults {
   }
 
   /// Looks for a sign that says little alone, at several rows in a row.
-  private void findRepeated(IntPredicate sign) {
+  private void findRepeated(IntPredicate sign, int times) {
     int inARow = 0;
     for (int i = 2; i < rows.size(); i++) {
       inARow = sign.test(i) ? inARow + 1 : 0;
-      if (inARow >= Limits.RESET_POSITIONS) {
+      if (inARow >= times) {
         found(rows.get(i - 1), rows.get(i));
       }
     }
@@ -206,11 +209,16 @@ final class ClockFaults {
   }
 
   /// Whether two positions that came one after the other have one between them that is out of their
-  /// reach, as when two clocks have passed the same time.
+  /// reach, as when two clocks have passed the same time. Beside a glitch the two are mostly
+  /// out of each other's reach as well, and any counter runs through all three.
   private boolean hasIntruder(int at) {
+    SavedRow before = rows.get(at - 2);
     SavedRow between = rows.get(at - 1);
-    return rows.get(at).number() == rows.get(at - 2).number() + 1
-        && !(between.isWithinReachOf(rows.get(at - 2)) && between.isWithinReachOf(rows.get(at)));
+    SavedRow after = rows.get(at);
+    return after.number() == before.number() + 1
+        && !(between.countsOnFrom(before) && after.countsOnFrom(between))
+        && after.isWithinReachOf(before)
+        && !(between.isWithinReachOf(before) && between.isWithinReachOf(after));
   }
 
   private void found(SavedRow one, SavedRow other) {

@@ -129,7 +129,7 @@ public final class Reviewer {
         && (agenda.isOnlyWatched(dossier) || triage().seemsHarmless(present))) {
       agenda.shelve(dossier, nowMillis, present.millisUntilForgotten());
       return Optional.empty();
-    } else if (sparing && present.isEarly() && agenda.defer(dossier, nowMillis)) {
+    } else if (sparing && present.isEarly() && agenda.spare(dossier, nowMillis)) {
       return Optional.empty();
     }
     if (!dossier.hasNews(present.status())) {
