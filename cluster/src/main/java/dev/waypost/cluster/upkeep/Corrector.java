@@ -46,7 +46,10 @@ public final class Corrector implements AutoCloseable {
   private static final long SLICE_MILLIS = 50;
 
   /// Listing what is due reads every dossier, so the next comes this many times its length later.
+  /// That length is the shorter of the last two, since a node can stall in the middle of one.
   private static final int LISTING_PAUSES = 30;
+
+  private static final long LONGEST_LISTING_PAUSE_MILLIS = 30_000;
 
   private static final int SLICES_PER_ROUND = 20;
   private static final int CORRECTIONS_PER_ENTRY = 5_000;
@@ -85,6 +88,7 @@ public final class Corrector implements AutoCloseable {
   private double slackMillis = MOST_SLACK_MILLIS;
   private long roundMillis;
   private long nextListingMillis;
+  private long lastListingTookMillis;
   private volatile int due;
   private volatile boolean closed;
 
@@ -150,7 +154,10 @@ public final class Corrector implements AutoCloseable {
     roundMillis = now;
     if (now >= nextListingMillis) {
       listJobs(now);
-      nextListingMillis = now + LISTING_PAUSES * (steadyMillis.getAsLong() - now);
+      long tookMillis = steadyMillis.getAsLong() - now;
+      long pauseMillis = LISTING_PAUSES * Math.min(tookMillis, lastListingTookMillis);
+      nextListingMillis = now + Math.min(pauseMillis, LONGEST_LISTING_PAUSE_MILLIS);
+      lastListingTookMillis = tookMillis;
     }
     for (int slice = 0; slice < SLICES_PER_ROUND && !rota.isEmpty(); slice++) {
       turns.run(ACCOUNT, this::slice).forEach(this::log);

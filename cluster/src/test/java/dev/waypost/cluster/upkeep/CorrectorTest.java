@@ -1,0 +1,49 @@
+package dev.waypost.cluster.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.cluster.limit.ReadTurns;
+import dev.waypost.cluster.shard.Shard;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CorrectorTest {
+  private long nowMillis;
+  private long stallMillis;
+  private boolean looked;
+
+  private final Corrector corrector =
+      new Corrector(this::shards, new ReadTurns(1), () -> nowMillis, new SimpleMeterRegistry());
+
+  @Test
+  void aNodeThatStallsWhileItLooksForWorkGoesOnAtOnce() throws Exception {
+    assertThat(looksAfter(0, 10_000)).isTrue();
+    assertThat(looksAfter(250, 0)).isTrue();
+  }
+
+  @Test
+  void oneThatIsAlwaysSlowToLookDoesSoTwiceAMinute() throws Exception {
+    looksAfter(0, 2_000);
+    looksAfter(60_000, 2_000);
+
+    assertThat(looksAfter(27_000, 2_000)).isFalse();
+    assertThat(looksAfter(1_000, 2_000)).isTrue();
+  }
+
+  /// Whether a round looks at the node's shards, which would take it `takesMillis`.
+  private boolean looksAfter(long pauseMillis, long takesMillis) throws Exception {
+    nowMillis += pauseMillis;
+    stallMillis = takesMillis;
+    looked = false;
+    corrector.round();
+    return looked;
+  }
+
+  private List<Shard> shards() {
+    nowMillis += stallMillis;
+    stallMillis = 0;
+    looked = true;
+    return List.of();
+  }
+}
