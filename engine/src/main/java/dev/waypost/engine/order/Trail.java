@@ -19,6 +19,8 @@ final class Trail {
   private static final double ORDINARY_MPS = 30;
   private static final double FASTEST_MPS = 70;
 
+  private static final double BEAT_TOLERANCE = 0.1;
+
   private Trail() {}
 
   /// Whether a run has the number after another's last, and begins a step from where that ends.
@@ -66,6 +68,9 @@ final class Trail {
     if (after.byTime && isTooSoon(before, after, rhythm)) {
       return true;
     }
+    if (areInStep(before, after, rhythm)) {
+      return false;
+    }
     // The ends of a run that winds understate its stride, so an ordinary speed parts nothing.
     if ((before.seen && after.seen) || before.metersTo(after) <= ordinaryMeters(rhythm)) {
       return false;
@@ -83,6 +88,17 @@ final class Trail {
 
   static boolean isInReach(Run before, Run after, long millis) {
     return before.metersTo(after) <= NOISE_METERS + FASTEST_MPS * millis / Limits.SECOND;
+  }
+
+  /// Whether counter and clock both go on from one run to another, by the same number of steps.
+  /// A jump between them is then a glitch, and says nothing of their order.
+  private static boolean areInStep(Run before, Run after, Rhythm rhythm) {
+    if (after.byTime || !before.isTimed() || !after.isTimed()) {
+      return false;
+    }
+    double steps = (double) after.firstSeq - before.lastSeq;
+    double beats = (double) (after.fromMillis - before.toMillis) / rhythm.intervalMillis();
+    return steps > 0 && Math.abs(beats - steps) <= steps * BEAT_TOLERANCE;
   }
 
   /// Whether a run is timed well before the next was due, and no vehicle got that far so soon.
