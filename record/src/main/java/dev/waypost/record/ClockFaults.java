@@ -209,8 +209,8 @@ final class ClockFaults {
   }
 
   /// Whether two positions that came one after the other have one between them that is out of their
-  /// reach, as when two clocks have passed the same time. Beside a glitch the two are mostly
-  /// out of each other's reach as well, and any counter runs through all three.
+  /// reach, as when two clocks have passed the same time. Beside a glitch the two are mostly out of
+  /// each other's reach as well, and any counter runs through all three.
   private boolean hasIntruder(int at) {
     SavedRow before = rows.get(at - 2);
     SavedRow between = rows.get(at - 1);

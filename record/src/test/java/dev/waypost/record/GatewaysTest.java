@@ -41,7 +41,8 @@ class GatewaysTest {
 
   @ParameterizedTest
   @CsvSource({"false, 1, 1100", "false, 2, 2000", "true, 2, 1100"})
-  void aGlitchAmidPositionsThatTwoGatewaysShareIsNoSecondClock(boolean counts, int positions, int meters) throws IOException {
+  void aGlitchAmidPositionsThatTwoGatewaysShareIsNoSecondClock(
+      boolean counts, int positions, int meters) throws IOException {
     glitchPositions = positions;
     glitchMeters = meters;
     hasSeq = counts;

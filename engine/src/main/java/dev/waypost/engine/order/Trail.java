@@ -90,8 +90,8 @@ final class Trail {
     return before.metersTo(after) <= NOISE_METERS + FASTEST_MPS * millis / Limits.SECOND;
   }
 
-  /// Whether counter and clock both go on from one run to another, by the same number of steps.
-  /// A jump between them is then a glitch, and says nothing of their order.
+  /// Whether counter and clock both go on from one run to another, by the same number of steps. A
+  /// jump between them is then a glitch, and says nothing of their order.
   private static boolean areInStep(Run before, Run after, Rhythm rhythm) {
     if (after.byTime || !before.isTimed() || !after.isTimed()) {
       return false;
