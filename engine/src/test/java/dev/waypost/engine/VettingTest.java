@@ -11,6 +11,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,22 @@ class VettingTest {
     assertThat(trip.alerts())
         .extracting(Alert::type)
         .containsExactly(Alert.Type.ENTER, Alert.Type.EXIT);
+  }
+
+  @Test
+  void alsoIfItsFirstPositionsAreLost() {
+    trip.live(firstCount()).seconds(100).send(secondCount().subList(2, 15)).seconds(100);
+    assertThat(trip.alerts()).hasSize(2);
+  }
+
+  @Test
+  @KnownBug("count-restarts-from-same-values")
+  void alsoIfManyAre() {
+    List<Position> first = trip.record(OUT, 200);
+    trip.seq = 100;
+    trip.timeMillis = first.get(99).timeMillis();
+    trip.live(first).seconds(1_000).send(secondCount()).seconds(100);
+    assertThat(trip.alerts()).hasSize(2);
   }
 
   @Test

@@ -30,6 +30,12 @@ final class Vetting {
   /// So many of the latest judged runs are searched for a fault.
   private static final int LATEST_RUNS = 8;
 
+  /// A new count shows by one of so many, since the very first may be lost.
+  private static final int FIRST_POSITIONS = 32;
+
+  /// An ordinary retry goes no further back.
+  private static final int RETRIED_POSITIONS = 32;
+
   private final World world;
 
   Vetting(World world) {
@@ -44,8 +50,8 @@ final class Vetting {
         || source.endsWith(position)) {
       return false;
     }
-    if (source.beginsWith(position) && !source.startsAt(position)) {
-      return true; // Some trackers start both afresh from the same values.
+    if (mayStartAfresh(ledger, source, position, costs)) {
+      return true;
     }
     Run front = requireNonNull(ledger.front());
     boolean mayBeBacklog =
@@ -64,6 +70,17 @@ final class Vetting {
         && steps < Recent.MOST
         && run.toMillis - run.fromMillis
             > steps * costs.rhythm().intervalMillis() + costs.rhythm().reachMillis();
+  }
+
+  /// Some trackers start their counter and their clock from the same values each time.
+  private static boolean mayStartAfresh(Ledger ledger, Run source, Run position, Costs costs) {
+    if (source.beginsWith(position)) {
+      return !source.startsAt(position);
+    }
+    return ledger.replayed == null
+        && position.firstSeq <= FIRST_POSITIONS
+        && source.lastSeq - position.firstSeq > RETRIED_POSITIONS
+        && endsSilence(position, costs);
   }
 
   private static boolean endsSilence(Run position, Costs costs) {
