@@ -14,6 +14,7 @@ The [look-up of runs](looking-up-replays.md) also had two limits. It compared on
 - A held run needs a restart or a step.
 - A backlog is coming, and the device has had such a fault.
 - The position has a run's first number and time, at another place. Or it ends a silence, with one of the first 32 numbers of a much longer count.
+- Five seeming copies ended a silence, far from the device's last position, and a minute later it has not gone on.
 - The run is young, and spans more time than its positions took.
 
 ## The tries
@@ -68,4 +69,4 @@ We did not keep those blocks, since an open one for each of 4 million devices wo
 
 - A position with the `seq` and the very time of a held one is a differing copy, by definition.
 - Where a restart and a step hide an outage wholly, its backlog lies inside one judged run and is dropped. Looking it up did not help: with no hole to go to, it was judged as the present.
-- A count that [starts again from the same values](bugs/count-restarts-from-same-values.md) shows no fault if its first 32 positions are lost and the rest come in batches.
+- A count that [starts again from the same values](bugs/count-restarts-from-same-values.md) can still lose positions, if its first 32 are lost and the rest come in batches.

@@ -54,12 +54,21 @@ class VettingTest {
   }
 
   @Test
-  @KnownBug("count-restarts-from-same-values")
   void alsoIfManyAre() {
+    assertHeardFrom(100);
+  }
+
+  @Test
+  @KnownBug("count-restarts-from-same-values")
+  void alsoIfItLiesWhereARetryWould() {
+    assertHeardFrom(180);
+  }
+
+  private void assertHeardFrom(int seq) {
     List<Position> first = trip.record(OUT, 200);
-    trip.seq = 100;
-    trip.timeMillis = first.get(99).timeMillis();
-    trip.live(first).seconds(1_000).send(secondCount()).seconds(100);
+    trip.seq = seq;
+    trip.timeMillis = first.get(seq - 1).timeMillis();
+    trip.live(first).seconds(1_000).send(secondCount()).seconds(100).seconds(200);
     assertThat(trip.alerts()).hasSize(2);
   }
 

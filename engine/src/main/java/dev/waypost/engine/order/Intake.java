@@ -85,7 +85,10 @@ final class Intake {
             ? null
             : Copies.source(ledger, position);
     boolean known = ledger.recent.contains(hash);
-    boolean doubted = source != null && !known && vetting.doubts(device, position, source, costs);
+    boolean doubted =
+        source != null
+            && !known
+            && (Vetting.wasDismissed(fix, hash) || vetting.doubts(device, position, source, costs));
     if (doubted && verdict == null) {
       vetting.setAside(device, ledger, Doubted.Entry.of(fix, hash));
       return Taken.SET_ASIDE;

@@ -189,12 +189,15 @@ public final class Sequencer {
     if (ledger.doubted != null) {
       return Vetting.deadline(ledger.doubted);
     }
-    return ledger.interrupted != null ? Limits.LONG_AGO : ledger.deadline;
+    return ledger.interrupted != null
+        ? Limits.LONG_AGO
+        : Math.min(ledger.deadline, Vetting.dismissedEnd(ledger));
   }
 
   /// Does what is due by `now`. At the end of time, no more positions will come.
   public void attend(Device device, long now) {
     Ledger ledger = Ledgers.open(device);
+    vetting.reviewDismissed(device, ledger);
     boolean resumes = ledger.doubted != null;
     vetting.release(
         device, ledger, now, (entry, verdict) -> takeAgain(device, ledger, entry, verdict));

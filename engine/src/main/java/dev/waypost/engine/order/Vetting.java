@@ -105,12 +105,32 @@ final class Vetting {
       return;
     }
     long cameAt = ledger.dismissed.getLast().fix().arrivedAt;
-    if (holdsFault(ledger, Costs.of(world, device, ledger))) {
+    boolean wentOn =
+        requireNonNull(ledger.front()).arrivedAt > cameAt + Limits.SMALL_GAP_WAIT_MILLIS;
+    if ((!wentOn && dismissedEnd(ledger) <= device.now())
+        || holdsFault(ledger, Costs.of(world, device, ledger))) {
       ledger.dismissed.forEach(entry -> setAside(device, ledger, entry));
       ledger.dismissed.clear();
-    } else if (requireNonNull(ledger.front()).arrivedAt > cameAt + Limits.SMALL_GAP_WAIT_MILLIS) {
+    } else if (wentOn) {
       ledger.dismissed.clear();
     }
+  }
+
+  /// When those are looked up if the device has not gone on. A retry would have reached its last
+  /// position, and a replay would be followed by its next.
+  static long dismissedEnd(Ledger ledger) {
+    List<Doubted.Entry> dismissed = ledger.dismissed;
+    if (dismissed.size() < Patience.RELAPSE_POSITIONS) {
+      return Limits.NEVER;
+    }
+    long highest = Math.max(dismissed.getFirst().fix().seq, dismissed.getLast().fix().seq);
+    return Math.abs(requireNonNull(ledger.front()).lastSeq - highest) > RETRIED_POSITIONS
+        ? dismissed.getFirst().fix().arrivedAt + Limits.OUTAGE_WAIT_MILLIS
+        : Limits.NEVER;
+  }
+
+  static boolean wasDismissed(Fix fix, int hash) {
+    return hash == ~Recent.hash(fix);
   }
 
   private boolean canBeLookedUp(Run position) {
