@@ -93,6 +93,8 @@ as_a_request() {
     'POST /v1/erasures') body=(-d '{"device": "truck"}') ;;
     *'/v1/erasures/{id}') path=${path/'{id}'/$(api /v1/erasures -d '{"device": "truck"}' | jq -r .id)} ;;
     'DELETE /v1/operators/{name}') path=/v1/operators/default ;;
+    'POST /v1/recomputations') body=(-d '{"from": "2026-03-01", "to": "2026-04-01"}') ;;
+    *recomputation*'{id}'*) path=${path/'{id}'/$(waypost recompute start --from 2026-03-01 --to 2026-04-01)} ;;
     'POST /v1/positions') body=(--data-binary @FILE) ;;
     'POST /v1/zones') body=(--data-binary @zones.csv) ;;
     *' /v1/sinks/{id}/'*)

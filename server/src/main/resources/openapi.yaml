@@ -39,6 +39,7 @@ paths:
         - $ref: "#/components/parameters/operator"
         - { name: device, in: query, schema: { type: string }, description: For rows that name none. }
         - { name: exact_ids, in: query, schema: { type: boolean }, description: "Take the device ids of CSV and GPX letter for letter, as those of JSON are." }
+        - { name: history, in: query, schema: { type: boolean }, description: "Only save the rows, for recomputing. They may be of any age and in any order, need a `time`, and raise no alert." }
       requestBody:
         required: true
         content:
@@ -324,6 +325,7 @@ paths:
         - { name: zone, in: query, schema: { type: string } }
         - { name: episode, in: query, schema: { type: string }, description: Only this visit. It is found much sooner with its device or zone. }
         - { name: tag, in: query, schema: { type: array, items: { type: string } }, description: Only zones that had one of these when the stay ended. }
+        - { name: recomputation, in: query, schema: { type: string }, description: "List what this recomputation would change instead, each visit with its `change`." }
         - { name: min_dwell_s, in: query, schema: { type: integer, format: int64, minimum: 0 } }
         - { name: exited_from, in: query, schema: { type: string }, description: "Only stays that ended at this time or date, or later." }
         - { name: exited_to, in: query, schema: { type: string }, description: Only stays that ended before this time or date. }
@@ -363,6 +365,71 @@ paths:
         "200":
           description: A page.
           content: { application/json: { schema: { $ref: "#/components/schemas/VisitChangePage" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/recomputations:
+    parameters:
+      - $ref: "#/components/parameters/operator"
+    post:
+      operationId: startRecomputation
+      tags: [visits]
+      summary: Judge a past period again, by the zones' history as it is now
+      description: No visit changes until it is applied. A period whose positions, visits or zones are not all kept gets 410, with `complete_from`.
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/RecomputationRequest" } } }
+      responses:
+        "201": { $ref: "#/components/responses/OneRecomputation" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: listRecomputations
+      tags: [visits]
+      summary: List the recomputations of the last week
+      security: [key: [read]]
+      responses:
+        "200":
+          description: Oldest first.
+          content: { application/json: { schema: { $ref: "#/components/schemas/RecomputationList" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/recomputations/{id}:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+      - $ref: "#/components/parameters/operator"
+    get:
+      operationId: getRecomputation
+      tags: [visits]
+      summary: How far a recomputation has got
+      security: [key: [read]]
+      responses:
+        "200": { $ref: "#/components/responses/OneRecomputation" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: removeRecomputation
+      tags: [visits]
+      summary: Stop and forget a recomputation. What it has applied stays
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "204": { description: Removed. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/recomputations/{id}/apply:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+      - $ref: "#/components/parameters/operator"
+    post:
+      operationId: applyRecomputation
+      tags: [visits]
+      summary: Make its differences the visits, and announce them in the feed of changes
+      description: The status is 202 if that goes on for more than 5 s. Applying it again changes nothing.
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200": { $ref: "#/components/responses/OneRecomputation" }
+        "202": { $ref: "#/components/responses/OneRecomputation" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/settled:
     get:
@@ -1021,6 +1088,9 @@ components:
     Erasure:
       description: The erasure.
       content: { application/json: { schema: { $ref: "#/components/schemas/Erasure" } } }
+    OneRecomputation:
+      description: The recomputation as it is now.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Recomputation" } } }
     Problem:
       description: A refusal. A client whose `Accept` starts with text/plain gets the detail alone.
       headers: { Retry-After: { schema: { type: integer, format: int64 }, description: "Seconds, with 429 and 503." } }
@@ -1372,6 +1442,8 @@ components:
         version: { type: integer, format: int64, description: "Counts from 1, and rises with each change after the visit has closed." }
         exit_cause: { type: string, enum: [movement, zone_edit, expired, retired], description: Absent while the device is inside. }
         removed: { type: boolean, description: "Only in the feed of changes, and only when true: the visit is gone." }
+        change: { type: string, enum: [added, changed, removed], description: Only among a recomputation's differences. }
+        before: { $ref: "#/components/schemas/Visit", description: "The visit as it is now, if a recomputation would change it." }
         zone_properties: { $ref: "#/components/schemas/ZoneProperties" }
     ErasureRequest:
       type: object
@@ -1429,6 +1501,39 @@ components:
         exit_cause: { type: string, enum: [movement, zone_edit, expired, retired] }
         removed: { type: boolean }
         zone_properties: { $ref: "#/components/schemas/ZoneProperties" }
+    RecomputationRequest:
+      type: object
+      required: [from, to]
+      properties:
+        from: { type: string, description: "A time, or a date in UTC." }
+        to: { type: string, description: The period ends just before this. }
+        zones: { type: array, minItems: 1, items: { type: string }, description: Only visits to these. }
+        devices: { type: array, minItems: 1, items: { type: string }, description: Only visits of these. }
+    Recomputation:
+      type: object
+      required: [id, operator, from, to, created_at, state, progress, positions, added, changed, removed, unjudged_devices]
+      properties:
+        id: { type: string }
+        operator: { type: string }
+        from: { $ref: "#/components/schemas/Time" }
+        to: { $ref: "#/components/schemas/Time" }
+        zones: { type: array, items: { type: string } }
+        devices: { type: array, items: { type: string } }
+        created_at: { $ref: "#/components/schemas/Time", description: Revisions and imported positions that were saved later play no part. }
+        state: { type: string, enum: [running, done, failed, applied] }
+        applying: { type: boolean, description: Present while it is running because it is being applied. }
+        progress: { type: number, format: double, description: "From 0 to 1, of judging or else of applying." }
+        positions: { type: integer, format: int64, description: "Judged so far, with those round the period." }
+        added: { type: integer, format: int64 }
+        changed: { type: integer, format: int64 }
+        removed: { type: integer, format: int64 }
+        unjudged_devices: { type: integer, format: int64, description: Those for which some of the period could not be judged. }
+        error: { type: string, description: Why it has failed. }
+    RecomputationList:
+      type: object
+      required: [recomputations]
+      properties:
+        recomputations: { type: array, items: { $ref: "#/components/schemas/Recomputation" } }
     VisitChangePage:
       type: object
       required: [visits, cursor, caught_up]

@@ -82,6 +82,6 @@ function showBanner() {
 }
 
 /** @param {number} millis */
-function pause(millis) {
+export function pause(millis) {
   return new Promise((resolve) => setTimeout(resolve, millis));
 }

@@ -102,6 +102,24 @@ interface Visit extends Stay {
   crossed: boolean;
   version: number;
   exit_cause?: "movement" | "zone_edit" | "expired" | "retired";
+  change?: "added" | "changed" | "removed";
+  before?: Visit;
+}
+
+interface Recomputation {
+  id: string;
+  from: string;
+  to: string;
+  zones?: string[];
+  devices?: string[];
+  state: "running" | "done" | "failed" | "applied";
+  applying?: boolean;
+  progress: number;
+  added: number;
+  changed: number;
+  removed: number;
+  unjudged_devices: number;
+  error?: string;
 }
 
 interface EditStatus {
@@ -134,7 +152,8 @@ type Route = Partial<
     | "minutes"
     | "first"
     | "last"
-    | "period",
+    | "period"
+    | "recomputation",
     string
   >
 >;

@@ -1,9 +1,10 @@
 // The page of visits: stays by zone or device and period, with their exact dwell.
 
-import { devicePath, download, json, pages, Refusal, zoneAt } from "./api.js";
+import { devicePath, download, json, pages, Refusal, session, zoneAt } from "./api.js";
 import { button, byId, element, isAbort, onSubmit, quiet, reasonFor, table } from "./dom.js";
 import { patiently } from "./live.js";
 import { actions, link } from "./panel.js";
+import { recompute, showRecomputation } from "./recomputing.js";
 import { go } from "./route.js";
 import { remarks, viewOf } from "./visit-panel.js";
 import { clock, count, duration, moment, startOf } from "./words.js";
@@ -38,9 +39,12 @@ export async function showVisits(route, signal) {
     go({ page: "visits", ...Object.fromEntries(entries) });
   });
   const results = element("div", { id: "visits" }, quiet("Loading…"));
-  byId("visits-page").replaceChildren(form, results);
+  const canRecompute = session.manages && route.first && route.last && !route.recomputation;
+  const again = button("Recompute these days", () => recompute(route, queryOf({ ...route, period: "" })));
+  byId("visits-page").replaceChildren(form, canRecompute ? actions(again) : "", results);
   try {
-    await list(results, queryOf(route), FIRST_VISITS, signal);
+    if (route.recomputation) await showRecomputation(results, route, signal);
+    else await list(results, queryOf(route), FIRST_VISITS, signal);
   } catch (error) {
     if (!isAbort(error)) results.replaceChildren(element("p", { className: "bad" }, reasonFor(error)));
   }

@@ -39,6 +39,7 @@ public final class Main {
           AlertsCommand.class,
           PositionsCommand.class,
           VisitsCommand.class,
+          RecomputeCommand.class,
           SinksCommand.class,
           DevicesCommand.class,
           ErasuresCommand.class,

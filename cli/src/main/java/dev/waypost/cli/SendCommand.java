@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.client.HttpApi;
-import dev.waypost.client.PositionSender;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.client.WaypostException;
 import dev.waypost.formats.FormatException;
@@ -53,6 +52,12 @@ final class SendCommand implements Callable<Integer> {
           "Also wait until every row is judged, waits for gaps included. Exit 1 if some are too old to be judged.")
   private boolean wait;
 
+  @Option(
+      names = "--history",
+      description =
+          "Only save the rows, for 'recompute'. They may be of any age and in any order, and raise no alert.")
+  private boolean history;
+
   @Spec private CommandSpec spec;
   @Mixin private OperatorOption operator;
   @Mixin private PositionFlags flags;
@@ -74,7 +79,7 @@ final class SendCommand implements Callable<Integer> {
               + Words.count(sent, "position")
               + (refused > 0 ? "; refused " + Words.count(refused, "row") : "")
               + ".");
-      if (wait && sent > 0) {
+      if (wait && !history && sent > 0) {
         awaitJudged(client.http(), operators.only());
         if (reportUnjudged(client.http(), startNanos)) {
           return 1;
@@ -94,7 +99,7 @@ final class SendCommand implements Callable<Integer> {
                         List.of(owner, id), _ -> hasDevice(client.http(), file, owner, id)));
     PositionWriter rows = new PositionWriter();
     try (PositionReader reader = flags.open(file, options, times.times());
-        PositionSender sender = client.newSender()) {
+        RowOutlet sender = history ? RowOutlet.history(client.http()) : RowOutlet.live(client)) {
       try {
         while (reader.fill(rows, file.isLive() ? 1 : BATCH_BYTES)) {
           pass(rows, sender);
@@ -134,8 +139,8 @@ final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private void pass(PositionWriter rows, PositionSender sender) {
-    var _ = sender.send(rows);
+  private void pass(PositionWriter rows, RowOutlet sender) throws IOException {
+    sender.send(rows);
     if (wait) {
       operators.add(rows);
       days.add(rows);

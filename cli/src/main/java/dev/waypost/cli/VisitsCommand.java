@@ -51,6 +51,12 @@ final class VisitsCommand implements Callable<Integer> {
       description = "Only stays that ended before this time or day.")
   private @Nullable String exitedTo;
 
+  @Option(
+      names = "--recomputation",
+      paramLabel = "ID",
+      description = "Print what this recomputation would change.")
+  private @Nullable String recomputation;
+
   @Mixin private PeriodFlags period;
   @Mixin private IncludeOption include;
   @Mixin private OperatorOption operator;
@@ -76,6 +82,8 @@ final class VisitsCommand implements Callable<Integer> {
             include.value(),
             "episode",
             episode,
+            "recomputation",
+            recomputation,
             "from",
             period.from(),
             "to",

@@ -21,6 +21,8 @@ import dev.waypost.cluster.membership.joining.Parts;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Queries;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.recompute.HistoryImports;
+import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.cluster.rescue.Rescue;
 import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
@@ -42,6 +44,8 @@ public final class Node implements AutoCloseable {
   private final Shards shards;
   private final Feed feed;
   private final Queries queries;
+  private final Recomputations recomputations;
+  private final HistoryImports imports;
   private final UsageWatch usage;
   private final Exports exports;
   private final Archive archive;
@@ -77,6 +81,9 @@ public final class Node implements AutoCloseable {
     var recaller = new Recaller(shards::local, shares.turns(), () -> System.nanoTime() / 1_000_000);
     parts.add(new Chore("look up held positions", Recaller.PAUSE, recaller));
     usage = parts.add(new UsageWatch(shards, peers(), shares, registry()));
+    recomputations =
+        parts.add(new Recomputations(shards, control(), shares.turns(), stateFolder()));
+    imports = new HistoryImports(shards, shares.turns());
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
     Rescue rescue = new Rescue(shards, raft(), registry());
     parts.add(new Compactor(catalog, shards, peers(), control(), registry()));
@@ -176,6 +183,14 @@ public final class Node implements AutoCloseable {
 
   public Archive archive() {
     return archive;
+  }
+
+  public Recomputations recomputations() {
+    return recomputations;
+  }
+
+  public HistoryImports imports() {
+    return imports;
   }
 
   public Exports exports() {

@@ -393,6 +393,30 @@ class ConsoleIT {
   }
 
   @Test
+  void aRecomputationIsShownBeforeItIsApplied() throws Exception {
+    post("zones", ZONES);
+    admin
+        .http()
+        .post(
+            "/v1/positions?history=true&operator=" + operator,
+            stay("<b>7</b>", "2026-03-02T08:00:00Z", 600));
+
+    open(cluster.adminKey(), "&page=visits&first=2026-03-01&last=2026-03-31");
+    tab.see("visits", "0 visits");
+    tab.press("visits-page", "Recompute these days");
+    tab.see("visits", "Applying would add 1 visit, change 0 and remove 0");
+    tab.browser.navigate().refresh();
+    tab.see("visits", "<b>7</b>");
+    tab.photograph("recomputation");
+    assertThat(get("visits").get("visits")).isEmpty();
+
+    tab.press("visits", "Apply these changes");
+    tab.see("visits", "Added 1 visit");
+    tab.press("visits", "Back to the visits");
+    tab.see("visits", "1 visit, 10 min");
+  }
+
+  @Test
   void aZoneBecomesAJobAndLosesItsEnd() throws Exception {
     post("zones", ZONES);
     tab.browser.executeCdpCommand(

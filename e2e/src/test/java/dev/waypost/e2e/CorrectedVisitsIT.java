@@ -1,5 +1,7 @@
 package dev.waypost.e2e;
 
+import static dev.waypost.e2e.VisitReader.closedVisits;
+import static dev.waypost.e2e.VisitReader.times;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,7 +11,6 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.client.HttpApi;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.local.LocalCluster;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,13 +18,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -53,9 +50,6 @@ class CorrectedVisitsIT {
   /// These come last, and take each truck out of whatever zone it is in.
   private final List<String> departures = new ArrayList<>();
 
-  private final List<JsonNode> followed = new CopyOnWriteArrayList<>();
-  private volatile boolean settled;
-
   @Test
   void visitsEndAsIfInTimeAndTheFeedAddsUpThroughAKillAndASplit() throws Exception {
     var random = new Random(8);
@@ -76,8 +70,7 @@ class CorrectedVisitsIT {
         var client = WaypostClient.connect(cluster.clientOptions().withPatience(PATIENCE))) {
       HttpApi http = client.http();
       shell.use(cluster).lines("waypost zones import " + zones);
-      var follower = new FutureTask<>(() -> follow(http));
-      Thread.startVirtualThread(follower);
+      var reader = new VisitReader(http);
       send(http, 0);
       awaitSettled(http);
       assertThat(times(shell.lines("waypost visits"))).isNotEqualTo(expected);
@@ -107,15 +100,14 @@ class CorrectedVisitsIT {
           .containsExactlyInAnyOrderElementsOf(expected);
       post(http, departures);
       awaitSettled(http);
-      settled = true;
-      follower.get();
+      List<JsonNode> followed = reader.finish();
 
       assertThat(times(shell.lines("waypost visits"))).containsExactlyInAnyOrderElementsOf(closed);
-      assertThat(lastVersions()).containsExactlyInAnyOrderElementsOf(closedVisits(http));
+      assertThat(reader.lastVersions()).containsExactlyInAnyOrderElementsOf(closedVisits(http));
       assertThat(shell.lines("waypost visits changes"))
           .containsExactlyInAnyOrderElementsOf(followed.stream().map(JsonNode::toString).toList());
       assertThat(followed).anyMatch(visit -> visit.path("version").asInt() > 1);
-      JsonNode last = lastVersions().getLast();
+      JsonNode last = reader.lastVersions().getLast();
       assertThat(
               JSON.readTree(http.get("/v1/visits?episode=" + last.path("episode").asText()))
                   .path("visits"))
@@ -194,58 +186,5 @@ class CorrectedVisitsIT {
     await()
         .atMost(PATIENCE)
         .until(() -> JSON.readTree(http.get("/v1/settled")).required("settled").asBoolean());
-  }
-
-  private boolean follow(HttpApi http) throws IOException {
-    String cursor = "start";
-    for (boolean last = false, caughtUp = false; !(last && caughtUp); ) {
-      last = settled;
-      JsonNode page =
-          JSON.readTree(
-              http.get("/v1/visits/changes?limit=97&wait=" + (last ? 0 : 1) + "&cursor=" + cursor));
-      page.required("visits").forEach(followed::add);
-      cursor = page.required("cursor").asText();
-      caughtUp = page.required("caught_up").asBoolean();
-    }
-    return true;
-  }
-
-  /// Of the visits that stand. Each episode's versions must have come once, in order.
-  private List<JsonNode> lastVersions() {
-    Map<String, JsonNode> last = new HashMap<>();
-    for (JsonNode visit : followed) {
-      JsonNode before = last.put(visit.required("episode").asText(), visit);
-      assertThat(visit.required("version").asInt())
-          .isEqualTo(before == null ? 1 : before.required("version").asInt() + 1);
-    }
-    return last.values().stream().filter(visit -> !visit.has("removed")).toList();
-  }
-
-  private static List<JsonNode> closedVisits(HttpApi http) throws IOException {
-    List<JsonNode> visits = new ArrayList<>();
-    for (String cursor = ""; cursor != null; ) {
-      JsonNode page = JSON.readTree(http.get("/v1/visits?limit=500" + cursor));
-      page.required("visits").forEach(visits::add);
-      cursor = page.has("next") ? "&cursor=" + page.get("next").asText() : null;
-    }
-    return visits.stream().filter(visit -> visit.has("exit_cause")).toList();
-  }
-
-  /// The device, zone, times and dwell of each row of CSV. An open visit's dwell goes only as far
-  /// as its last alert or correction, so it is compared once the truck has left.
-  private static List<String> times(List<String> csv) {
-    return csv.stream()
-        .map(row -> row.split(",", -1))
-        .map(
-            cells ->
-                String.join(
-                    " ",
-                    cells[1],
-                    cells[2],
-                    cells[5],
-                    cells[6],
-                    cells[6].isEmpty() ? "" : cells[8]))
-        .sorted()
-        .toList();
   }
 }

@@ -92,7 +92,13 @@ final class NodeFiles {
     var history = ShardHistory.open(new SegmentFolder(scratch), slots, manifest, Runnable::run);
 
     PositionArchive.Page rows =
-        history.positions().readSince(Selection.of(operator), 0, Integer.MAX_VALUE);
+        history
+            .positions()
+            .read(
+                Selection.of(operator),
+                SlotRange.ALL,
+                PositionArchive.Place.START,
+                Integer.MAX_VALUE);
     for (var row = PositionCursor.over(rows.rows()); row.next(); ) {
       positions.add(row.toPosition());
     }

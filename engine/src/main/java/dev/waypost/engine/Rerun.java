@@ -21,12 +21,14 @@ public final class Rerun {
   private final String device;
   private final EditLog edits;
   private final boolean hasTrueClock;
+  private final Pipeline pipeline;
   private final Engine engine;
   private final AlertWriter alerts = new AlertWriter();
   private final PositionWriter row = new PositionWriter(128);
   private final PositionBatch batch = new PositionBatch();
   private long nowMillis = ABSENT;
   private long version;
+  private long foreseenVersion;
 
   /// @param hasTrueClock see [ShardEngine#replay]
   public Rerun(EditIndex index, String operator, String device, boolean hasTrueClock) {
@@ -35,10 +37,16 @@ public final class Rerun {
     catalog = index.catalog();
     edits = index.of(operator, device);
     this.hasTrueClock = hasTrueClock;
-    var pipeline = new Pipeline(catalog, Spill.HEAP);
+    pipeline = new Pipeline(catalog, Spill.HEAP);
     pipeline.world.edits = edits;
     pipeline.world.raisesNotices = false;
     engine = new Engine(pipeline);
+  }
+
+  /// Has the dated revisions up to this version, and its settings, be known from the start. The
+  /// versions that are given later then bring in only undated revisions.
+  public void foresee(long catalogVersion) {
+    foreseenVersion = catalogVersion;
   }
 
   /// Whether the device's zones were edited after one version, up to another.
@@ -66,6 +74,9 @@ public final class Rerun {
     while (nowMillis != ABSENT && edits.after(version) <= catalogVersion) {
       long next = edits.after(version);
       tick(Math.min(millis, catalog.editTimeMillis(next)), next);
+      if (foreseenVersion > 0) {
+        pipeline.sweep.noteInForce(pipeline.world.operators.named(operator));
+      }
     }
   }
 
@@ -73,8 +84,9 @@ public final class Rerun {
     long elapsed = nowMillis == ABSENT ? 0 : Math.max(0, millis - nowMillis);
     nowMillis = Math.max(nowMillis, millis);
     version = Math.max(version, catalogVersion);
+    pipeline.world.undatedLimit = foreseenVersion > 0 ? version : Long.MAX_VALUE;
     engine.replay(
-        Tick.of(nowMillis, elapsed, version),
+        Tick.of(nowMillis, elapsed, Math.max(version, foreseenVersion)),
         hasTrueClock,
         batch.decode(row.array(), 0, row.size()),
         alerts);

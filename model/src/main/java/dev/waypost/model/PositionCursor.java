@@ -185,6 +185,16 @@ public final class PositionCursor {
 
   /// The version of the zone catalog by which a cluster judged the row, or 0.
   public long catalogVersion() {
+    return markedVersion() & ~PositionRow.IMPORTED;
+  }
+
+  /// Whether the row was saved as history, and never shown to the engine.
+  public boolean isImported() {
+    return (markedVersion() & PositionRow.IMPORTED) != 0;
+  }
+
+  /// Those two in one number, as [PositionWriter#markLogged] takes them.
+  public long markedVersion() {
     return isLogged() ? catalogVersion : 0;
   }
 

@@ -29,6 +29,9 @@ final class PositionRow {
   /// Of a row that is sent.
   static final int ALL_FLAGS = 127;
 
+  /// Is added to the catalog version of a row that was imported as history.
+  static final long IMPORTED = 1L << 48;
+
   /// The largest integer that every JSON reader holds exactly.
   static final long MAX_SEQ = (1L << 53) - 1;
 

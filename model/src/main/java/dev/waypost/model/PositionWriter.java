@@ -95,6 +95,12 @@ public final class PositionWriter {
     out.varint(rules.number()).varint(hindrance.stoodMillis()).varint(hindrance.terms());
   }
 
+  /// Copies the cursor's current row, which is one that was sent, as history imported at `millis`.
+  public void addImported(PositionCursor row, long millis, long catalogVersion) {
+    add(row);
+    markLogged(millis, catalogVersion | PositionRow.IMPORTED, Rules.V4, Hindrance.NONE);
+  }
+
   /// Adds a row that says when the device with this [DeviceKey] was retired.
   public void addRetirement(byte[] key, long millis, long catalogVersion) {
     addPlaceless(key, millis, ABSENT, millis);

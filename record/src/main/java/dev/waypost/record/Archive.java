@@ -9,4 +9,8 @@ import dev.waypost.store.VisitLog;
 /// @param visits the history's, with whatever is kept aside for them
 /// @param hasTrueClock false if the times of arrival were made from the positions' own
 public record Archive(
-    ShardHistory history, VisitLog visits, EditIndex edits, boolean hasTrueClock) {}
+    ShardHistory history,
+    VisitLog visits,
+    EditIndex edits,
+    Recomputed recomputed,
+    boolean hasTrueClock) {}

@@ -223,11 +223,13 @@ public final class Dossiers {
     String operator = order.operator();
     String device = order.device();
     Unjudged.erase(notes, order);
+    notes.remove(Claims.NOTE);
     if (device == null) {
       engine.forget(order, true);
       List.copyOf(of(operator).values())
           .forEach(note -> put(Dossier.empty(operator, Dossier.fromBytes(note).device())));
       doubts.dropAll(operator);
+      new Recomputed(notes).dropAll(operator);
       return List.of();
     }
     Dossier dossier = get(operator, device);
@@ -245,6 +247,16 @@ public final class Dossiers {
       put(dossier.erased(stamp, order));
     }
     return episodes;
+  }
+
+  /// Notes that a recomputation is being applied. The new stamps void the verdicts that are on
+  /// their way, whose reviews did not know of it.
+  public void recomputing(long stamp, Recomputed.Note note) {
+    new Recomputed(notes).put(note);
+    for (byte[] each : List.copyOf(needy(note.job().operator()).values())) {
+      Dossier dossier = Dossier.fromBytes(each);
+      put(dossier.withStays(stamp, dossier.stays()));
+    }
   }
 
   Dossier get(String operator, String device) {

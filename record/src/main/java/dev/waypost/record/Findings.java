@@ -27,6 +27,7 @@ final class Findings {
   private final Map<String, OpenStay> stays;
   private final Set<String> takenEpisodes = new HashSet<>();
   private final List<Correction> corrections = new ArrayList<>();
+  private final List<Difference> differences = new ArrayList<>();
   private boolean moves;
 
   /// `versions` are the newest of each visit that has closed, removed ones too.
@@ -49,10 +50,18 @@ final class Findings {
       moves |= theirs == null || ours == null || !haveSameTimes(theirs, ours);
       if (ours == null) {
         close(Kind.REMOVED, requireNonNull(theirs), ended(theirs));
+        differences.add(new Difference(Difference.Change.REMOVED, theirs, null));
       } else if (theirs == null) {
-        add(marked(ours, Alert.LATE).named(newEpisode(ours), 1));
+        Visit added = marked(ours, Alert.LATE).named(newEpisode(ours), 1);
+        add(added);
+        differences.add(new Difference(Difference.Change.ADDED, added, null));
       } else if (differ(theirs, ours) || stays.get(theirs.episode()) instanceof OpenStay.Added) {
-        change(theirs, marked(ours, theirs.flags() & Alert.LATE).named(theirs.episode(), 1));
+        int version = theirs.exitedAtMillis() == null ? 1 : theirs.version() + 1;
+        Visit changed = marked(ours, theirs.flags() & Alert.LATE).named(theirs.episode(), version);
+        change(theirs, changed);
+        if (differ(theirs, ours)) {
+          differences.add(new Difference(Difference.Change.CHANGED, changed, theirs));
+        }
       }
     }
   }
@@ -160,6 +169,10 @@ final class Findings {
 
   List<Correction> corrections() {
     return corrections;
+  }
+
+  List<Difference> differences() {
+    return differences;
   }
 
   List<OpenStay> stays() {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,7 +44,9 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
   private final ZoneCatalog zones;
   private final EditIndex edits;
   private final ShardHistory history;
-  private final Dossiers dossiers = new Dossiers(new TreeMap<>(), SlotRange.ALL);
+  final NavigableMap<String, byte[]> notes = new TreeMap<>();
+  final Claims claims = new Claims(notes);
+  private final Dossiers dossiers = new Dossiers(notes, SlotRange.ALL);
   private final Supplier<ShardEngine> engine;
   private final AlertWriter groups = new AlertWriter();
   private final PositionBatch noRows = new PositionBatch().decode(new byte[0], 0, 0);
@@ -84,7 +87,8 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
 
   private void append(long wallMicros, PositionBatch rows, List<Verdict> verdicts) {
     long stamp = Math.max(history.lastStamp() + 1, wallMicros);
-    dossiers.follow(stamp, engine.get(), groups, verdicts, history);
+    dossiers.follow(
+        stamp, engine.get(), groups, claims.follow(groups, verdicts, SlotRange.ALL), history);
     var context =
         new ShardHistory.Context(
             version, zones.editTimeMillis(version), reclassified, retired, Map.of());
@@ -151,7 +155,7 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
 
   @Override
   public Archive archive() {
-    return new Archive(history, history.visits(), edits, hasTrueClock);
+    return new Archive(history, history.visits(), edits, new Recomputed(notes), hasTrueClock);
   }
 
   @Override

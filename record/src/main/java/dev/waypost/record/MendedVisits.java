@@ -36,6 +36,9 @@ final class MendedVisits {
         mending.logged().stream()
             .mapToLong(Stay::lastInsideAtMillis)
             .reduce(mending.timeMillis(), Math::min);
+    if (archive.recomputed().of(dossier).stream().anyMatch(job -> job.mayReach(fromMillis))) {
+      return null;
+    }
     Selection period =
         Selection.of(dossier.operator())
             .withDevice(dossier.device())

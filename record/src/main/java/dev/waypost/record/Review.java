@@ -35,7 +35,7 @@ final class Review {
   private static final long WARM_UP_MILLIS = 4 * HOUR;
 
   /// An alert can be dated back by five minutes among bays, and by a few positions anywhere.
-  private static final long DATED_BACK_MILLIS = 6 * MINUTE;
+  static final long DATED_BACK_MILLIS = 6 * MINUTE;
 
   static final int DATED_BACK_POSITIONS = 8;
 
@@ -237,12 +237,13 @@ final class Review {
       throw new UnreviewableException("it has too many visits");
     }
     Map<String, List<Visit>> published =
-        byZone(published(archive, present, window.period(), versions));
-    Map<String, List<Visit>> truth = byZone(run.visits());
+        unerased(published(archive, present, window.period(), versions));
+    var recomputed = new RecomputedStretches(archive, present, window, track);
+    Map<String, List<Visit>> truth = unerased(recomputed.over(run, Set.of()).visits());
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
     var findings = new Findings(present, versions);
-    var joinery = new Joinery(archive, present, run, knowsWhatIsPublished(), this::uncorrected);
+    var joinery = new Joinery(archive, present, run, knowsWhatIsPublished(), counted -> uncorrected(counted, recomputed));
     long rightUntil = until;
     for (String zone : zones) {
       List<Visit> theirs = published.getOrDefault(zone, List.of());
@@ -322,8 +323,12 @@ final class Review {
     return visits;
   }
 
-  private Map<String, List<Visit>> byZone(List<Visit> visits) {
-    return ErasedStretches.in(archive, dossier, window, track).without(visits).stream()
+  private Map<String, List<Visit>> unerased(List<Visit> visits) {
+    return byZone(ErasedStretches.in(archive, window.period()).upToNext(track).without(visits));
+  }
+
+  static Map<String, List<Visit>> byZone(List<Visit> visits) {
+    return visits.stream()
         .sorted(Comparator.comparingLong(Visit::enteredAtMillis))
         .collect(groupingBy(Visit::zone));
   }
@@ -338,12 +343,12 @@ final class Review {
   }
 
   /// The run without the positions that have just come late, but for those at `counted` times.
-  private TimelyRun uncorrected(Set<Long> counted) throws UnreviewableException {
+  private TimelyRun uncorrected(Set<Long> counted, RecomputedStretches recomputed) throws UnreviewableException {
     SavedTrack earlier =
         track.withoutOvertaken(row -> dossier.cameLate(row) && !counted.contains(row.timeMillis()));
-    return earlier.rows().isEmpty()
-        ? new TimelyRun(List.of(), null, Long.MIN_VALUE, 0)
-        : TimelyRun.of(earlier, archive, present, ending);
+    if (earlier.rows().isEmpty()) { return new TimelyRun(List.of(), null, Long.MIN_VALUE, 0); }
+TimelyRun run = TimelyRun.of(earlier, archive, present, ending);
+return recomputed.over(run, track.timesNotIn(earlier));
   }
 
   private Verdict conclude(Findings findings, int positionsSince, long until, long rightUntil)

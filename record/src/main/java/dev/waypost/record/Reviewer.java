@@ -118,7 +118,7 @@ public final class Reviewer {
   ///
   /// @param sparing whether to let what is unlikely to move a visit wait until one review will do
   public Optional<Result> review(Case device, long nowMillis, boolean sparing) throws IOException {
-    Present present = host.betweenEntries(now -> presentOf(device, now));
+    Present present = presentOf(host, device);
     Dossier dossier = present.dossier();
     agenda.putOff(dossier, nowMillis);
     if (dossier.need() == Need.NOTHING || present.isBusy()) {
@@ -164,7 +164,11 @@ public final class Reviewer {
     return triage;
   }
 
-  private Present presentOf(Case device, Moment now) {
+  static Present presentOf(Host host, Case device) {
+    return host.betweenEntries(now -> presentOf(host, device, now));
+  }
+
+  private static Present presentOf(Host host, Case device, Moment now) {
     return new Present(
         host.dossiers().get(device.operator, device.device),
         now.engine.device(device.operator, device.device).orElse(null),

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -121,6 +122,13 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
     return IntStream.range(0, rows.size())
         .filter(i -> isLacking.test(i) && !isLacking.test(i - 1))
         .count();
+  }
+
+  Set<Long> timesNotIn(SavedTrack part) {
+    Set<Long> times = new HashSet<>();
+    rows.forEach(row -> times.add(row.timeMillis()));
+    part.rows.forEach(row -> times.remove(row.timeMillis()));
+    return times;
   }
 
   /// How many positions were taken before a time.

@@ -2,7 +2,9 @@ package dev.waypost.record;
 
 import dev.waypost.store.Visit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Joins a stretch of true visits to one zone into the published ones. Each joint is a moment at
@@ -39,6 +41,33 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
         truth,
         first >= Math.min(earliestMillis, after) ? first : both.agreedFrom(after),
         both.agreedBy(until));
+  }
+
+  /// Moves the second joint on from `until` instead of back, if both agree again by `latest`.
+  Splice reaching(long until, long latest) {
+    long joint = agreedFrom(until);
+    Visit theirs = at(published, PRESENT - 1);
+    Visit ours = at(truth, PRESENT - 1);
+    if (joint == PRESENT && theirs != null && ours != null) {
+      joint = Math.max(theirs.enteredAtMillis(), ours.enteredAtMillis());
+    }
+    return joint < latest ? new Splice(published, truth, afterMillis, joint) : this;
+  }
+
+  /// The `others`, with the `truth` in their place for a period and the stays that cross its ends.
+  ///
+  /// @param lastMillis neither knows of anything later
+  static List<Visit> widely(
+      List<Visit> others, List<Visit> truth, long after, long until, long lastMillis) {
+    Splice splice =
+        until >= lastMillis
+            ? of(others, truth, Long.MIN_VALUE, after, PRESENT)
+            : of(others, truth, Long.MIN_VALUE, after, until).reaching(until, PRESENT);
+    return Stream.concat(
+            others.stream().filter(visit -> !splice.isBetweenJoints(visit)),
+            splice.replacements().stream())
+        .sorted(Comparator.comparingLong(Visit::enteredAtMillis))
+        .toList();
   }
 
   private long agreedBy(long millis) {
@@ -97,6 +126,19 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
           new Graft(visit, start, end, head != null && head.equals(tail) && !start.equals(end)));
     }
     return grafts;
+  }
+
+  /// The [#grafts] of a truth that may lack the far ends of a stay, and so some of its unobserved
+  /// time. A review has a [Joinery] instead, since its late positions take such time away.
+  List<Visit> replacements() {
+    List<Visit> visits = new ArrayList<>();
+    for (Graft graft : grafts()) {
+      long own = graft.visit.unobservedMillis();
+      long ofStart = graft.beginsOutside() ? graft.start.unobservedMillis() : 0;
+      long ofEnd = graft.end.unobservedMillis();
+      visits.add(joined(graft.start, graft.end, Math.max(own, Math.max(ofStart, ofEnd))));
+    }
+    return visits;
   }
 
   static Visit joined(Visit start, Visit end, long unobservedMillis) {

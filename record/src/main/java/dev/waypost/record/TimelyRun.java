@@ -116,6 +116,11 @@ record TimelyRun(
     return visit.exitedAtMillis() == null ? awaitedMillis : 0;
   }
 
+  /// A visit of a run that has ended every wait, as this one would have it.
+  Visit withoutAwaited(Visit visit) {
+    return Splice.joined(visit, visit, Math.max(0, visit.unobservedMillis() - awaitedIn(visit)));
+  }
+
   /// How far the device's clock was ahead of ours when it was heard soonest, up to any leap. A
   /// clock has leapt if it has been live, at one distance from ours, and then gains a minute in one
   /// step. One that was never live, and is less than a day behind, is taken to keep our time,
@@ -172,7 +177,7 @@ record TimelyRun(
     }
   }
 
-  private static List<Visit> visitsOf(Rerun run, @Nullable DeviceStatus status) {
+  static List<Visit> visitsOf(Rerun run, @Nullable DeviceStatus status) {
     Map<String, Visit> byEpisode = new LinkedHashMap<>();
     for (Alert alert : run.alerts().cursor().drain()) {
       if (alert.type() == Alert.Type.EXIT) {

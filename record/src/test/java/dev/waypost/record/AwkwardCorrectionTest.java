@@ -12,12 +12,14 @@ import dev.waypost.geo.memory.Region;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
+import dev.waypost.model.SlotRange;
 import dev.waypost.store.Visit;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -198,11 +200,44 @@ class AwkwardCorrectionTest {
     assertThat(shard.visits()).extracting(Visit::revision).containsOnly(2);
   }
 
+  @Test
+  void aJobFromBeforeACompactionFindsTheSameAfterIt() throws IOException {
+    zones.edit(START_MILLIS - 900_000, List.of(Zone.of(OPERATOR, "job", WIDER.shape())));
+    zones.edit(START_MILLIS - 800_000, List.of(Zone.deletion(OPERATOR, "job"), DEPOT));
+    stay(live, OUT, 100);
+    stay(live, IN, 800);
+    stay(live, OUT, 1000);
+    send(live).settle();
+    var horizon = new Horizon(1, 2, START_MILLIS - 700_000, START_MILLIS - 700_000);
+    var kept = new CatalogWriter(Region.inMemory(), Memory.PLAIN, IndexOptions.DEFAULT, horizon);
+    kept.carry(2, START_MILLIS - 800_000, kept.store(List.of(DEPOT)), IntList.of(1), List.of());
+    Zone yard = Zone.of(OPERATOR, "yard", DEPOT.shape()).withEffectiveAt(START_MILLIS);
+    var job =
+        new Recomputation(
+            OPERATOR, START_MILLIS, shard.nowMillis(), Set.of(), Set.of(), 3, shard.nowMillis());
+
+    List<List<Difference>> found = new ArrayList<>();
+    for (CatalogWriter catalog : List.of(zones, kept)) {
+      catalog.edit(shard.nowMillis(), List.of(yard));
+      var host = new Compacted(shard.record, new EditIndex(catalog.catalog()));
+      found.add(
+          RecomputingTest.differences(
+              new Rejudging(
+                  job,
+                  host,
+                  SlotRange.ALL,
+                  catalog.catalog().horizon().timeMillis(),
+                  shard.nowMillis(),
+                  Rejudging.Room.in(folder))));
+    }
+    assertThat(found.getLast()).hasSize(1).isEqualTo(found.getFirst());
+  }
+
   private record Compacted(LocalRecord record, EditIndex edits) implements Reviewer.Host {
     @Override
     public Archive archive() {
       var history = record.archive().history();
-      return new Archive(history, history.visits(), edits, true);
+      return new Archive(history, history.visits(), edits, record.archive().recomputed(), true);
     }
 
     @Override

@@ -19,9 +19,11 @@ import dev.waypost.server.api.EditsApi;
 import dev.waypost.server.api.ExitCauses;
 import dev.waypost.server.api.HealthApi;
 import dev.waypost.server.api.HistoryApi;
+import dev.waypost.server.api.HistoryUpload;
 import dev.waypost.server.api.KeysApi;
 import dev.waypost.server.api.LimitsApi;
 import dev.waypost.server.api.OperatorsApi;
+import dev.waypost.server.api.RecomputationsApi;
 import dev.waypost.server.api.StorageApi;
 import dev.waypost.server.api.UploadApi;
 import dev.waypost.server.api.VisitChangesApi;
@@ -146,7 +148,10 @@ public final class Server implements AutoCloseable {
         new Routes(vertx, signIns, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
 
     new UploadApi(
-            ingest, malformed, (operator, id) -> node.queries().device(operator, id).isPresent())
+            ingest,
+            malformed,
+            (operator, id) -> node.queries().device(operator, id).isPresent(),
+            new HistoryUpload(node.imports(), node.control())::save)
         .addTo(routes);
     alerts.addTo(routes);
     new ZonesApi(edits, node.shares().readers(), node.stateFolder()).addTo(routes);
@@ -154,7 +159,15 @@ public final class Server implements AutoCloseable {
     new ZoneEditsApi(edits, zoneUploads, node.control()).addTo(routes);
     new EditsApi(edits, node.queries()).addTo(routes);
     new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
-    new HistoryApi(node.queries(), edits, node.shares().readers(), node.stateFolder(), details)
+    var recomputations = new RecomputationsApi(node.recomputations(), node.control(), edits);
+    recomputations.addTo(routes);
+    new HistoryApi(
+            node.queries(),
+            edits,
+            node.shares().readers(),
+            node.stateFolder(),
+            details,
+            recomputations)
         .addTo(routes);
     new VisitChangesApi(
             node.feed(),

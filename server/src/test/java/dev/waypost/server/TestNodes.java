@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -90,7 +91,8 @@ final class TestNodes implements AutoCloseable {
     new UploadApi(
             ingest,
             malformed,
-            (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)))
+            (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)),
+            _ -> CompletableFuture.failedFuture(new UnsupportedOperationException()))
         .addTo(routes);
     new KeysApi(keys).addTo(routes);
     new TrackerApi(

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,19 +45,24 @@ public final class PositionArchive {
     this.reads = reads;
   }
 
+  Erased erased() {
+    return erased;
+  }
+
   void setErased(Erased erased) {
     this.erased = erased;
   }
 
   /// Up to `limit` of the positions that the selection picks among `slots`. A position with no time
-  /// counts as taken when it was received. The selection's zone plays no part.
+  /// counts as taken when it was received. The selection's zone plays no part. A read with events
+  /// tells what the engine saw, and so leaves out imported rows.
   public Page read(Selection selection, SlotRange slots, Place from, int limit) throws IOException {
-    return read(selection, slots, from, 0, limit, ARCHIVE_PATIENCE);
+    return read(selection, slots, from, 0, limit, !selection.events(), ARCHIVE_PATIENCE);
   }
 
-  /// The first page, passing over the segments that end before a stamp.
+  /// The first page, passing over imported rows and the segments that end before a stamp.
   public Page readSince(Selection selection, long stamp, int limit) throws IOException {
-    return read(selection, SlotRange.ALL, Place.START, stamp, limit, null);
+    return read(selection, SlotRange.ALL, Place.START, stamp, limit, false, null);
   }
 
   private Page read(
@@ -65,6 +71,7 @@ public final class PositionArchive {
       Place from,
       long sinceStamp,
       int limit,
+boolean imported,
       @Nullable Duration patience)
       throws IOException {
     var found = new PositionWriter();
@@ -76,6 +83,7 @@ public final class PositionArchive {
           }
           long time = takenAtMillis(row);
           if (selection.overlaps(time, time)
+              && (imported || !row.isImported())
               && (selection.events() || row.event() == ClusterEvent.NONE)) {
             found.add(row);
           }
@@ -86,12 +94,44 @@ public final class PositionArchive {
   }
 
   /// Gives a device's rows and events in arrival order, for as long as `taker` takes them, and
-  /// returns whether it took all. It passes over the segments that end before a stamp.
+  /// returns whether it took all. It passes over imported rows, and the segments that end before a
+  /// stamp.
   public boolean forEachSince(
       String operator, String device, long stamp, Predicate<PositionCursor> taker)
       throws IOException {
     Selection track = Selection.of(operator).withDevice(device);
-    return scan(new Scan(track, SlotRange.ALL, Place.START, taker), stamp, track, null) == null;
+    return scan(
+            new Scan(track, SlotRange.ALL, Place.START, row -> row.isImported() || taker.test(row)),
+            stamp, track, null) == null;
+  }
+
+  /// Visits an operator's tracks in the first segment that ends after a stamp, and returns its last
+  /// stamp, or `Long.MAX_VALUE` for the head. `visitors` are chosen by where a part of it starts.
+  long readSegment(
+      long afterStamp, String operator, SlotRange slots, LongFunction<CodedTrack.Visitor> visitors)
+      throws IOException {
+    SegmentSeries.View<PositionHead> view = series.view();
+    long from = CodedTrack.firstRankOf(slots.from());
+    long to = CodedTrack.firstRankOf(slots.to());
+    for (Segment<PositionHead> segment : view.segments()) {
+      if (segment.id().lastStamp() > afterStamp) {
+        reads.forEach(
+            segment,
+            head -> head.forEach(operator, from, to, visitors.apply(segment.id().afterStamp())),
+            part ->
+                part.lastStamp() <= afterStamp
+                    || PositionSegment.forEach(
+                        part.pages(), operator, from, to, visitors.apply(part.afterStamp())));
+        return segment.id().lastStamp();
+      }
+    }
+    view.head().forEach(operator, from, to, visitors.apply(view.headAfterStamp()));
+    return Long.MAX_VALUE;
+  }
+
+  int segmentsAfter(long stamp) {
+    return (int)
+        series.view().segments().stream().filter(each -> each.id().lastStamp() > stamp).count();
   }
 
   /// Every position after this stamp is kept.

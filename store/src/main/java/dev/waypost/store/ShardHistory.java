@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.SlotRange;
@@ -330,6 +331,21 @@ public final class ShardHistory {
   /// How many positions are not in a segment yet.
   public long openPositions() {
     return positionSeries.view().head().rowCount();
+  }
+
+  /// Saves the rows that an entry imports as history, before [#append] of that entry. Those of
+  /// other slots are left out. Returns how many it has saved.
+  public int addImported(long stamp, long catalogVersion, byte[] rows) {
+    requireNew(stamp);
+    var imported = new PositionWriter(2 * rows.length);
+    for (var row = PositionCursor.over(rows); row.next(); ) {
+      if (slots().contains(row.slot())) {
+        imported.addImported(row, stamp / 1000, catalogVersion);
+        newestPositionStamp = stamp;
+      }
+    }
+    positionSeries.view().head().append(imported);
+    return imported.rows();
   }
 
   /// Adds an amendment that an entry made, before [#append] of that entry.

@@ -118,7 +118,7 @@ final class TrackCodec {
     columns[ACCURACY][at] = row.accuracyDm();
     columns[SPEED][at] = row.speedDmps();
     columns[LAG][at] = received - lagOrigin(row.timeMillis());
-    columns[VERSION][at] = row.loggedAtMillis() == ABSENT ? version : row.catalogVersion();
+    columns[VERSION][at] = row.loggedAtMillis() == ABSENT ? version : row.markedVersion();
     columns[LOGGED][at] = logged - startMillis;
     columns[STOOD][at] = hindrance.stoodMillis();
     columns[TERMS][at] = hindrance.terms();

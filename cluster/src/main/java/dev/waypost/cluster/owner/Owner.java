@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,7 @@ public final class Owner implements Ownership {
   private volatile boolean stopped;
 
   private volatile Map<String, String> blocked = Map.of();
+  private volatile @Nullable RefusedException fullDisk;
   private volatile @Nullable Followers followers;
 
   private final Queue<CompletableFuture<Boolean>> flights = new ArrayDeque<>();
@@ -151,6 +153,16 @@ public final class Owner implements Ownership {
     }
   }
 
+  @Override
+  public Optional<String> objectionTo(byte[] rows) {
+    try {
+      requireWanted(shard.slots(), rows);
+      return Optional.ofNullable(fullDisk).map(RefusedException::getMessage);
+    } catch (RefusedException e) {
+      return Optional.ofNullable(e.getMessage());
+    }
+  }
+
   /// Refuses the rows of an operator that is at a limit, or whose sinks are too far behind.
   private void requireWanted(SlotRange range, byte[] rows) {
     Verdicts.Refusal refusal = owners.verdicts().refusal(rows, shard.engine());
@@ -223,7 +235,8 @@ public final class Owner implements Ownership {
     land(now);
     watch.look(crew, now);
     led.look(crew, now);
-    queue.close(watch.fullDisk(crew));
+    fullDisk = watch.fullDisk(crew);
+    queue.close(fullDisk);
     queue.slow(operator -> owners.verdicts().isSlowed(operator, shard.engine()));
 
     if (!clock.vote(ClockReading.ofOwn(), crew.clocks(), crew.voters().size(), now)) {

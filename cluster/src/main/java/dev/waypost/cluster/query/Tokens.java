@@ -15,7 +15,8 @@ public enum Tokens {
   POSITIONS(2, "cursor of positions"),
   VISITS(3, "cursor of visits"),
   OCCUPANTS(4, "cursor of a zone's devices"),
-  DEVICES(5, "cursor of devices");
+  DEVICES(5, "cursor of devices"),
+  DIFFERENCES(6, "cursor of a recomputation's visits");
 
   /// Also the version: a new layout takes a new code.
   private final int code;

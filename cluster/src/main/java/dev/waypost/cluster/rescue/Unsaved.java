@@ -54,7 +54,9 @@ final class Unsaved {
         PositionArchive.Page page =
             shard.history().positions().read(device.getKey(), shard.slots(), next, PAGE_ROWS);
         for (PositionCursor saved = PositionCursor.over(page.rows()); saved.next(); ) {
-          device.getValue().remove(Fix.of(saved));
+          if (!saved.isImported()) {
+            device.getValue().remove(Fix.of(saved));
+          }
         }
         next = page.next();
       }

@@ -7,6 +7,8 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.MalformedException;
+import dev.waypost.record.Claims;
+import dev.waypost.record.Recomputed;
 import dev.waypost.record.Verdict;
 import dev.waypost.store.ErasedVisits;
 import dev.waypost.store.Retention;
@@ -35,6 +37,15 @@ public sealed interface Command {
 
   /// Bounds the judging of its own entry, which without it has no bound.
   record Meter(Allowance allowance) implements Command {}
+
+  /// Rows of history, which are saved and not judged. Only rules 4 and later have it.
+  record Import(byte[] rows) implements Command {}
+
+  /// What a recomputation has found for one device. Only rules 4 and later have it.
+  record Recompute(Claims.Offer offer) implements Command {}
+
+  /// A recomputation begins to be applied, or has been. Only rules 4 and later have it.
+  record Apply(Recomputed.Note note) implements Command {}
 
   record Retain(Retention retention) implements Command {}
 
@@ -70,6 +81,9 @@ public sealed interface Command {
           out.u8(3).text(edit.operator == null ? "" : edit.operator).varint(edit.editVersion);
       case Piece piece ->
           out.u8(40).text(piece.id).varint(piece.number).varint(piece.count).blob(piece.bytes);
+      case Import imported -> out.u8(50).blob(imported.rows);
+      case Recompute(Claims.Offer offer) -> offer.verdict().writeTo(out.u8(51).i64(offer.token()));
+      case Apply apply -> out.u8(52).blob(apply.note.toBytes());
       case Retain retain -> out.u8(4).blob(retain.retention.toBytes());
       case Checkpoint checkpoint -> out.u8(6).bool(checkpoint.cut).bool(checkpoint.audit);
       case Retire retire -> out.u8(7).text(retire.operator).text(retire.device);
@@ -117,6 +131,9 @@ public sealed interface Command {
                   .toList(),
               in.bool());
       case 40 -> new Piece(in.text(), in.count(), in.count(), in.blob());
+      case 50 -> new Import(in.blob());
+      case 51 -> new Recompute(new Claims.Offer(in.i64(), Verdict.readFrom(in)));
+      case 52 -> new Apply(Recomputed.Note.fromBytes(in.blob()));
       default -> throw new MalformedException("a shard's log holds a command of a later release");
     };
   }

@@ -8,6 +8,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Erased;
+import java.util.List;
 
 /// Drops the positions that come after their period has been erased. Immutable.
 public final class ErasedArrivals {
@@ -35,8 +36,9 @@ public final class ErasedArrivals {
       return entry;
     }
     var in = new ByteReader(entry);
-    Rows left = sift(new Rows(Entry.readFrom(in), in));
-    if (left.rows.remaining() == in.remaining()) {
+    var all = new Rows(Entry.readFrom(in), in);
+    Rows left = sift(all);
+    if (left.equals(all)) {
       return entry;
     }
     var out = new ByteWriter(entry.length);
@@ -45,6 +47,24 @@ public final class ErasedArrivals {
   }
 
   Rows sift(Rows all) {
+    List<Command> commands = all.entry.commands().stream().map(this::siftImported).toList();
+    return siftLive(new Rows(all.entry.with(commands), all.rows));
+  }
+
+  private Command siftImported(Command command) {
+    if (!(command instanceof Command.Import(byte[] rows))) {
+      return command;
+    }
+    var kept = new ByteWriter(rows.length);
+    for (var row = PositionCursor.over(rows); row.next(); ) {
+      if (!isErased(row)) {
+        kept.raw(rows, row.offset(), row.length());
+      }
+    }
+    return new Command.Import(kept.toByteArray());
+  }
+
+  private Rows siftLive(Rows all) {
     byte[] bytes = all.rows.array();
     int end = all.rows.position() + all.rows.remaining();
     Tick.Portion backlog = all.entry.backlog();

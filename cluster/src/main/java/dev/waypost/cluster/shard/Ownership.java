@@ -1,6 +1,7 @@
 package dev.waypost.cluster.shard;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /// The maker of a shard's entries, as its replica sees it. It lasts for as long as the replica
@@ -17,6 +18,9 @@ public interface Ownership {
   void stop();
 
   CompletableFuture<Void> log(Command command);
+
+  /// Why it would refuse these rows now, for a full disk or an operator's limit, if it would.
+  Optional<String> objectionTo(byte[] rows);
 
   /// Called on the apply thread.
   void onApplied(ShardMachine.Progress progress);

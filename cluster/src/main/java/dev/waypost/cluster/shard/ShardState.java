@@ -18,6 +18,7 @@ import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
+import dev.waypost.record.Claims;
 import dev.waypost.record.Dossiers;
 import dev.waypost.record.Verdict;
 import dev.waypost.store.ArchiveReads;
@@ -88,6 +89,7 @@ public final class ShardState {
   private final Hindrances hindrances;
   private final ErasureNotes erasures;
   private final PositionBatch positions = new PositionBatch();
+  private final Claims claims;
   private final AlertWriter alerts = new AlertWriter();
   private volatile @Nullable ShardEngine engine;
   private volatile ZoneCatalog zones;
@@ -107,6 +109,7 @@ public final class ShardState {
     hindrances = new Hindrances(notes);
     erasures = new ErasureNotes(notes, history);
     dossiers = new Dossiers(notes, ledger.slots());
+    claims = new Claims(notes);
     history.alerts().setDropped(operator -> DroppedAlerts.newest(notes, operator));
   }
 
@@ -161,6 +164,7 @@ public final class ShardState {
     positions.decode(left.rows().array(), left.rows().position(), left.rows().remaining());
     Tick tick = left.entry().tick();
     List<Verdict> verdicts = new ArrayList<>(0);
+    long imported = takeRecomputing(stamp, left.entry());
     for (Command command : entry.commands()) {
       if (command instanceof Command.Correct correct) {
         verdicts.addAll(correct.verdicts());
@@ -180,6 +184,7 @@ public final class ShardState {
     boolean needsCheckpoint = zones.horizon().generation() != generation;
     for (Command command : entry.commands()) {
       switch (command) {
+        case Command.Import _, Command.Recompute _, Command.Apply _ -> {}
         case Command.Note note -> notes.compute(note.key(), (_, _) -> note.value());
         case Command.Reclassify edit -> engine.reclassify(edit.operator(), edit.editVersion());
         case Command.Retire retire -> engine.retire(retire.operator(), retire.device());
@@ -207,7 +212,7 @@ public final class ShardState {
     }
     ledger =
         new Ledger(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
-    return new Effects(positions.size(), needsCheckpoint);
+    return new Effects(positions.size() + imported, needsCheckpoint);
   }
 
   private void keepResults(
@@ -215,7 +220,8 @@ public final class ShardState {
     for (RuntimeException fault : engine().takeFaults()) {
       LOG.error("Shard {} failed to judge a position", ledger.slots(), fault);
     }
-    dossiers.follow(stamp, engine(), alerts, verdicts, history);
+    dossiers.follow(
+        stamp, engine(), alerts, claims.follow(alerts, verdicts, ledger.slots()), history);
     history.append(stamp, positions, alerts.array(), alerts.size(), context);
   }
 
@@ -244,6 +250,21 @@ public final class ShardState {
         "Shard {} took {} ms to move to the compacted zone catalog",
         ledger.slots(),
         (System.nanoTime() - startNanos) / 1_000_000);
+  }
+
+  /// Returns how many rows of history the entry has imported.
+  private long takeRecomputing(long stamp, Entry entry) {
+    long imported = 0;
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.Import(byte[] rows)) {
+        imported += history.addImported(stamp, entry.catalogVersion(), rows);
+      } else if (command instanceof Command.Recompute(Claims.Offer offer)) {
+        claims.offer(offer);
+      } else if (command instanceof Command.Apply apply) {
+        dossiers.recomputing(stamp, apply.note());
+      }
+    }
+    return imported;
   }
 
   private static void giveAnswers(Entry entry, Recalls recalls) {

@@ -10,8 +10,6 @@ import dev.waypost.cluster.shard.Pieces;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.engine.EditIndex;
 import dev.waypost.geo.ZoneCatalog;
-import dev.waypost.record.Archive;
-import dev.waypost.record.Dossiers;
 import dev.waypost.record.Reviewer;
 import dev.waypost.record.Rota;
 import dev.waypost.record.Verdict;
@@ -28,7 +26,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -144,7 +141,10 @@ public final class Corrector implements AutoCloseable {
 
   private Reviewer reviewerOf(Shard shard) {
     return reviewers.computeIfAbsent(
-        new Subject(shard), subject -> new Reviewer(new Host(subject)));
+        new Subject(shard),
+        subject ->
+            new Reviewer(
+                new ShardHost(shard, edits.computeIfAbsent(subject.zones, EditIndex::new))));
   }
 
   /// Works for about a second at most, and returns whether anything is still due.
@@ -227,46 +227,6 @@ public final class Corrector implements AutoCloseable {
     closed = true;
     if (chore != null) {
       chore.close();
-    }
-  }
-
-  private final class Host implements Reviewer.Host {
-    private final Shard shard;
-    private final ZoneCatalog zones;
-
-    Host(Subject subject) {
-      shard = subject.shard;
-      zones = subject.zones;
-    }
-
-    @Override
-    public Archive archive() {
-      return new Archive(
-          shard.history(),
-          KeptAmendments.visitsOf(shard),
-          edits.computeIfAbsent(zones, EditIndex::new),
-          true);
-    }
-
-    @Override
-    public Dossiers dossiers() {
-      return shard.dossiers();
-    }
-
-    @Override
-    public <T> T betweenEntries(Function<Reviewer.Moment, T> question) {
-      return shard.withEngine(
-          engine ->
-              question.apply(
-                  new Reviewer.Moment(
-                      engine.queries(), shard.ledger().stamp(), catalogVersion(), false)));
-    }
-
-    private long catalogVersion() {
-      if (!shard.zones().equals(zones)) {
-        throw new IllegalStateException("the zone catalog was compacted meanwhile");
-      }
-      return shard.catalogVersion();
     }
   }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Correction;
@@ -84,6 +86,16 @@ class ErasureNotesTest {
                 .visits())
         .map(Visit::enteredAtMillis)
         .containsExactlyInAnyOrder(timeOf(5), timeOf(35), timeOf(45), timeOf(55));
+  }
+
+  @Test
+  void importedRowsOfThePeriodNeverReachTheLog() throws IOException {
+    erase(order(17, 27));
+    var rows = new PositionWriter();
+    IntStream.of(16, 17, 27)
+        .forEach(seq -> rows.add(Position.of(OPERATOR, "van", seq, timeOf(seq), 52, 21)));
+    shard.logAsOwner(new Command.Import(rows.toByteArray()));
+    assertThat(shard.history().openPositions()).isEqualTo(2);
   }
 
   private Erasure order(int fromSeq, int toSeq) {

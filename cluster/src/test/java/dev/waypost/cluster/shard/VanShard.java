@@ -16,6 +16,7 @@ import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.Archive;
 import dev.waypost.record.Dossiers;
+import dev.waypost.record.Recomputed;
 import dev.waypost.record.Reviewer;
 import dev.waypost.record.Verdict;
 import dev.waypost.store.SegmentFolder;
@@ -72,7 +73,11 @@ final class VanShard {
           @Override
           public Archive archive() {
             return new Archive(
-                shard.history(), shard.history().visits(), new EditIndex(zones.catalog()), true);
+                shard.history(),
+                shard.history().visits(),
+                new EditIndex(zones.catalog()),
+                new Recomputed(shard.notes()),
+                true);
           }
 
           @Override
@@ -98,6 +103,15 @@ final class VanShard {
 
   /// Each row has a `floor`, so that no gap is waited for.
   void log(List<Command> commands, IntStream seqs) throws IOException {
+    apply(entryOf(commands, seqs));
+  }
+
+  /// An owner sifts what it logs.
+  void logAsOwner(Command command) throws IOException {
+    apply(shard.erasures().arrivals().sift(entryOf(List.of(command), IntStream.empty())));
+  }
+
+  private byte[] entryOf(List<Command> commands, IntStream seqs) {
     var rows = new PositionWriter();
     byte[] key = DeviceKey.of(OPERATOR, "van");
     seqs.forEach(
@@ -132,7 +146,11 @@ final class VanShard {
             commands,
             Rules.CURRENT)
         .writeTo(bytes);
-    var in = new ByteReader(bytes.raw(rows.toByteArray()).toByteArray());
+    return bytes.raw(rows.toByteArray()).toByteArray();
+  }
+
+  private void apply(byte[] entry) throws IOException {
+    var in = new ByteReader(entry);
     shard.apply(Entry.readFrom(in), in);
   }
 

@@ -66,7 +66,9 @@ final class Retirement {
   private int inForce(int revision) {
     Revisions revisions = world.revisions;
     int now =
-        revisions.governing(revisions.zone(revision), ZoneView.at(world.version, world.wallMillis));
+        revisions.governing(
+            revisions.zone(revision),
+            new ZoneView().set(world.version, world.undatedBy(world.version), world.wallMillis));
     return now > revision && world.jobs.appliesTo(device, now) ? now : revision;
   }
 
@@ -103,7 +105,9 @@ final class Retirement {
     if (revised) {
       // If the device comes back with a backlog, that must meet no older revision.
       device.setView(
-          world.version, world.version, Math.max(device.viewTimeMillis(), world.wallMillis));
+          world.version,
+          world.undatedBy(world.version),
+          Math.max(device.viewTimeMillis(), world.wallMillis));
     }
   }
 }

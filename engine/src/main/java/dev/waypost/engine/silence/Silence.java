@@ -203,7 +203,7 @@ public final class Silence {
   private ZoneView ahead(Device device, long version, long timeMillis) {
     view.set(
         Math.max(version, device.viewVersion()),
-        Math.max(version, device.viewUndatedVersion()),
+        Math.max(world.undatedBy(version), device.viewUndatedVersion()),
         Math.max(timeMillis, device.viewTimeMillis()));
     return view;
   }

@@ -187,6 +187,11 @@ public final class Sweep {
     edited.forEach(operator -> order(operator, world.clock, world.wallMillis));
   }
 
+  /// For an edit that was noted before it came into force. See [World#undatedLimit].
+  public void noteInForce(Operator operator) {
+    order(operator, world.clock, world.wallMillis);
+  }
+
   private void noteDate(Operator operator, long millis) {
     if (millis <= world.wallMillis) {
       operator.latestEffectiveMillis = Math.max(operator.latestEffectiveMillis, millis);

@@ -339,7 +339,10 @@ public final class Device extends DeviceRow {
   public void giveUpRevisions(long nowMillis) {
     long millis = Math.min(viewTimeMillis(), neededMillis(nowMillis));
     unplace();
-    setView(world.version, world.version, has(PINS) ? Math.max(millis, world.wallMillis) : millis);
+    setView(
+        world.version,
+        world.undatedBy(world.version),
+        has(PINS) ? Math.max(millis, world.wallMillis) : millis);
     if (has(FORMER_TIMES)) {
       extras(FORMER_TIMES).earlyRevisions.forEachFirst(revision -> pinIfAhead((int) revision));
     }
@@ -388,7 +391,7 @@ public final class Device extends DeviceRow {
     restartTrack(believedTimeMillis());
     setView(
         world.version,
-        world.version,
+        world.undatedBy(world.version),
         has(PINS) ? Math.max(viewTimeMillis(), pinnedMillis()) : viewTimeMillis());
     dropClearance();
   }

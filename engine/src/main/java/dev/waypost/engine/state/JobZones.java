@@ -147,7 +147,7 @@ public final class JobZones {
   /// As [#areRevised], for what is in force by our clock.
   boolean areAheadOf(Device device) {
     long millis = Math.max(world.realWallMillis(), device.viewTimeMillis());
-    return areRevised(device, present.set(world.version, world.version, millis));
+    return areRevised(device, present.set(world.version, world.undatedBy(world.version), millis));
   }
 
   private boolean differs(int revision, ZoneView view) {

@@ -64,6 +64,10 @@ public final class World {
   /// False where only visits are wanted.
   public boolean raisesNotices;
 
+  /// No later undated revision comes into force. Only a recomputation has such a limit, since it
+  /// knows every dated revision from the start.
+  public long undatedLimit = Long.MAX_VALUE;
+
   /// How many more held positions this tick may judge. See [Tick.Portion].
   public long releasable;
 
@@ -96,6 +100,11 @@ public final class World {
   /// A world with the same zones and operators and room for one device, whose alerts go nowhere.
   public World aside() {
     return new World(catalog, operators, Spill.HEAP, this);
+  }
+
+  /// The last version up to this one whose undated revisions have come into force.
+  public long undatedBy(long upTo) {
+    return Math.min(upTo, real.undatedLimit);
   }
 
   /// Our clock, which a world that is aside does not keep for itself.

@@ -2,10 +2,10 @@ package dev.waypost.server.api;
 
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.catalog.ErasedZones;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.geo.zone.ZoneRevision;
-import dev.waypost.server.erasure.ErasedZones;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
 import java.time.Duration;
@@ -28,7 +28,7 @@ public record CatalogAccess(Catalog catalog, Shards shards, Control control) {
   }
 
   List<ZoneRevision> history(Call call, SavedZones saved) {
-    List<ZoneRevision> history = revisions(call, saved);
+    List<ZoneRevision> history = revisions(call.operator(), call.pathParam("id"), saved);
     if (history.isEmpty()) {
       throw noSuchZone(call);
     }
@@ -36,9 +36,8 @@ public record CatalogAccess(Catalog catalog, Shards shards, Control control) {
   }
 
   /// As [#history], but empty if there is no such zone.
-  List<ZoneRevision> revisions(Call call, SavedZones saved) {
-    return ErasedZones.of(control.view(), call.operator())
-        .restOf(saved.revisions(call.operator(), call.pathParam("id")));
+  List<ZoneRevision> revisions(String operator, String zone, SavedZones saved) {
+    return ErasedZones.of(control.view(), operator).restOf(saved.revisions(operator, zone));
   }
 
   /// The [#revisions] of every zone that an operator has had.

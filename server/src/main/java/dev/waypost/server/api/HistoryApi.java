@@ -23,16 +23,25 @@ import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Saved positions, and visits past and open. JSON comes in pages. CSV comes whole unless a `limit`
 /// is given.
 public record HistoryApi(
-    Queries queries, CatalogAccess edits, Readers readers, Path stagingFolder, ZoneDetails zones) {
+    Queries queries,
+    CatalogAccess edits,
+    Readers readers,
+    Path stagingFolder,
+    ZoneDetails zones,
+    RecomputationsApi recomputations) {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final int JSON_PAGE = 1_000;
   private static final int MAX_PAGE = 50_000;
@@ -138,6 +147,15 @@ public record HistoryApi(
             select(call, call.operator())
                 .withZone(Params.id(call, "zone"))
                 .withEpisode(Params.id(call, "episode")));
+    String recomputation = Params.id(call, "recomputation");
+    if (recomputation != null) {
+      answerShown(
+          call,
+          recomputations.differences(call, recomputation, selection, filter),
+          (visits, next) -> new Visits(visits, next, null),
+          true);
+      return;
+    }
     var period =
         new WholePeriod(call, queries.completeness(), Kind.ALERTS, filter.fromFirstExit(selection));
     answerVisits(
@@ -164,36 +182,54 @@ public record HistoryApi(
   private void answerVisits(
       Call call, Pager.Query<List<Visit>> query, BiFunction<List<?>, @Nullable String, Object> json)
       throws IOException {
+    ExitCauses causes = ExitCauses.of(edits.catalog());
+    answerShown(
+        call,
+        (cursor, limit) -> {
+          Page<List<Visit>> page = query.page(cursor, limit);
+          return new Page<>(ShownVisit.of(call.operator(), page.items(), causes), page.cursor());
+        },
+        json,
+        false);
+  }
+
+  private void answerShown(
+      Call call,
+      Pager.Query<List<ShownVisit>> query,
+      BiFunction<List<?>, @Nullable String, Object> json,
+      boolean withChange)
+      throws IOException {
     String operator = call.operator();
     ZoneDetails details = Params.included(call, zones);
-    ExitCauses causes = ExitCauses.of(edits.catalog());
     boolean asCsv = call.prefers("csv", "text/csv", "json");
     int limit = limit(call, asCsv ? MAX_PAGE : JSON_PAGE);
     try (var pager = new Pager<>(readers, operator, limit, BYTES_PER_VISIT, List::size, query)) {
       if (!asCsv) {
-        Page<List<List<Visit>>> page = pager.page(call.param("cursor"), limit);
-        List<Visit> visits = page.items().stream().flatMap(List::stream).toList();
+        Page<List<List<ShownVisit>>> page = pager.page(call.param("cursor"), limit);
+        List<ShownVisit> visits = page.items().stream().flatMap(List::stream).toList();
         ApiJson.MAPPER.writeValue(
             pager.paced(call.stream("application/json")),
-            json.apply(
-                DetailedVisit.of(ShownVisit.of(operator, visits, causes), details), page.cursor()));
+            json.apply(DetailedVisit.of(visits, details), page.cursor()));
         return;
       }
       var csv = new CsvWriter(pager.paced(call.export(CSV, stagingFolder)));
-      boolean plain = details.equals(ZoneDetails.NONE);
-      ShownVisit.writeHeader(csv, plain ? new String[0] : new String[] {DetailedVisit.FIELD});
+      Map<String, Function<ShownVisit, @Nullable String>> more = new LinkedHashMap<>();
+      if (withChange) {
+        more.put("change", ShownVisit::change);
+      }
+      if (!details.equals(ZoneDetails.NONE)) {
+        more.put(DetailedVisit.FIELD, visit -> new DetailedVisit(visit, details).zoneProperties());
+      }
+      ShownVisit.writeHeader(csv, more.keySet().toArray(String[]::new));
       writeAll(
           call,
           pager,
           visits -> {
-            for (ShownVisit visit : ShownVisit.of(operator, visits, causes)) {
-              if (plain) {
-                visit.writeTo(csv);
-              } else {
-                visit.writeTo(
-                    csv,
-                    requireNonNullElse(new DetailedVisit(visit, details).zoneProperties(), ""));
-              }
+            for (ShownVisit visit : visits) {
+              List<String> values = new ArrayList<>();
+              more.values()
+                  .forEach(column -> values.add(requireNonNullElse(column.apply(visit), "")));
+              visit.writeTo(csv, values.toArray(String[]::new));
             }
           });
       csv.flush();

@@ -3,16 +3,19 @@ package dev.waypost.server.api;
 import dev.waypost.formats.text.CsvWriter;
 import dev.waypost.formats.value.Times;
 import dev.waypost.model.Alert;
+import dev.waypost.record.Difference;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /// A visit in JSON and in CSV. `exitedAt` and `exitCause` are absent while the device is inside.
-/// `removed` is only in the feed of changes, and only when true.
+/// `removed` is only in the feed of changes, and only when true. `change` and `before` are only
+/// among the differences of a recomputation.
 public record ShownVisit(
     String operator,
     String device,
@@ -32,21 +35,34 @@ public record ShownVisit(
     @Nullable String exitCause,
     @Nullable BigDecimal doubtfulS,
     @Nullable Boolean doubtfulTime,
-    @Nullable Boolean removed) {
+    @Nullable Boolean removed,
+    @Nullable String change,
+    @Nullable ShownVisit before) {
 
   static List<ShownVisit> of(String operator, List<Visit> visits, ExitCauses causes) {
     return visits.stream().map(visit -> of(operator, visit, causes)).toList();
   }
 
   static ShownVisit of(Correction change, ExitCauses causes) {
-    return of(change.operator(), change.visit(), causes, change.kind() == Correction.Kind.REMOVED);
+    return of(
+        change.operator(), change.visit(), causes, change.kind() == Correction.Kind.REMOVED, null);
+  }
+
+  static ShownVisit of(String operator, Difference difference, ExitCauses causes) {
+    return of(operator, difference.visit(), causes, false, difference);
   }
 
   public static ShownVisit of(String operator, Visit visit, ExitCauses causes) {
-    return of(operator, visit, causes, false);
+    return of(operator, visit, causes, false, null);
   }
 
-  private static ShownVisit of(String operator, Visit visit, ExitCauses causes, boolean removed) {
+  private static ShownVisit of(
+      String operator,
+      Visit visit,
+      ExitCauses causes,
+      boolean removed,
+      @Nullable Difference difference) {
+    Visit before = difference == null ? null : difference.before();
     return new ShownVisit(
         operator,
         visit.device(),
@@ -66,7 +82,9 @@ public record ShownVisit(
         visit.exitedAtMillis() == null ? null : causes.of(operator, visit),
         visit.doubtfulMillis() > 0 ? Units.seconds(visit.doubtfulMillis()) : null,
         (visit.flags() & Alert.DOUBTFUL_TIME) != 0 ? Boolean.TRUE : null,
-        removed ? Boolean.TRUE : null);
+        removed ? Boolean.TRUE : null,
+        difference == null ? null : difference.change().name().toLowerCase(Locale.ROOT),
+        before == null ? null : of(operator, before, causes));
   }
 
   public static void writeHeader(CsvWriter csv, String... moreColumns) throws IOException {

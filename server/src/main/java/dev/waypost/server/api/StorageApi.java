@@ -9,6 +9,7 @@ import dev.waypost.catalog.CatalogStream;
 import dev.waypost.catalog.CatalogStream.Mark;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.backup.Backup;
+import dev.waypost.cluster.catalog.ErasedZones;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.Level;
@@ -17,13 +18,13 @@ import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.AdminKey;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
-import dev.waypost.server.erasure.ErasedZones;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
@@ -125,6 +126,8 @@ public record StorageApi(Node node) {
             view.list(ErasureOrders.ALL),
             ErasedZones.TABLE.name(),
             view.list(ErasedZones.TABLE),
+            Recomputations.TABLE_NAME,
+            Recomputations.forBackup(view),
             Sinks.TABLE_NAME,
             Sinks.pausedForBackup(view));
     call.header("Cache-Control", "no-store").send(200, "application/json", Json.write(tables));

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,12 @@ import org.jspecify.annotations.Nullable;
 /// refused for its form has saved nothing.
 ///
 /// @param hasDevice whether an operator has a device of this id; it may block
+/// @param saveHistory saves rows that are not to be judged
 public record UploadApi(
-    Ingest ingest, MalformedList malformed, BiPredicate<String, String> hasDevice) {
+    Ingest ingest,
+    MalformedList malformed,
+    BiPredicate<String, String> hasDevice,
+    Function<PositionWriter, CompletableFuture<Void>> saveHistory) {
   private static final String PATH = "/v1/positions";
 
   /// Each row repeats its operator and device, so tiny rows with long implied ids can outgrow the
@@ -112,7 +117,10 @@ public record UploadApi(
                   : "no row could be read; " + answer.malformed().getFirst())
           .with("malformed", answer.malformed());
     }
-    var saved = ingest.submit(call, parsed.rows());
+    var saved =
+        Params.flag(call, "history")
+            ? saveHistory.apply(parsed.rows())
+            : ingest.submit(call, parsed.rows());
     if (answer.malformed().isEmpty()) {
       return saved.thenApply(_ -> answer);
     }

@@ -172,7 +172,7 @@ public record ZoneEditsApi(CatalogAccess edits, ZoneUploads uploads, Control con
   }
 
   private List<ZoneRevision> requireKnown(Call call, SavedZones saved) {
-    List<ZoneRevision> history = edits.revisions(call, saved);
+    List<ZoneRevision> history = edits.revisions(call.operator(), call.pathParam("id"), saved);
     if (history.isEmpty()) {
       refuse(call, NO_SUCH_ZONE);
     }

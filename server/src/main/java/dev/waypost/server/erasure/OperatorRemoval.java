@@ -2,9 +2,11 @@ package dev.waypost.server.erasure;
 
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.catalog.ErasedZones;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.limit.OperatorLimits;
+import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Tuning;
@@ -17,8 +19,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Gatherers;
 
-/// Removes all that an operator has besides its history: keys, sinks, sources, limits, zones and
-/// settings. Each step may be repeated.
+/// Removes all that an operator has besides its history: keys, sinks, sources, limits,
+/// recomputations, zones and settings. Each step may be repeated.
 public record OperatorRemoval(Node node, Keys keys) {
   private static final int ZONES_PER_EDIT = 50_000;
 
@@ -59,6 +61,7 @@ public record OperatorRemoval(Node node, Keys keys) {
 
   private static Change removalIn(ControlView view, String operator) {
     var removal = new Change();
+    Recomputations.removeAllOf(operator, view, removal);
     Sinks.removeAllOf(operator, view, removal);
     SourcesApi.removeAllOf(operator, view, removal);
     if (view.get(OperatorLimits.TABLE, operator).isPresent()) {

@@ -7,6 +7,8 @@ import dev.waypost.cluster.feed.ExpiredCursorException;
 import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.query.UnansweredException;
+import dev.waypost.cluster.recompute.HistoryImports;
+import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.geo.shape.InvalidZoneException;
 import dev.waypost.model.Causes;
 import dev.waypost.model.MalformedException;
@@ -65,6 +67,8 @@ public final class Problem extends WaypostException {
       case WaypostException e -> new Problem(e.status(), detail(e), e.retryAfter());
       case LimitException e ->
           (e.isPassing() ? overloaded(detail(e)) : forbidden(detail(e))).with("limit", e.limit());
+      case HistoryImports.NoRoomException e -> overloaded(detail(e));
+      case Recomputations.ConflictException e -> new Problem(409, detail(e));
       case MalformedException e -> badRequest(detail(e));
       case ControlUnavailableException _,
           CatalogUnavailableException _,

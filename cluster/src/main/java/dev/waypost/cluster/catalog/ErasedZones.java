@@ -1,4 +1,4 @@
-package dev.waypost.server.erasure;
+package dev.waypost.cluster.catalog;
 
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Table;

@@ -1,0 +1,2 @@
+/// Judges past periods again, and saves imported history for that.
+package dev.waypost.cluster.recompute;

@@ -1,0 +1,117 @@
+package dev.waypost.record;
+
+import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.SlotRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// Makes what a [Rejudging] has found the visits of one shard. It compares each device's true
+/// visits with the published ones afresh, and logs corrections until none is left. So it needs no
+/// record of how far it, or an earlier owner, has got. For one thread at a time.
+public final class Publishing {
+  private static final int DEVICES_AT_ONCE = 64;
+
+  /// A verdict seldom lapses, so this many for one device mean that they do not settle it.
+  private static final int MOST_TRIES = 100;
+
+  private final Map<String, Integer> tries = new HashMap<>();
+  private final Recomputation job;
+  private final Reviewer.Host host;
+  private final SlotRange slots;
+  private final Proposals proposals;
+  private final long lateMillis;
+  private final List<TrueVisits> unsettled = new ArrayList<>();
+  private final Set<String> outdated = new HashSet<>();
+  private volatile int nextSlot;
+
+  /// It must have been judged since its job was noted as [Recomputed].
+  public Publishing(Rejudging judged) {
+    job = judged.job;
+    host = judged.host;
+    slots = judged.slots;
+    lateMillis = judged.lateMillis;
+    proposals = judged.proposals();
+    nextSlot = slots.from();
+  }
+
+  /// The claim to log next, or null once all are published or [#outdated].
+  public Claims.@Nullable Claim nextClaim(long token) throws IOException {
+    int slot = proposals.nextSlot(nextSlot);
+    for (;
+        slot < slots.to() && unsettled.size() < DEVICES_AT_ONCE;
+        slot = proposals.nextSlot(slot + 1)) {
+      proposals.at(slot).forEach(proposal -> unsettled.add(proposal.truth()));
+    }
+    nextSlot = Math.min(slot, slots.to());
+    List<String> devices =
+        unsettled.stream().limit(DEVICES_AT_ONCE).map(TrueVisits::device).toList();
+    return devices.isEmpty() ? null : new Claims.Claim(token, job.operator(), devices);
+  }
+
+  /// What to log once that claim has been.
+  public List<Claims.Offer> offers(Claims.Claim claim) throws IOException {
+    List<Claims.Offer> offers = new ArrayList<>();
+    for (var claimed = unsettled.subList(0, claim.devices().size()).iterator();
+        claimed.hasNext(); ) {
+      TrueVisits truth = claimed.next();
+      Verdict verdict = verdictOn(truth);
+      if (verdict == null) {
+        claimed.remove();
+        tries.remove(truth.device());
+      } else {
+        offers.add(new Claims.Offer(claim.token(), verdict));
+      }
+    }
+    return offers;
+  }
+
+  private @Nullable Verdict verdictOn(TrueVisits truth) throws IOException {
+    Present present = Reviewer.presentOf(host, new Reviewer.Case(job.operator(), truth.device()));
+    Findings findings = truth.compare(job, host.archive(), present).findings();
+    if (findings.differences().isEmpty()) {
+      return null;
+    }
+    if (lacksLatePositions(truth)) {
+      outdated.add(truth.device());
+      return null;
+    }
+    if (tries.merge(truth.device(), 1, Integer::sum) > MOST_TRIES) {
+      throw new IOException("the visits of device '" + truth.device() + "' keep changing");
+    }
+
+    Dossier dossier = present.dossier().withStays(present.dossier().stamp(), findings.stays());
+    return Verdict.of(dossier, findings.corrections());
+  }
+
+  private boolean lacksLatePositions(TrueVisits truth) throws IOException {
+    return !host.archive()
+        .history()
+        .positions()
+        .forEachSince(
+            job.operator(),
+            truth.device(),
+            lateMillis * 1000,
+            row ->
+                row.loggedAtMillis() <= lateMillis
+                    || row.event() != ClusterEvent.NONE
+                    || !job.counts(row)
+                    || !truth.spans(job, row.timeMillis()));
+  }
+
+  /// The devices that were left out, since late positions have come that the judging lacked. A
+  /// review may have used those, and must not be undone. They have to be judged again.
+  public Set<String> outdated() {
+    return Set.copyOf(outdated);
+  }
+
+  /// From 0 to 1. For any thread.
+  public double progress() {
+    return (double) (nextSlot - slots.from()) / slots.size();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.waypost.record;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.UUID;
+
+/// The [Recomputation]s that a shard has begun to apply, which lie among its notes. From then on
+/// the newest one that covers a visit says how it is to be judged, also for a review.
+public record Recomputed(NavigableMap<String, byte[]> notes) {
+  /// @param isWhole whether the shard has published all that it found
+  public record Note(Recomputation job, boolean isWhole) {
+    public byte[] toBytes() {
+      return new ByteWriter().blob(job.toBytes()).bool(isWhole).toByteArray();
+    }
+
+    public static Note fromBytes(byte[] bytes) {
+      var in = new ByteReader(bytes);
+      return new Note(Recomputation.fromBytes(in.blob()), in.bool());
+    }
+  }
+
+  /// Whether this job, or a newer one that covers it, is wholly published.
+  public boolean isWhole(Recomputation job) {
+    return notesOf(job.operator()).values().stream()
+        .map(Note::fromBytes)
+        .anyMatch(note -> note.isWhole && note.job.covers(job));
+  }
+
+  /// It takes the place of those that it covers.
+  void put(Note note) {
+    SortedMap<String, byte[]> own = notesOf(note.job.operator());
+    own.values().removeIf(other -> note.job.covers(Note.fromBytes(other).job));
+    own.put(
+        prefixOf(note.job.operator()) + UUID.nameUUIDFromBytes(note.job.toBytes()), note.toBytes());
+  }
+
+  void dropAll(String operator) {
+    notesOf(operator).clear();
+  }
+
+  /// The oldest first.
+  List<Recomputation> of(Dossier dossier) {
+    return notesOf(dossier.operator()).values().stream()
+        .map(note -> Note.fromBytes(note).job)
+        .filter(job -> job.hasDevice(dossier.device()))
+        .sorted(Comparator.comparingLong(Recomputation::throughMillis))
+        .toList();
+  }
+
+  private SortedMap<String, byte[]> notesOf(String operator) {
+    return notes.subMap(prefixOf(operator), prefixOf(operator) + Character.MAX_VALUE);
+  }
+
+  private static String prefixOf(String operator) {
+    return "recomputed/" + operator + "\n";
+  }
+}

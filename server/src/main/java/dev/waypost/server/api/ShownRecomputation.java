@@ -1,0 +1,46 @@
+package dev.waypost.server.api;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.waypost.cluster.recompute.Job;
+import dev.waypost.cluster.recompute.Recomputations;
+import dev.waypost.formats.value.Times;
+import dev.waypost.record.Recomputation;
+import dev.waypost.record.Rejudging;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/// A recomputation in JSON. While it is being applied it is `running` again, with `applying`.
+record ShownRecomputation(
+    String id,
+    String operator,
+    String from,
+    String to,
+    @Nullable Set<String> zones,
+    @Nullable Set<String> devices,
+    String createdAt,
+    String state,
+    @Nullable Boolean applying,
+    double progress,
+    @JsonUnwrapped Rejudging.Counts counts,
+    @Nullable String error) {
+
+  static ShownRecomputation of(Recomputations.Progress progress) {
+    Job job = progress.job();
+    Recomputation order = job.order();
+    return new ShownRecomputation(
+        job.id(),
+        order.operator(),
+        Times.format(order.fromMillis()),
+        Times.format(order.toMillis()),
+        order.zones().isEmpty() ? null : new TreeSet<>(order.zones()),
+        order.devices().isEmpty() ? null : new TreeSet<>(order.devices()),
+        Times.format(order.throughMillis()),
+        job.isUnderWay() ? "running" : job.state().name().toLowerCase(Locale.ROOT),
+        job.state() == Job.State.APPLYING ? Boolean.TRUE : null,
+        Math.floor(100 * progress.share()) / 100,
+        progress.counts(),
+        job.error());
+  }
+}

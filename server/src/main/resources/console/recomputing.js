@@ -1,0 +1,99 @@
+// Judging the chosen days again: how far it has got, what it would change, and applying that.
+
+import { download, json, pages, session } from "./api.js";
+import { button, element, quiet, table } from "./dom.js";
+import { patiently, pause } from "./live.js";
+import { actions } from "./panel.js";
+import { go } from "./route.js";
+import { count, duration, moment, number } from "./words.js";
+
+const PAUSE_MILLIS = 500;
+const FIRST_DIFFERENCES = 1000;
+
+/** @param {Route} route @param {import("./api.js").Query} days with `from` and `to` */
+export async function recompute(route, { from, to }) {
+  const order = {
+    from,
+    to,
+    zones: route.zone ? [route.zone] : undefined,
+    devices: route.device ? [route.device] : undefined,
+  };
+  /** @type {Recomputation} */
+  const { id } = await json("recomputations", {}, { method: "POST", body: JSON.stringify(order) });
+  go({ ...route, recomputation: id });
+}
+
+/** @param {HTMLElement} results @param {Route} route @param {AbortSignal} signal */
+export async function showRecomputation(results, route, signal) {
+  const { recomputation = "", ...visits } = route;
+  const path = `recomputations/${encodeURIComponent(recomputation)}`;
+  const discard = () => json(path, {}, { method: "DELETE" }).then(() => go(visits));
+  const apply = () =>
+    json(`${path}/apply`, {}, { method: "POST" }).then(() => showRecomputation(results, route, signal));
+  /** @type {() => Promise<Recomputation>} */
+  const ask = () => patiently(signal, () => json(path, {}, { signal }));
+  let job = await ask();
+  const heading = element("h2", {});
+  results.replaceChildren(
+    heading,
+    scopeOf(job),
+    actions(session.manages && !job.applying && button("Discard", discard)),
+  );
+  for (; job.state === "running"; job = await ask()) {
+    heading.textContent = `${job.applying ? "Applying" : "Recomputing"}: ${Math.round(100 * job.progress)}%`;
+    await pause(PAUSE_MILLIS);
+  }
+  const isDone = job.state === "done";
+  /** @type {{items: Visit[], more: boolean}} */
+  const { items, more } = isDone
+    ? await patiently(signal, () => pages("visits", "visits", { recomputation }, FIRST_DIFFERENCES, signal))
+    : { items: [], more: false };
+  results.replaceChildren(
+    element("h2", { className: job.error ? "bad" : "" }, outcomeOf(job)),
+    scopeOf(job),
+    job.unjudged_devices > 0
+      ? element("p", {}, `Some of the period could not be judged for ${count(job.unjudged_devices, "device")}.`)
+      : "",
+    actions(
+      session.manages && items.length > 0 && button("Apply these changes", apply, "primary"),
+      items.length > 0 && button("Download all as CSV", () => download("visits", { recomputation })),
+      session.manages && isDone && button("Discard", discard),
+      button("Back to the visits", () => go(visits)),
+      more && quiet(`Only ${count(items.length, "change")} are shown.`),
+    ),
+    items.length > 0 ? tableOf(items) : "",
+  );
+}
+
+/** @param {Recomputation} job */
+function scopeOf({ from, to, zones, devices }) {
+  return element(
+    "p",
+    {},
+    `From ${moment(from)} to ${moment(to)}, for ${zones?.join(", ") ?? "all zones"} and ${devices?.join(", ") ?? "all devices"}.`,
+  );
+}
+
+/** @param {Recomputation} job */
+function outcomeOf({ state, error, added, changed, removed }) {
+  if (error) return `Recomputing has failed: ${error}`;
+  return state === "applied"
+    ? `Added ${count(added, "visit")}, changed ${number(changed)} and removed ${number(removed)}`
+    : `Applying would add ${count(added, "visit")}, change ${number(changed)} and remove ${number(removed)}`;
+}
+
+/** @param {Visit[]} differences */
+function tableOf(differences) {
+  const rows = differences
+    .sort((a, b) => Date.parse(b.entered_at) - Date.parse(a.entered_at))
+    .map((visit) => [
+      visit.change,
+      moment(visit.entered_at),
+      visit.device,
+      visit.zone,
+      moment(visit.exited_at) ?? "still inside",
+      duration(visit.change === "removed" ? visit.dwell_s : visit.before?.dwell_s),
+      visit.change !== "removed" && duration(visit.dwell_s),
+    ]);
+  return table(["Change", "Entered", "Device", "Zone", "Exited", "Dwell before", "Dwell after"], rows);
+}
