@@ -79,7 +79,7 @@ They lie in the position archive, marked by a high bit of their catalog version,
 ## Measured
 
 `experiments/RecomputeCost.java` recomputes six hours of 800 devices of `day`, which is 3.4M positions with a segment each minute, one operator after another. Three runs took 3.4 to 3.7 µs of one thread for a position, on a shared machine.
-So 1M a second needs about 3.6 cores in all. One thread on each of three nodes, which I built first, would reach 0.84M, so shards now take their steps side by side, on up to half the cores. **No cluster has been timed, with or without live load.**
+So 1M a second needs about 3.6 cores in all. One thread on each of three nodes, which I built first, would reach 0.84M, so shards now take their steps side by side, on up to half the cores.
 
 | Part | Share of samples |
 |---|---|
@@ -90,3 +90,24 @@ So 1M a second needs about 3.6 cores in all. One thread on each of three nodes, 
 
 With unchanged zones that run should find nothing. It added and removed no visit, but changed 162. The 52 that I looked at were open stays, whose `unobserved_s` rose.
 All 40 that I compared now equal `replay --visits` of the rows in order of time. So it is the live record that has too little, after the reviews of a long stay's stragglers.
+
+## On three nodes
+
+The aim was 1M positions a second with a live p99 under 1 s. **The latency holds, and the rate beside live load is missed.**
+`experiments/recompute-rate.sh` imports six hours of 2,000 devices, of which 8.6M positions are judged, for 118,400 visits. All three nodes and the clients shared four cores, on a busy machine where another test took up to one of those.
+It ran once. The times are of the whole command, and the CPU is all that the nodes used meanwhile.
+
+| What | Seconds | Positions a second | CPU seconds |
+|---|---|---|---|
+| Importing | 116 | 75,000 | 191 |
+| The first recomputation, with cold code | 24.9 | 345,000 | 83 |
+| Applying it | 17.9 | 480,000 | 56 |
+| The next three, with no live load | 11.0 to 11.5 | 750,000 to 780,000 | 28 to 32 |
+| Three beside 16,000 live positions a second | 14.7, 11.7 and 13.4 | 585,000 to 735,000 | 34 to 44 |
+| Ten more once that load had ended | 7.7 to 12.1 | 710,000 to 1,120,000 | 21 to 34 |
+
+In stretches of 10 s, the live alerts' p99 was 125 to 136 ms before the recomputations, and 160 to 180 ms during them. Every recomputation after the applying that I looked at found nothing to change.
+At 2.4 to 4 µs a position, three nodes with cores of their own should pass 1M. That is arithmetic, and nobody has timed it, or timed it beside a full fleet.
+
+My first try ran at 20,000 a second, half of it in the search for crossings. The fault was the script's: it merged two operators with the same device ids, so each track leapt between two cities.
+An import is slow because `send --history` awaits each batch. Rows that are still in a shard's head are also coded anew for each recomputation, which was a quarter of one profile's samples.

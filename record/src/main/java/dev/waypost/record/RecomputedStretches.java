@@ -89,7 +89,8 @@ final class RecomputedStretches {
       if (truth == null) {
         continue;
       }
-      Map<String, List<Visit>> recomputed = Review.byZone(truth.visits().stream().map(timely::withoutAwaited).toList());
+      Map<String, List<Visit>> recomputed =
+          Review.byZone(truth.visits().stream().map(timely::withoutAwaited).toList());
       recomputed.keySet().forEach(zone -> visits.putIfAbsent(zone, List.of()));
       long until = stretch.toMillis - 1;
       visits.replaceAll(
@@ -103,6 +104,10 @@ final class RecomputedStretches {
                       truth.lastMillis())
                   : others);
     }
-    return new TimelyRun(visits.values().stream().flatMap(List::stream).toList(), timely.status(), timely.lastDoubtMillis(), timely.awaitedMillis());
+    return new TimelyRun(
+        visits.values().stream().flatMap(List::stream).toList(),
+        timely.status(),
+        timely.lastDoubtMillis(),
+        timely.awaitedMillis());
   }
 }

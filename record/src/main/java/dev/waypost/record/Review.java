@@ -243,7 +243,13 @@ final class Review {
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
     var findings = new Findings(present, versions);
-    var joinery = new Joinery(archive, present, run, knowsWhatIsPublished(), counted -> uncorrected(counted, recomputed));
+    var joinery =
+        new Joinery(
+            archive,
+            present,
+            run,
+            knowsWhatIsPublished(),
+            counted -> uncorrected(counted, recomputed));
     long rightUntil = until;
     for (String zone : zones) {
       List<Visit> theirs = published.getOrDefault(zone, List.of());
@@ -343,12 +349,15 @@ final class Review {
   }
 
   /// The run without the positions that have just come late, but for those at `counted` times.
-  private TimelyRun uncorrected(Set<Long> counted, RecomputedStretches recomputed) throws UnreviewableException {
+  private TimelyRun uncorrected(Set<Long> counted, RecomputedStretches recomputed)
+      throws UnreviewableException {
     SavedTrack earlier =
         track.withoutOvertaken(row -> dossier.cameLate(row) && !counted.contains(row.timeMillis()));
-    if (earlier.rows().isEmpty()) { return new TimelyRun(List.of(), null, Long.MIN_VALUE, 0); }
-TimelyRun run = TimelyRun.of(earlier, archive, present, ending);
-return recomputed.over(run, track.timesNotIn(earlier));
+    if (earlier.rows().isEmpty()) {
+      return new TimelyRun(List.of(), null, Long.MIN_VALUE, 0);
+    }
+    TimelyRun run = TimelyRun.of(earlier, archive, present, ending);
+    return recomputed.over(run, track.timesNotIn(earlier));
   }
 
   private Verdict conclude(Findings findings, int positionsSince, long until, long rightUntil)

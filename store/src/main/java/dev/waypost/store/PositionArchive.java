@@ -71,7 +71,7 @@ public final class PositionArchive {
       Place from,
       long sinceStamp,
       int limit,
-boolean imported,
+      boolean imported,
       @Nullable Duration patience)
       throws IOException {
     var found = new PositionWriter();
@@ -102,7 +102,10 @@ boolean imported,
     Selection track = Selection.of(operator).withDevice(device);
     return scan(
             new Scan(track, SlotRange.ALL, Place.START, row -> row.isImported() || taker.test(row)),
-            stamp, track, null) == null;
+            stamp,
+            track,
+            null)
+        == null;
   }
 
   /// Visits an operator's tracks in the first segment that ends after a stamp, and returns its last
