@@ -8,10 +8,12 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,7 +34,7 @@ class DeafnessTest {
     10_433, 11_136, 17_690, 18_539, 21_776, 23_804, 49_994, 23_256, 100_837, 919_882, 901_369,
     906_220, 114_243, 907_642, 903_893, 1_501_292, 1_501_426, 1_503_130, 1_504_659, 1_510_561,
     1_513_235, 3_007_047, 3_016_536, 3_029_541, 3_031_112, 3_032_093, 3_032_811, 3_032_853,
-    3_055_326
+    3_055_326, 9_001_531, 9_013_822, 9_200_068, 9_200_941
   };
 
   enum Replays {
@@ -40,7 +42,9 @@ class DeafnessTest {
     AT_THE_END,
     ON_THE_WAY,
     /// There are none, but the clock of the waits keeps falling behind and catching up.
-    NONE_WHILE_WE_LAG
+    NONE_WHILE_WE_LAG,
+    /// There are none, but twice we take nothing for 5 s, and what was sent then comes at once.
+    NONE_WHILE_WE_STALL
   }
 
   @Test
@@ -71,6 +75,25 @@ class DeafnessTest {
           2_021_778, 2_028_134
         }) {
       assertThat(marks(seed, Replays.NONE_WHILE_WE_LAG))
+          .as("seed %d", seed)
+          .isEqualTo(marks(seed, Replays.NONE));
+    }
+  }
+
+  @Test
+  void norDoesAStallThatBunchesItsPositions() {
+    checkStalls(9_000_060, 9_000_165, 9_000_220, 9_000_879, 9_001_823);
+  }
+
+  @Test
+  @KnownBug("faults-in-quick-succession")
+  void evenIfTheyLookLikeCopies() {
+    checkStalls(9_005_092, 9_007_269);
+  }
+
+  private static void checkStalls(long... seeds) {
+    for (long seed : seeds) {
+      assertThat(marks(seed, Replays.NONE_WHILE_WE_STALL))
           .as("seed %d", seed)
           .isEqualTo(marks(seed, Replays.NONE));
     }
@@ -127,12 +150,17 @@ class DeafnessTest {
     Trip trip = new Trip().strict();
     trip.edit(
         IntStream.range(0, Erratic.POSITIONS).mapToObj(DeafnessTest::zone).toArray(Zone[]::new));
+    int stallAt = replays == Replays.NONE_WHILE_WE_STALL ? random.nextInt(80) : -1;
     for (Sent each : tracker.sent) {
       if (replays == Replays.NONE_WHILE_WE_LAG) {
         long leadMillis = random.nextInt(3) == 0 ? random.nextInt(3_000) : 0;
         trip.delays = Map.of(Trip.OPERATOR, new Delay(0, leadMillis, leadMillis));
       }
-      trip.pass(Duration.ofMillis(each.arrivalMillis() - trip.wallMillis)).send(each.position());
+      trip.pass(Duration.ofMillis(Math.max(0, each.arrivalMillis() - trip.wallMillis)));
+      if (each.number() % 80 == stallAt) {
+        trip.pass(Duration.ofSeconds(5), Set.of(Trip.OPERATOR), Set.of());
+      }
+      trip.send(each.position());
       if (replays == Replays.ON_THE_WAY && random.nextInt(10) == 0) {
         int from = Math.max(0, each.number() - random.nextInt(random.nextBoolean() ? 3 : 12));
         trip.send(

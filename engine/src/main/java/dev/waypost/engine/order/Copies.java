@@ -84,7 +84,8 @@ final class Copies {
               && !run.byTime
               && !position.byTime
               && run.isTimed()
-              && run.tiesWith(position))) {
+              && run.tiesWith(position)
+              && !costs.rhythm().adjoins(ledger.judged.getLast(), position))) {
         run.toPlace = run.toPlace == Run.NOWHERE ? position.toPlace : run.toPlace;
         ledger.replayed = last || replayed == null ? null : position;
         return true;

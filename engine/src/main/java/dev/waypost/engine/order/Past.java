@@ -302,7 +302,7 @@ final class Past {
     boolean instead =
         front != null
             && world.hasTrueClock
-            && Pace.isLive(front.pace)
+            && (Pace.isLive(front.pace) || ledger.sticks)
             && run.isTimed()
             && run.size < Patience.RELAPSE_POSITIONS
             && run.firstTurn > front.lastTurn

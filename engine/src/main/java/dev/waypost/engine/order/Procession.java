@@ -42,11 +42,17 @@ final class Procession {
             front,
             (last.beatAfterMillis(front) + last.beatsMillis()) / turns,
             front.metersTo(last.toPlace) / turns);
+    boolean moves = gait.strideMeters * turns > Trail.NOISE_METERS;
+    if (moves
+        && line.stream().noneMatch(run -> run.seen || run.byTime)
+        && eachFollows(front, line, (before, run) -> isTimely(before, run, costs.rhythm()) && gait.stridesOn(before, run))) {
+      return line; // Their own clock shows the beat, so they may have come together.
+    }
     if (gait.beatMillis < Rhythm.BURST_MILLIS) {
       return null;
     }
     boolean follows =
-        (gait.strideMeters * turns > Trail.NOISE_METERS && eachFollows(front, line, gait::drivesOn))
+        (moves && eachFollows(front, line, gait::drivesOn))
             || (turns >= Limits.RESET_POSITIONS
                 && line.size() > 1
                 && !backlog
@@ -54,6 +60,11 @@ final class Procession {
                 && line.stream().anyMatch(run -> !run.seen)
                 && !maySwap(line, costs.rhythm()));
     return follows ? line : null;
+  }
+
+  private static boolean isTimely(Run before, Run run, Rhythm rhythm) {
+    long stepMillis = rhythm.link(before, run).stepMillis();
+    return stepMillis > 0 && rhythm.measured() && rhythm.missingIn(stepMillis) == 0;
   }
 
   private static boolean beginsHole(List<Run> judged, Run run, Rhythm rhythm) {
@@ -86,9 +97,12 @@ final class Procession {
   private record Gait(Run front, long beatMillis, double strideMeters) {
     /// Whether each came roughly at the beat, a like stride further from the front.
     boolean drivesOn(Run before, Run run) {
+      return isOnBeat(before, run, beatMillis * 3 / 4) && stridesOn(before, run);
+    }
+
+    boolean stridesOn(Run before, Run run) {
       double meters = front.metersTo(run);
-      return isOnBeat(before, run, beatMillis * 3 / 4)
-          && strides(run.firstTurn - before.lastTurn, meters - front.metersTo(before.toPlace))
+      return strides(run.firstTurn - before.lastTurn, meters - front.metersTo(before.toPlace))
           && strides(run.size - 1, front.metersTo(run.toPlace) - meters);
     }
 
@@ -134,7 +148,9 @@ final class Procession {
     long takenMillis = run.toMillis - run.fromMillis + rhythm.intervalMillis();
     return Math.abs(run.beatAfterMillis(front) + run.beatsMillis() - takenMillis)
             <= takenMillis / 10 + Pace.slackMillis(rhythm.intervalMillis())
-        && Costs.isStepFrom(front, run)
+        && (Run.isKnown(front.toPlace)
+            ? Costs.isStepFrom(front, run)
+            : run.metersTo(run) <= Trail.NOISE_METERS)
         && (!run.seen || (run.byTime && front.metersTo(run.toPlace) <= Trail.NOISE_METERS));
   }
 }

@@ -26,7 +26,7 @@ final class UselessCounter {
 
   /// Whether the counter breaks twice in a row among a few held positions. Once is enough just
   /// after another restart, unless that count goes on. Until they have `settled`, a part of a
-  /// shuffled backlog may look the same, so they must have one number.
+  /// shuffled backlog may look the same, so they must have one number or follow each other.
   ///
   /// @param due see [#due]
   static boolean isShown(Ledger ledger, List<Run> due, Rhythm rhythm, boolean settled) {
@@ -49,7 +49,7 @@ final class UselessCounter {
       breaks =
           few
                   && before != null
-                  && (settled || before.lastSeq == run.firstSeq)
+                  && (settled || before.lastSeq == run.firstSeq || cameNext(before, run, rhythm))
                   && breaks(before, run, rhythm)
               ? breaks + 1
               : 0;
@@ -76,6 +76,12 @@ final class UselessCounter {
                         && rhythm.isNext(lone, run));
   }
 
+  private static boolean cameNext(Run before, Run run, Rhythm rhythm) {
+    return run.firstTurn == before.lastTurn + 1
+        && rhythm.measured()
+        && rhythm.missingIn(run.fromMillis - before.toMillis) == 0;
+  }
+
   static boolean mayBeShown(Ledger ledger) {
     return ledger.held.count() > 1 && !ledger.ignoresCounter;
   }
@@ -84,17 +90,20 @@ final class UselessCounter {
   /// ours they might have been judged by now, so they count as judged.
   static List<Run> due(Device device, Ledger ledger, Costs costs) {
     Run latest = Collections.max(ledger.nearest(), Procession.BY_ARRIVAL);
-    return dueBefore(latest.firstDatedMillis, device, ledger, costs);
+    return dueBefore(latest.firstTurn, latest.firstDatedMillis, device, ledger, costs);
   }
 
-  private static List<Run> dueBefore(long wallMillis, Device device, Ledger ledger, Costs costs) {
+  private static List<Run> dueBefore(long turn, long wallMillis, Device device, Ledger ledger, Costs costs) {
     List<Run> runs = ledger.nearest();
+    // A stall of ours makes a batch of live positions, but keeps their order.
+    boolean inOrder = runs.equals(runs.stream().sorted(Procession.BY_ARRIVAL).toList());
     boolean allNew = Procession.of(ledger, runs, costs) != null;
     List<Run> line =
         runs.stream()
             .filter(run -> allNew || !run.seen)
             .filter(
-                run -> !run.isBlind() && wallMillis - run.firstDatedMillis >= Rhythm.BURST_MILLIS)
+                run -> !run.isBlind() && run.firstTurn < turn)
+.filter(run -> inOrder || wallMillis - run.firstDatedMillis >= Rhythm.BURST_MILLIS)
             .sorted(Procession.BY_ARRIVAL)
             .toList();
     Run before = ledger.front();
@@ -156,7 +165,7 @@ final class UselessCounter {
     if (!judged && (ledger.ignoredMillis == 0 || !wasIgnored(ledger.nearest(), fix))) {
       return false;
     }
-    List<Run> due = dueBefore(world.wallMillis, device, ledger, Costs.of(world, device, ledger));
+    List<Run> due = dueBefore(ledger.turns + 1, world.wallMillis, device, ledger, Costs.of(world, device, ledger));
     Run front = due.isEmpty() ? ledger.front() : due.getLast();
     return front != null
         && !front.byTime

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -83,7 +82,7 @@ public final class Comparison {
     List<Sighting> away = lookUp.held().stream().filter(this::isElsewhere).toList();
     boolean elsewhere = away.size() >= Limits.RESET_POSITIONS;
     Long lastCopy = copyTimes.lower(elsewhere ? away.getFirst().timeMillis() : Long.MAX_VALUE);
-    long lastCopyMillis = Objects.requireNonNullElse(lastCopy, Recall.NONE_OLD);
+    long lastCopyMillis = lastCopy == null || isLoneMatch() ? Recall.NONE_OLD : lastCopy;
     return new Recall(
         lookUp.operator(),
         lookUp.device(),
@@ -109,6 +108,12 @@ public final class Comparison {
 
   private static List<Sighting> nearest(Map<Long, List<Sighting>> side) {
     return side.values().stream().flatMap(List::stream).limit(NEIGHBOURS).toList();
+  }
+
+  /// A parked receiver's noise can bring one place again, where all others of those times differ.
+  private boolean isLoneMatch() {
+    return copyTimes.size() == 1
+        && held.keySet().stream().filter(former::containsKey).count() > Limits.RESET_POSITIONS;
   }
 
   private boolean isElsewhere(Sighting one) {
