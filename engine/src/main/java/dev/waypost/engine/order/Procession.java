@@ -32,39 +32,40 @@ final class Procession {
     if (line.size() == 1 && !backlog && fillsSilence(front, line.getFirst(), costs.rhythm())) {
       return line;
     }
-    Run last = line.getLast();
-    long turns = last.lastTurn - front.lastTurn;
-    if (turns < 2 || (line.size() == 1 && last.size == 1)) {
+    long positions = line.stream().mapToLong(run -> run.size).sum();
+    if (positions < 2) {
       return null;
     }
-    Gait gait =
-        new Gait(
-            front,
-            (last.beatAfterMillis(front) + last.beatsMillis()) / turns,
-            front.metersTo(last.toPlace) / turns);
-    boolean moves = gait.strideMeters * turns > Trail.NOISE_METERS;
-    if (moves
-        && line.stream().noneMatch(run -> run.seen || run.byTime)
-        && eachFollows(front, line, (before, run) -> isTimely(before, run, costs.rhythm()) && gait.stridesOn(before, run))) {
-      return line; // Their own clock shows the beat, so they may have come together.
+    // Where their own clock shows the beat, they may have come together.
+    Rhythm rhythm = costs.rhythm();
+    if (line.stream().noneMatch(run -> run.seen || run.byTime)
+        && eachFollows(front, line, (before, run) -> isTimely(before, run, rhythm))) {
+      return line;
     }
+    // The turns between them went to retries, or else to new positions that were let go of.
+    return keepsGait(Gait.of(front, line, positions, false), line, rhythm, backlog)
+            || keepsGait(Gait.of(front, line, line.getLast().lastTurn - front.lastTurn, true), line, rhythm, backlog)
+        ? line
+        : null;
+  }
+
+  private static boolean keepsGait(Gait gait, List<Run> line, Rhythm rhythm, boolean backlog) {
     if (gait.beatMillis < Rhythm.BURST_MILLIS) {
-      return null;
+      return false;
     }
-    boolean follows =
-        (moves && eachFollows(front, line, gait::drivesOn))
-            || (turns >= Limits.RESET_POSITIONS
-                && line.size() > 1
-                && !backlog
-                && eachFollows(front, line, gait::keepsBeat)
-                && line.stream().anyMatch(run -> !run.seen)
-                && !maySwap(line, costs.rhythm()));
-    return follows ? line : null;
+    return (gait.strideMeters * gait.beats > Trail.NOISE_METERS
+            && eachFollows(gait.front, line, gait::drivesOn))
+        || (gait.beats >= Limits.RESET_POSITIONS
+            && line.size() > 1
+            && !backlog
+            && eachFollows(gait.front, line, gait::keepsBeat)
+            && line.stream().anyMatch(run -> !run.seen)
+            && !maySwap(line, rhythm));
   }
 
   private static boolean isTimely(Run before, Run run, Rhythm rhythm) {
     long stepMillis = rhythm.link(before, run).stepMillis();
-    return stepMillis > 0 && rhythm.measured() && rhythm.missingIn(stepMillis) == 0;
+    return stepMillis > 0 && rhythm.measured() && rhythm.missingIn(stepMillis) == 0 && Trail.isInReach(before, run, stepMillis);
   }
 
   private static boolean beginsHole(List<Run> judged, Run run, Rhythm rhythm) {
@@ -80,10 +81,7 @@ final class Procession {
   private static boolean eachFollows(Run front, List<Run> line, BiPredicate<Run, Run> test) {
     Run before = front;
     for (Run run : line) {
-      long steps = run.firstTurn - before.lastTurn;
-      if (steps < 1
-          || steps > Patience.RELAPSE_POSITIONS
-          || run.lastTurn - run.firstTurn != run.size - 1
+      if (run.firstTurn <= before.lastTurn
           || before.metersTo(run) < 0
           || !test.test(before, run)) {
         return false;
@@ -94,7 +92,18 @@ final class Procession {
   }
 
   /// The mean time and the mean progress of each position since the front.
-  private record Gait(Run front, long beatMillis, double strideMeters) {
+  private record Gait(Run front, long beats, boolean byTurns, long beatMillis, double strideMeters) {
+    static Gait of(Run front, List<Run> line, long beats, boolean byTurns) {
+      Run last = line.getLast();
+      long millis = last.beatAfterMillis(front) + last.beatsMillis();
+      long parts = Math.max(1, beats);
+      return new Gait(front, beats, byTurns, millis / parts, front.metersTo(last.toPlace) / parts);
+    }
+
+    private long steps(Run before, Run run) {
+      return byTurns ? Math.min(run.firstTurn - before.lastTurn, Patience.RELAPSE_POSITIONS) : 1;
+    }
+
     /// Whether each came roughly at the beat, a like stride further from the front.
     boolean drivesOn(Run before, Run run) {
       return isOnBeat(before, run, beatMillis * 3 / 4) && stridesOn(before, run);
@@ -102,7 +111,7 @@ final class Procession {
 
     boolean stridesOn(Run before, Run run) {
       double meters = front.metersTo(run);
-      return strides(run.firstTurn - before.lastTurn, meters - front.metersTo(before.toPlace))
+      return strides(steps(before, run), meters - front.metersTo(before.toPlace))
           && strides(run.size - 1, front.metersTo(run.toPlace) - meters);
     }
 
@@ -117,7 +126,7 @@ final class Procession {
     }
 
     private boolean isOnBeat(Run before, Run run, long slackMillis) {
-      long steps = run.firstTurn - before.lastTurn;
+      long steps = steps(before, run);
       return Math.abs(run.beatAfterMillis(before) - steps * beatMillis) <= slackMillis
           && Math.abs(run.beatsMillis() - (run.size - 1) * beatMillis) <= slackMillis;
     }
