@@ -6,6 +6,19 @@ Four faults were left after [deciding at a batch's end](deciding-at-a-batchs-end
 A parked tracker with no `seq` went unheard if it sent batches and its clock was set back. And reading suggested that a clock that is set back could raise a false `silent`.
 `SetBackTest` showed the last two to be common: of 200 trackers, 63 went unheard, 193 were called silent, and all 200 were if a gap was awaited.
 
+## The result
+
+Nothing was mended by these seeds. They were run before positions that fit a judged run came to be looked up.
+
+| Trackers | Seeds | Wrong |
+|---|---|---|
+| With no retries | 10,000 from 12,000,000 | 0 |
+| With retries | 10,000 from 12,100,000 | 0 |
+| Marks that differ when our waits lag | 5,000 from 12,200,000 | 0 |
+| When we stall | 5,000 from 12,300,000 | 0 |
+
+The 20,000 fresh seeds before those had 2 failures, which we then mended. So a longer run would likely show more.
+
 ## Order
 
 In nearly every failure the positions had come one by one and in the right order. The costs then moved them, since two faults in a row are dearer than one wild position.

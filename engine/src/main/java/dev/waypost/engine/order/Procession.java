@@ -44,7 +44,11 @@ final class Procession {
     }
     // The turns between them went to retries, or else to new positions that were let go of.
     return keepsGait(Gait.of(front, line, positions, false), line, rhythm, backlog)
-            || keepsGait(Gait.of(front, line, line.getLast().lastTurn - front.lastTurn, true), line, rhythm, backlog)
+            || keepsGait(
+                Gait.of(front, line, line.getLast().lastTurn - front.lastTurn, true),
+                line,
+                rhythm,
+                backlog)
         ? line
         : null;
   }
@@ -65,7 +69,10 @@ final class Procession {
 
   private static boolean isTimely(Run before, Run run, Rhythm rhythm) {
     long stepMillis = rhythm.link(before, run).stepMillis();
-    return stepMillis > 0 && rhythm.measured() && rhythm.missingIn(stepMillis) == 0 && Trail.isInReach(before, run, stepMillis);
+    return stepMillis > 0
+        && rhythm.measured()
+        && rhythm.missingIn(stepMillis) == 0
+        && Trail.isInReach(before, run, stepMillis);
   }
 
   private static boolean beginsHole(List<Run> judged, Run run, Rhythm rhythm) {
@@ -81,9 +88,7 @@ final class Procession {
   private static boolean eachFollows(Run front, List<Run> line, BiPredicate<Run, Run> test) {
     Run before = front;
     for (Run run : line) {
-      if (run.firstTurn <= before.lastTurn
-          || before.metersTo(run) < 0
-          || !test.test(before, run)) {
+      if (run.firstTurn <= before.lastTurn || before.metersTo(run) < 0 || !test.test(before, run)) {
         return false;
       }
       before = run;
@@ -92,7 +97,8 @@ final class Procession {
   }
 
   /// The mean time and the mean progress of each position since the front.
-  private record Gait(Run front, long beats, boolean byTurns, long beatMillis, double strideMeters) {
+  private record Gait(
+      Run front, long beats, boolean byTurns, long beatMillis, double strideMeters) {
     static Gait of(Run front, List<Run> line, long beats, boolean byTurns) {
       Run last = line.getLast();
       long millis = last.beatAfterMillis(front) + last.beatsMillis();

@@ -93,7 +93,8 @@ final class UselessCounter {
     return dueBefore(latest.firstTurn, latest.firstDatedMillis, device, ledger, costs);
   }
 
-  private static List<Run> dueBefore(long turn, long wallMillis, Device device, Ledger ledger, Costs costs) {
+  private static List<Run> dueBefore(
+      long turn, long wallMillis, Device device, Ledger ledger, Costs costs) {
     List<Run> runs = ledger.nearest();
     // A stall of ours makes a batch of live positions, but keeps their order.
     boolean inOrder = runs.equals(runs.stream().sorted(Procession.BY_ARRIVAL).toList());
@@ -101,9 +102,8 @@ final class UselessCounter {
     List<Run> line =
         runs.stream()
             .filter(run -> allNew || !run.seen)
-            .filter(
-                run -> !run.isBlind() && run.firstTurn < turn)
-.filter(run -> inOrder || wallMillis - run.firstDatedMillis >= Rhythm.BURST_MILLIS)
+            .filter(run -> !run.isBlind() && run.firstTurn < turn)
+            .filter(run -> inOrder || wallMillis - run.firstDatedMillis >= Rhythm.BURST_MILLIS)
             .sorted(Procession.BY_ARRIVAL)
             .toList();
     Run before = ledger.front();
@@ -165,7 +165,9 @@ final class UselessCounter {
     if (!judged && (ledger.ignoredMillis == 0 || !wasIgnored(ledger.nearest(), fix))) {
       return false;
     }
-    List<Run> due = dueBefore(ledger.turns + 1, world.wallMillis, device, ledger, Costs.of(world, device, ledger));
+    List<Run> due =
+        dueBefore(
+            ledger.turns + 1, world.wallMillis, device, ledger, Costs.of(world, device, ledger));
     Run front = due.isEmpty() ? ledger.front() : due.getLast();
     return front != null
         && !front.byTime

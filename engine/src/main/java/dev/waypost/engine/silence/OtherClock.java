@@ -1,5 +1,6 @@
 package dev.waypost.engine.silence;
 
+import dev.waypost.engine.sequence.Doubted;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Pace;
@@ -21,6 +22,11 @@ final class OtherClock {
   static @Nullable Run heldRunOf(Device device, Fix fix) {
     if (device.has(Device.BUSY)) {
       Run position = Run.of(fix, true);
+      Doubted aside = device.ledger().doubted;
+      if (aside != null && aside.entries.getLast().fix().timeMillis == fix.timeMillis) {
+        position.seen = true; // It is being looked up.
+        return position;
+      }
       for (Run run : device.ledger().held.near(position)) {
         if (run.endsWith(position) && run.arrivedAt >= fix.arrivedAt) {
           return run;
@@ -46,7 +52,8 @@ final class OtherClock {
     long slowerMillis = fix.arrivedAt - pulse.unsureAt - stepMillis;
     boolean follows = pulse.unsureAt > pulse.aliveAt && stepMillis > 0;
     if (follows && stepMillis > 2 * slackMillis && Math.abs(slowerMillis) <= slackMillis) {
-      return pulse.doubted && (run == null || !run.seen) ? Sign.LIFE : Sign.DOUBT;
+      boolean isNew = run == null || !run.seen || device.heardAt() >= pulse.unsureAt;
+      return pulse.doubted && isNew ? Sign.LIFE : Sign.DOUBT;
     }
     if (follows && slowerMillis > 0) {
       return Sign.NONE; // Only the last of a batch shows the clock.

@@ -43,7 +43,7 @@ enum Sign {
       return LIFE;
     }
     Run run = usable ? OtherClock.heldRunOf(device, fix) : null;
-    if (run != null && !run.seen && isLive(world, device, pulse, fix, false)) {
+    if (run != null && isLive(world, device, pulse, fix, false)) {
       return LIFE;
     }
     if (run != null || (usable && (heard || held))) {
