@@ -14,3 +14,6 @@ The trials' trips were shorter than a review's window, so none had tested that s
 
 One more long trip, 424, had a visit that began four hours early. Its truck reported every 30 s and stood 11 m outside the depot. Four hours held under 512 positions, and the cold run let it in.
 A review that would move a visit now goes back until it is warm.
+
+Of 300 new long trips, number 1275 was then wrong. It has no `seq`, and two long steps had taught the engine that the third was no gap. So that part of its backlog was dropped as copies, with no review.
+A seeming copy with no `seq` is now reported wherever it lies in its run, unless its hash is known.

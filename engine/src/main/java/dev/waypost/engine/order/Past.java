@@ -520,7 +520,7 @@ final class Past {
   }
 
   /// Takes a copy. One that is known only by the run that it lies in came late instead, if that run
-  /// had a small gap there.
+  /// had a small gap there. With no `seq`, any run may have had one.
   void dropCopy(Device device, Ledger ledger, Fix fix, @Nullable Run source) {
     boolean recent =
         source != null && source == ledger.front() && Missed.remembers(device, fix.seq);
@@ -530,7 +530,7 @@ final class Past {
       return;
     }
     world.count(Counter.DUPLICATES);
-    if (source != null && source.loose && !recent) {
+    if (source != null && (source.loose || source.byTime) && !recent) {
       world.late.add(device, fix);
     }
   }
