@@ -59,8 +59,13 @@ class CompactionIT {
 
       var dispatcher = new FutureTask<>(this::dispatch);
       Thread.startVirtualThread(dispatcher);
-      for (int round = 0; round < ROUNDS && !dispatcher.isDone(); round++) {
-        killAmidACompaction(cluster, round % 3, (round + 1) % 3);
+      int tooLate = 0;
+      for (int round = 0; round < ROUNDS && !dispatcher.isDone(); ) {
+        if (killAmidACompaction(cluster, round % 3, (round + 1) % 3)) {
+          round++;
+        } else {
+          assertThat(++tooLate).as("kills after the compaction had ended").isLessThan(4);
+        }
       }
       dispatching = false;
       assertThat(dispatcher.get()).isGreaterThan(5);
@@ -162,8 +167,9 @@ class CompactionIT {
     assertThat(newAlerts()).singleElement().asString().contains("\"exit\"", stay, "\"Depot\"");
   }
 
-  /// One node dies as it copies ahead, and another once a shard has moved there.
-  private static void killAmidACompaction(LocalCluster cluster, int first, int second)
+  /// One node dies as it copies ahead, and another once a shard has moved there. Returns whether
+  /// that one still had both stores, since on a busy machine the kill can come too late.
+  private static boolean killAmidACompaction(LocalCluster cluster, int first, int second)
       throws Exception {
     LocalNode copier = cluster.node(first);
     LocalNode mover = cluster.node(second);
@@ -173,12 +179,14 @@ class CompactionIT {
     cluster.start(first);
     await().until(() -> moves(mover) > moves);
     mover.kill();
-    assertThat(stores(mover)).hasSize(2);
+    int storesAtDeath = stores(mover).size();
+    assertThat(storesAtDeath).isBetween(1, 2);
     cluster.start(second).awaitHealthy();
     for (LocalNode node : cluster.nodes()) {
       await().until(() -> stores(node).size() == 1);
       assertThat(node.logFile()).content().doesNotContain("aside", "failed to judge");
     }
+    return storesAtDeath == 2;
   }
 
   private static List<String> stores(LocalNode node) throws IOException {
