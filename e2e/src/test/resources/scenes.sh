@@ -42,9 +42,16 @@ play() {
   eval "$(scene)"
 }
 
+# A node that has stopped leaves its file, and its id may be another process's by now.
+running_nodes() {
+  find "$(pwd -P)" -name 'node-*.pid' | while read -r file; do
+    if grep -qsaF -- "${file%.pid}" "/proc/$(<"$file")/cmdline"; then cat "$file"; fi
+  done
+}
+
 clean_up() {
   # shellcheck disable=SC2046 # One word for each process.
-  kill $(jobs -p) $(find . -name 'node-*.pid' -exec awk '{print $1}' {} +) 2>/dev/null || true
+  kill $(jobs -p) $(running_nodes) 2>/dev/null || true
   wait
 }
 
