@@ -39,6 +39,8 @@
     <ratis.version>3.3.0</ratis.version>
     <kafka.version>4.4.0</kafka.version>
     <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</argLine>
+    <!-- Tests that only compute run one class at a time for every four cores. -->
+    <computing.forks>0.25C</computing.forks>
   </properties>
 
   <dependencyManagement>
@@ -314,7 +316,7 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
-              <jqwik.database>target/jqwik-database</jqwik.database>
+              <jqwik.database>target/jqwik-database-${surefire.forkNumber}</jqwik.database>
             </systemPropertyVariables>
           </configuration>
         </plugin>

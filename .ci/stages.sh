@@ -3,8 +3,8 @@
 
 PARALLEL=junit.jupiter.execution.parallel
 
-# How many modules or test classes, and how many of the manual's examples, run at once. A lane sees only some of the machine's cores.
-if (($(nproc) >= 32)); then FORKS=2 EXAMPLES=3; else FORKS=1 EXAMPLES=1; fi
+# How many modules or long tests, and how many short tests or examples with a cluster, run at once. A lane sees only some of the machine's cores.
+if (($(nproc) >= 32)); then FORKS=2 CLUSTERS=3; else FORKS=1 CLUSTERS=1; fi
 
 # The one build, which every stage but `verify` uses.
 build() { mvn -B -q -T1C -Dquick -Parchive -DskipTests -DskipITs package; }
@@ -26,7 +26,7 @@ stage_lint() {
 # The README's command, from nothing, so that the formatter, Error Prone and NullAway see every file.
 stage_verify() {
   rm -rf -- */target
-  mvn -B verify -T$FORKS -Dit.forks=$FORKS
+  mvn -B verify -T$FORKS -Dit.forks=$CLUSTERS
 }
 
 stage_schedules() { built -pl cluster -am test -Dtest=FaultSchedulesTest -Dwaypost.long; }
@@ -51,9 +51,9 @@ stage_long() {
   long_tests -Dit.test="${tests//.java/}" -Dit.forks=$FORKS
 }
 
-stage_manual() { long_tests -Dit.test='ManualIT#eachCommandRuns' -Dwaypost.abreast=$EXAMPLES; }
+stage_manual() { long_tests -Dit.test='ManualIT#eachCommandRuns' -Dwaypost.abreast=$CLUSTERS; }
 
-stage_builds() { long_tests -Dit.test='ManualIT#eachBuildRuns' -Dwaypost.abreast=$EXAMPLES; }
+stage_builds() { long_tests -Dit.test='ManualIT#eachBuildRuns' -Dwaypost.abreast=$CLUSTERS; }
 
 stage_nodes() { long_tests -Dit.test=ManyNodesIT; }
 

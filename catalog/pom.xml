@@ -9,6 +9,10 @@
   <artifactId>waypost-catalog</artifactId>
   <description>Every revision of every zone, on disk</description>
 
+  <properties>
+    <forkCount>${computing.forks}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.waypost</groupId>

@@ -9,6 +9,10 @@
   <artifactId>waypost-cli</artifactId>
   <description>The commands, packed as one jar</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.waypost</groupId>

@@ -9,6 +9,10 @@
   <artifactId>waypost-engine-legacy</artifactId>
   <description>The engine of release 0.3.0, which finishes the logs of earlier releases</description>
 
+  <properties>
+    <forkCount>${computing.forks}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.waypost</groupId>

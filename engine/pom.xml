@@ -9,6 +9,10 @@
   <artifactId>waypost-engine</artifactId>
   <description>Ordering, the track filter and episodes</description>
 
+  <properties>
+    <forkCount>${computing.forks}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.waypost</groupId>

@@ -9,6 +9,10 @@
   <artifactId>waypost-geo</artifactId>
   <description>Shapes, predicates and the cell index</description>
 
+  <properties>
+    <forkCount>${computing.forks}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.waypost</groupId>

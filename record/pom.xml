@@ -9,6 +9,10 @@
   <artifactId>waypost-record</artifactId>
   <description>Corrects visits by judging saved tracks again</description>
 
+  <properties>
+    <forkCount>${computing.forks}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.waypost</groupId>
