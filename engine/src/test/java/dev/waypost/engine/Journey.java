@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 /// wrong in or near that outage, and its backlog comes in some order, early or late, once or twice.
 final class Journey {
   static final int MOST_POSITIONS = 130;
+  static final double METERS_PER_DEGREE = 111_200;
 
   enum Count {
     SOUND,
@@ -64,6 +65,7 @@ final class Journey {
   /// Its `number`th position, and when it came.
   record Sent(int number, Position position, long arrivalMillis) {}
 
+  final Route route;
   final Count count;
   final Clock clock;
   final Arrives arrives;
@@ -90,6 +92,7 @@ final class Journey {
   private final Random random;
 
   Journey(long seed, Route route) {
+    this.route = route;
     places =
         route == Route.STRAIGHT
             ? IntStream.range(0, MOST_POSITIONS).mapToObj(Erratic::place).toList()
@@ -131,21 +134,13 @@ final class Journey {
   }
 
   private void layStreets(Random town) {
-    double east = 0;
-    double north = 0;
-    double heading = 0;
-    double mps = 12;
+    Car car = new Car(0, 0, 0, 12);
     while (places.size() < MOST_POSITIONS) {
-      for (long second = 0; second < intervalMillis / Limits.SECOND; second++) {
-        mps = Math.clamp(mps + town.nextGaussian(), 2, 25);
-        heading += town.nextInt(40) == 0 ? Math.PI * (town.nextInt(2) - 0.5) : 0;
-        east += mps * Math.cos(heading);
-        north += mps * Math.sin(heading);
-      }
+      car = car.after(intervalMillis / Limits.SECOND, town);
       Trip.Place place =
           new Trip.Place(
-              Trip.IN.east(east + town.nextGaussian(0, 3)).lon(),
-              Trip.IN.lat() + (north + town.nextGaussian(0, 3)) / 111_200);
+              Trip.IN.east(car.east() + town.nextGaussian(0, 3)).lon(),
+              Trip.IN.lat() + (car.north() + town.nextGaussian(0, 3)) / METERS_PER_DEGREE);
       if (places.stream()
           .allMatch(
               at ->

@@ -29,7 +29,7 @@ class JourneyTest {
   private static final int MOST_WRONG_PERCENT = 3;
 
   /// One of each kind.
-  private static final long[] STILL_WRONG = {1_008_879, 7_011_478, 7_017_731};
+  private static final long[] STILL_WRONG = {13_001_762, 13_001_360, 13_008_080, 13_004_850};
 
   /// From best to worst.
   enum Outcome {
@@ -108,9 +108,39 @@ class JourneyTest {
     "1010068, a look-up that finds nothing where a count lost none",
     "11018853, a look-up within a count whose first time is wild",
     "1012868, the arrival of a retry of a batch that raised a question",
+    "13019293, the hole that one wild time lies in",
+    "13011165, the held run that one wild time was found to follow",
+    "7005908, the likeliest way through two counts",
+    "7004808, the likeliest way through a late backlog",
+    "1008879, our clock against a restart and a step that hide an outage",
+    "7011478, the rest of a batch that has a new epoch",
+    "1016245, the beat against a live position that has the next number of a backlog",
+    "11013589, the distance against a late backlog that seems whole",
+    "11015280, the hole that a position lies beside",
   })
   void twoFaultsAreToldApartBy(long seed, String evidence) {
     assertThat(wrong(Variant.STRAIGHT, seed)).as(evidence).isEmpty();
+  }
+
+  /// With no `seq`, a clock is set back by four intervals within a shuffled backlog. The vehicle
+  /// drove through place 53 and later 57, or the other way round, and would send the same either
+  /// way.
+  @Test
+  void twoWaysRoundABlockCanGiveTheVerySamePositions() {
+    assertThat(againstTruthIfSwapped(11_018_770, 53, 57)).isNotNegative();
+    assertThat(againstTruthIfSwapped(11_013_306, 46, 50)).isFinite().isLessThan(-10);
+  }
+
+  private static double againstTruthIfSwapped(long seed, int one, int other) {
+    Journey journey = new Journey(seed, Journey.Route.STREETS);
+    return new Likelihood(journey)
+        .againstTruth(
+            journey.sent.stream()
+                .map(Sent::number)
+                .distinct()
+                .sorted()
+                .map(number -> number == one ? other : number == other ? one : number.intValue())
+                .toList());
   }
 
   @Test
@@ -129,12 +159,18 @@ class JourneyTest {
     List<String> lines = new ArrayList<>();
     for (long seed : seeds) {
       Journey journey = new Journey(seed, variant.route);
-      Outcome outcome = outcome(journey, play(journey, variant, new Random(seed)));
-      if (outcome != Outcome.RIGHT) {
+      List<Alert> enters = play(journey, variant, new Random(seed));
+      Outcome outcome = outcome(journey, enters);
+      if (outcome != Outcome.RIGHT && !isAsLikelyAsTheTruth(journey, enters)) {
         lines.add("%n-Dseed=%d -Dseeds=1: %s: %s".formatted(seed, outcome, journey));
       }
     }
     return lines;
+  }
+
+  private static boolean isAsLikelyAsTheTruth(Journey journey, List<Alert> enters) {
+    List<Integer> order = enters.stream().map(enter -> Integer.valueOf(enter.zone())).toList();
+    return new Likelihood(journey).againstTruth(order) >= 0;
   }
 
   private static List<Alert> play(Journey journey, Variant variant, Random random) {

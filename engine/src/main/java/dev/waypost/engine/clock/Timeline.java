@@ -61,6 +61,15 @@ public final class Timeline {
     return plain;
   }
 
+  /// A step or, if our clock saw far more time pass, that time.
+  private static long longerIfUnheard(Device device, Fix fix, long step) {
+    long unheard = fix.arrivedAt - device.heardAt();
+    return unheard - step > Limits.SMALL_GAP_SPAN_MILLIS
+            && step > 3 * device.usualIntervalMillis() / 2
+        ? unheard
+        : step;
+  }
+
   /// Does what [#passIfPlain] does before it calls the tracker, if the position's time is plain.
   /// Otherwise it changes nothing, and returns false.
   public static boolean takeNext(Device device, Fix fix) {
@@ -78,7 +87,7 @@ public final class Timeline {
     }
     if ((step >= Limits.SMALL_GAP_SPAN_MILLIS || fix.seq < YOUNG_SEQ)
         && !fix.byTime
-        && Habits.rhythm(device).hasTimeToCountTo(fix.seq, step)) {
+        && Habits.rhythm(device).hasTimeToCountTo(fix.seq, longerIfUnheard(device, fix, step))) {
       return false;
     }
     fix.epoch = device.epoch();

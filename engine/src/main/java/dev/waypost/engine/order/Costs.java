@@ -64,7 +64,7 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
   private static final long TIME_ZONE_MILLIS = 25 * Limits.MINUTE;
 
   private static final double GLITCH_METERS = 500;
-  private static final double TOWN_MPS = 15;
+  static final double TOWN_MPS = 15;
   private static final double IMPOSSIBLE_MPS = 100;
 
   static Costs of(World world, Device device, Ledger ledger) {
@@ -73,6 +73,9 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
   }
 
   int between(Run before, Run after) {
+    if (after.isFoundAfter(before)) {
+      return 0;
+    }
     Link link = rhythm.link(before, after);
     boolean counted = !before.byTime && !after.byTime;
     int cost =

@@ -166,9 +166,7 @@ final class Intake {
     if (last != null
         && rhythm.adjoins(last, position)
         && !(unmeasured && isHeldBetween(ledger, last, position))
-        && !(position.byTime
-            && Trail.isInDoubt(ledger, position, rhythm)
-            && !Copies.isDue(ledger, position, costs))
+        && !Doubts.holdsBack(ledger, position, costs)
         && prefersFront(ledger, position, near, costs)) {
       return judge(device, ledger, fix, position, position.firstSeq == last.lastSeq);
     }
@@ -259,7 +257,9 @@ final class Intake {
         && Pace.arrivals(last.pace) > 1) {
       return false;
     }
-    if (rival != null && position.byTime && Trail.isNearer(position, rival, last)) {
+    if (rival != null
+        && position.byTime
+        && (rival.isFoundAfter(last) || Trail.isNearer(position, rival, last))) {
       return false;
     }
     boolean inBurst =

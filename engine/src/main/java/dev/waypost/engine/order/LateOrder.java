@@ -58,12 +58,22 @@ final class LateOrder {
     Link link = rhythm.link(before, after);
     long ownMillis = (after.rows == null ? before : after).intervalMillis();
     boolean estimated = after.byTime || rhythm.skips();
-    return link.isClosed() && (!estimated || 2 * link.stepMillis() <= 3 * ownMillis);
+    boolean inStep =
+        after.isFoundAfter(before)
+            || before.metersTo(after) <= Trail.NOISE_METERS
+            || (link.stepMillis() >= 0
+                && rhythm.missingIn(link.stepMillis()) == 0
+                && !Trail.breaks(before, after));
+    return link.isClosed() && inStep && (!estimated || 2 * link.stepMillis() <= 3 * ownMillis);
   }
 
-  /// Whether what seems an outage between two positions is only a step of the clock. A counter's
-  /// stride shows that, or else our own clock, which saw the whole outage last so much less.
+  /// Whether what seems an outage between two positions is only a step of the clock. The places or
+  /// a counter's stride show that, or else our own clock, which saw the whole outage last so much
+  /// less.
   static boolean isClockStep(Outage outage, Run before, Run after, Rhythm rhythm) {
+    if (after.isFoundAfter(before)) {
+      return true;
+    }
     Link link = rhythm.link(before, after);
     if (!after.byTime && rhythm.stride() > 0) {
       return link.missing() <= Limits.SMALL_GAP_POSITIONS;

@@ -246,6 +246,7 @@ public final class LateVisits implements Timeline.OutageListener {
     for (Outage outage : List.copyOf(outages.active)) {
       outage.waitAgainFrom(device.operator().backlogRefusedAt);
       if (outage.hasUnread() && outage.deadline() <= now) {
+        Tangle.undo(world, device, outage);
         outage.reading = LateOrder.begin(outage, Habits.rhythm(device), world.version, world.spill);
         outage.deferred = null;
         if (!read(device, outage, now)) {
@@ -381,6 +382,7 @@ public final class LateVisits implements Timeline.OutageListener {
   private void take(Device device, Outage outage, Reading reading, Run run, Fix fix) {
     Run position = runOf(fix);
     boolean within = requireNonNull(run.rows).size() + 1 < run.size;
+    position.follows = within ? Run.NOWHERE : run.follows;
     if (!within || fix.seq != requireNonNull(reading.last).lastSeq) {
       Mark mark = LateOrder.place(outage, reading.lastMark, run.judgedEpoch, fix);
       Fix placed = fix.copy();

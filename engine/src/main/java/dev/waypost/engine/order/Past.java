@@ -61,8 +61,7 @@ final class Past {
       ledger.mayBeLate = false;
       List<Run> runs = ledger.nearest();
       Costs costs = costs(device, ledger);
-      Alibis.clear(device, ledger, runs, costs.rhythm());
-      boolean doubted = !runs.isEmpty() && isDoubted(ledger, runs.getFirst(), costs);
+      boolean doubted = Doubts.areInDoubt(ledger, runs, costs.rhythm());
       if (!doubted && arePlain(ledger.front(), runs, costs)) {
         return runs;
       }
@@ -86,8 +85,9 @@ final class Past {
               .toList();
         }
         Placement early = place(device, ledger, runs, ahead);
-        // With no `seq`, the rest of a short batch may show that it has two clocks.
-        boolean tangles = arriving.byTime && ledger.held.positions() < Recent.MOST;
+        // The rest of a short batch may show that it has two counts or clocks.
+        boolean tangles =
+            (arriving.byTime || runs.size() >= DISORDER) && ledger.held.positions() < Recent.MOST;
         if (tangles || !takeIfPlainlyLate(device, ledger, early)) {
           return ahead.runs;
         }
@@ -99,7 +99,7 @@ final class Past {
       }
       if (!combed) {
         combed = true;
-        Tangle.undo(world, device, ledger, costs.rhythm());
+        Tangle.undo(world, device, ledger);
         runs = ledger.nearest();
         Alibis.clear(device, ledger, runs, costs.rhythm());
       }
@@ -107,7 +107,9 @@ final class Past {
           runs.stream()
               .filter(
                   run ->
-                      isPassed(ledger.front(), run, costs) && !Inquiries.isUnexamined(ledger, run))
+                      isPassed(ledger.front(), run, costs)
+                          && !followsOneAhead(ledger, run, costs)
+                          && !Inquiries.isUnexamined(ledger, run))
               .toList();
       if (!passed.isEmpty()) {
         letGo(device, ledger, place(device, ledger, passed, null), Sequencer.END_OF_TIME);
@@ -117,11 +119,9 @@ final class Past {
     }
   }
 
-  private static boolean isDoubted(Ledger ledger, Run run, Costs costs) {
-    Run front = ledger.front();
-    return front != null
-        && costs.rhythm().link(front, run).missing() == 0
-        && Trail.isInDoubt(ledger, run, costs.rhythm());
+  private static boolean followsOneAhead(Ledger ledger, Run run, Costs costs) {
+    return ledger.nearest().stream()
+        .anyMatch(other -> run.isFoundAfter(other) && !isPassed(ledger.front(), other, costs));
   }
 
   /// Whether the rest of a batch may yet change what the held runs seem to be. A live position
@@ -162,10 +162,11 @@ final class Past {
         || (costs.goesOn(hole.before, after) && hole.before.epoch == after.epoch);
   }
 
-  private static boolean arePlain(@Nullable Run front, List<Run> runs, Costs costs) {
+  static boolean arePlain(@Nullable Run front, List<Run> runs, Costs costs) {
     Run before = front;
     for (Run run : runs) {
-      if (run.seen || (before != null && !costs.goesOn(before, run))) {
+      if (run.seen
+          || (before != null && (!costs.goesOn(before, run) || before.isFoundAfter(run)))) {
         return false;
       }
       // A run with no fix has no time to sort it by, so only its numbers put it here.
@@ -188,7 +189,7 @@ final class Past {
   /// Whether the front has gone on since a run came, so that the run cannot be ahead of it. A live
   /// front has, once it has taken a position. That of a recording must have passed the run's times.
   static boolean isPassed(@Nullable Run front, Run run, Costs costs) {
-    if (front == null || run.lastTurn > front.lastTurn) {
+    if (front == null || run.lastTurn > front.lastTurn || run.isFoundAfter(front)) {
       return false;
     }
     Rhythm rhythm = costs.rhythm();
@@ -307,7 +308,7 @@ final class Past {
             && run.size < Patience.RELAPSE_POSITIONS
             && run.firstTurn > front.lastTurn
             && run.beatAfterMillis(front) > beatMillis / 2
-            && run.beatAfterMillis(front) < 5 * beatMillis / 2
+            && (run.beatAfterMillis(front) < 5 * beatMillis / 2 || !run.seen)
             && Pace.arrivals(run.pace) >= Math.min(run.size, 2);
     return instead ? run.arrivedAt + Limits.HOUR : Limits.LONG_AGO;
   }
@@ -327,6 +328,9 @@ final class Past {
     Costs costs = costs(device, device.ledger());
     if (run.isBlind() && hole.before != null) {
       return costs.liesBetween(hole.before, run, requireNonNull(hole.after));
+    }
+    if (hole.isFoundUpToEnd(run)) {
+      return true;
     }
     Run next = requireNonNull(hole.after(run));
     if (hole.before != null
@@ -419,6 +423,9 @@ final class Past {
 
   private void takeLate(Device device, Ledger ledger, Run run, Slot hole) {
     ledger.unheard.endAt(run);
+    if (run.follows != Run.NOWHERE && !isPlain(hole, costs(device, ledger))) {
+      ledger.wary = Recent.MOST; // Only their hashes would show copies of these.
+    }
     withdraw(device, ledger, run);
     countLate(device, run);
     if (!lateVisits.collect(device, run, hole.before, requireNonNull(hole.after))) {

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /// moves for as long as that lowers the sum.
 final class Placement {
   private static final int PASSES = 2;
+
+  /// More runs than this are garbled, and their distances take long and say little.
+  private static final int MOST_WITH_DETOURS = 8;
+
   private static final byte UNKNOWN = Byte.MIN_VALUE;
 
   /// Room between two judged runs, before the first or after the last.
@@ -33,6 +37,17 @@ final class Placement {
 
     @Nullable Run after(Run run) {
       return at(runs.indexOf(run) + 1);
+    }
+
+    /// Whether a run was found to lead, by way of those after it, up to the end of a hole.
+    boolean isFoundUpToEnd(Run run) {
+      for (int i = runs.indexOf(run); i < runs.size(); i++) {
+        Run next = at(i + 1);
+        if (before == null || next == null || !next.isFoundAfter(runs.get(i))) {
+          return false;
+        }
+      }
+      return true;
     }
 
     private @Nullable Run at(int index) {
@@ -91,7 +106,8 @@ final class Placement {
   }
 
   private void arrange(List<Run> runs) {
-    List<List<Run>> strands = strandsOf(runs);
+    List<List<Run>> found = foundAmong(runs);
+    List<List<Run>> strands = strandsOf(found);
     strands.sort(Comparator.comparingLong(strand -> -positions(strand)));
     strands.forEach(this::insert);
     boolean moved = runs.size() > 1;
@@ -102,7 +118,7 @@ final class Placement {
           move(strand);
         }
       }
-      runs.forEach(run -> move(List.of(run)));
+      found.forEach(this::move);
       moved = !arrangement().equals(before);
     }
     if (!forced) {
@@ -126,9 +142,26 @@ final class Placement {
     return slots.stream().map(slot -> List.copyOf(slot.runs)).toList();
   }
 
-  private List<List<Run>> strandsOf(List<Run> runs) {
+  /// Groups the runs that were found to follow each other. They stay together.
+  private static List<List<Run>> foundAmong(List<Run> runs) {
+    List<List<Run>> groups = new ArrayList<>();
+    runs.forEach(run -> groups.add(new ArrayList<>(List.of(run))));
+    for (int i = groups.size() - 1; i >= 0; i--) {
+      for (int k = 0; k < groups.size(); k++) {
+        if (k != i && groups.get(i).getFirst().isFoundAfter(groups.get(k).getLast())) {
+          groups.get(k).addAll(groups.get(i));
+          groups.remove(i);
+          break;
+        }
+      }
+    }
+    return groups;
+  }
+
+  private List<List<Run>> strandsOf(List<List<Run>> groups) {
     List<List<Run>> strands = new ArrayList<>();
-    for (Run run : runs) {
+    for (List<Run> group : groups) {
+      Run run = group.getFirst();
       List<Run> best = null;
       int least = Costs.SMALL_GAP + 1;
       for (List<Run> strand : strands) {
@@ -142,7 +175,7 @@ final class Placement {
         best = new ArrayList<>();
         strands.add(best);
       }
-      best.add(run);
+      best.addAll(group);
     }
     return strands;
   }
@@ -175,7 +208,8 @@ final class Placement {
 
   /// What it costs that the way between two runs leads through others. It can be a saving.
   private double detour(@Nullable Run before, List<Run> strand, @Nullable Run after) {
-    if (!Run.isKnown(strand.getFirst().fromPlace)
+    if (placed.size() > MOST_WITH_DETOURS
+        || !Run.isKnown(strand.getFirst().fromPlace)
         || !Run.isKnown(strand.getLast().toPlace)
         || (before != null && !Run.isKnown(before.toPlace))) {
       return 0;
@@ -205,7 +239,8 @@ final class Placement {
   }
 
   private boolean countsOn(Run before, Run after) {
-    return Costs.isNextNumber(costs.rhythm().link(before, after), before, after)
+    return after.isFoundAfter(before)
+        || Costs.isNextNumber(costs.rhythm().link(before, after), before, after)
         || Trail.ties(before, after, costs.rhythm());
   }
 
@@ -223,7 +258,12 @@ final class Placement {
     if (strand.size() == 1 && costs.isTheOneMissing(before, strand.getFirst(), after)) {
       cost = Math.min(cost, 0);
     }
-    if (slot.after == null || forced) {
+    if (slot.after == null
+        || forced
+        || (before != null
+            && slot.before != null
+            && requireNonNull(after).isFoundAfter(strand.getLast())
+            && strand.getFirst().isFoundAfter(before))) {
       return cost;
     }
     int live = 0;

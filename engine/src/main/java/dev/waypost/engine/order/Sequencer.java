@@ -126,7 +126,10 @@ public final class Sequencer {
           past.sort(device, ledger, now, taken.run() == null ? ledger.front() : taken.run());
       Gaps.note(device, ledger, line, taken, floor, past.costs(device, ledger));
       Run run = taken.run();
-      waited = run != null && line.contains(run);
+      waited =
+          run != null
+              && (line.contains(run)
+                  || (taken.isNew() && line.stream().anyMatch(other -> other.lastTurn > turns)));
       if (waited && fix.seq == line.getLast().lastSeq && !Tracker.isUnusable(device, fix)) {
         device.set(Device.SWEEP_SOON, false); // A newest position ends a silence, held or not.
       }
@@ -266,7 +269,7 @@ public final class Sequencer {
       Run last = ledger.front();
       if (unsettled
           && (last == null
-              || Trail.isInDoubt(ledger, line.getFirst(), Habits.rhythm(device))
+              || Doubts.isInDoubt(ledger, line.getFirst(), Habits.rhythm(device))
               || !Habits.rhythm(device).adjoins(last, line.getFirst()))) {
         deadline = Math.max(deadline, ledger.letGoAt);
       }

@@ -1,8 +1,5 @@
 package dev.waypost.engine.order;
 
-import dev.waypost.engine.sequence.Ledger;
-import dev.waypost.engine.sequence.Pace;
-import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.tick.Limits;
@@ -14,7 +11,7 @@ final class Trail {
   static final double NOISE_METERS = 50;
 
   /// So may this much of one step.
-  private static final double JITTER_METERS = 15;
+  static final double JITTER_METERS = 15;
 
   private static final double ORDINARY_MPS = 30;
   private static final double FASTEST_MPS = 70;
@@ -36,7 +33,7 @@ final class Trail {
     return meters > JITTER_METERS && meters <= ordinaryMeters(rhythm);
   }
 
-  private static double ordinaryMeters(Rhythm rhythm) {
+  static double ordinaryMeters(Rhythm rhythm) {
     return ORDINARY_MPS * rhythm.intervalMillis() / Limits.SECOND;
   }
 
@@ -47,7 +44,7 @@ final class Trail {
     return meters >= 0 && isStep(meters, strideMeters);
   }
 
-  private static boolean isStep(double meters, double strideMeters) {
+  static boolean isStep(double meters, double strideMeters) {
     return meters <= JITTER_METERS + 1.5 * strideMeters;
   }
 
@@ -124,14 +121,10 @@ final class Trail {
     return Math.max(before.metersTo(position), position.metersTo(after));
   }
 
-  /// Whether a run with no `seq` came after a silence that its time does not show, and from further
-  /// away than one step. A clock that was set back may have hidden an outage.
+  /// Whether a run came after a silence that its time does not show, and from further away than one
+  /// step. A clock that was set back may have hidden an outage.
   static boolean hidesOutage(Run front, Run run, Rhythm rhythm) {
-    return run.byTime
-        && rhythm.measured()
-        && Pace.isLive(front.pace)
-        && run.cameAfterMillis(front) - (run.fromMillis - front.toMillis)
-            > Limits.SMALL_GAP_SPAN_MILLIS
+    return Doubts.cameAfterSilence(front, run, rhythm)
         && front.metersTo(run) > NOISE_METERS + ordinaryMeters(rhythm);
   }
 
@@ -151,39 +144,7 @@ final class Trail {
     return run.rows != null && run.size > 2;
   }
 
-  /// Whether a run that seems to go on from the front should wait for the rest of its batch. It
-  /// begins too far away or, with no `seq`, is part of a moving vehicle's backlog.
-  static boolean isInDoubt(Ledger ledger, Run run, Rhythm rhythm) {
-    Run front = ledger.front();
-    if (front != null && ledger.held.positions() <= 1 && hidesOutage(front, run, rhythm)) {
-      return true;
-    }
-    if (front == null
-        || !rhythm.measured()
-        || ledger.held.isEmpty()
-        || ledger.held.positions() >= Recent.MOST) {
-      return false;
-    }
-    if (ledger.held.count() == 1 && rhythm.isNext(front, run)) {
-      return false;
-    }
-    Run last = ledger.held.last();
-    boolean alone = run == last && run.lastTurn >= front.lastTurn;
-    if (!alone && parts(front, run, rhythm)) {
-      return true;
-    }
-    if (!run.byTime) {
-      return ledger.fillMillis < Rhythm.BURST_MILLIS
-          && movingMeters(last) > 0
-          && isBreak(front.metersTo(run), movingMeters(last));
-    }
-    boolean hurried =
-        run.comingMillis() < run.toMillis - run.fromMillis - rhythm.intervalMillis() / 2;
-    return (run != last || ledger.held.count() > 1 || (run.size > 1 && hurried))
-        && Math.max(front.metersTo(last), last.metersTo(last)) > NOISE_METERS;
-  }
-
-  private static double movingMeters(Run run) {
+  static double movingMeters(Run run) {
     double strideMeters = strideMeters(run);
     return strideMeters * (run.size - 1) > NOISE_METERS ? strideMeters : 0;
   }

@@ -86,6 +86,9 @@ public final class Ledger {
   /// How many positions have come.
   public long turns;
 
+  /// How many had when the held ones were last chained afresh.
+  public long untangledTurns;
+
   /// When an awaited backlog last brought something new, and how long that took.
   public long filledAt = Limits.LONG_AGO;
 
@@ -182,6 +185,7 @@ public final class Ledger {
         .varint(step)
         .varint(steps)
         .varint(turns)
+        .varint(untangledTurns)
         .signed(filledAt)
         .signed(fillMillis)
         .bool(mayBeLate);
@@ -221,6 +225,7 @@ public final class Ledger {
     ledger.step = bytes.varint();
     ledger.steps = bytes.count();
     ledger.turns = bytes.varint();
+    ledger.untangledTurns = bytes.varint();
     ledger.filledAt = bytes.signed();
     ledger.fillMillis = bytes.signed();
     ledger.mayBeLate = bytes.bool();

@@ -39,6 +39,10 @@ public final class Recent {
     return hashes.lastIndexOf(hash) >= 0;
   }
 
+  public boolean endsWith(int hash) {
+    return !hashes.isEmpty() && hashes.topInt() == hash;
+  }
+
   /// Whether every position of a run is here.
   public boolean covers(Run run) {
     return run.firstTurn >= sinceTurn;

@@ -38,6 +38,10 @@ public record Rhythm(
   /// The last values of the counters that wrap.
   private static final long[] LAST_SEQS = {0xffffL, 0xffff_ffffL};
 
+  public Rhythm at(long otherIntervalMillis) {
+    return new Rhythm(otherIntervalMillis, measured, steady, skips, stride, ignoresCounter);
+  }
+
   public Link link(Run before, Run after) {
     boolean timed = before.isTimed() && after.isTimed();
     long stepMillis = timed ? stepMillis(before, after) : 0;
@@ -135,7 +139,7 @@ public record Rhythm(
 
   /// Whether a counter that restarted could have reached a number, even at twice its usual rate.
   public boolean hasTimeToCountTo(long seq, long millis) {
-    return measured && millis > Math.max(2.5, seq / 2.0 + 1) * intervalMillis;
+    return measured && millis > (seq == 2 ? 1.5 : Math.max(2.5, seq / 2.0 + 1)) * intervalMillis;
   }
 
   /// Nobody knows how far the old count went, so only the time tells what is missing of it.

@@ -60,6 +60,9 @@ public final class Run {
   /// How many it had when a look-up last found no copy among them.
   public int lookedUp;
 
+  /// The place of the position that a search found to be just before its first.
+  public long follows = NOWHERE;
+
   /// See [Pace].
   public long pace;
 
@@ -212,6 +215,11 @@ public final class Run {
         || (other.fromSeq == fromSeq && !rough && other.fromMillis - fromMillis >= Limits.SECOND);
   }
 
+  /// Whether it [#follows] the last position of another.
+  public boolean isFoundAfter(Run other) {
+    return follows != NOWHERE && follows == other.toPlace;
+  }
+
   /// Whether a position is its first.
   public boolean beginsWith(Run position) {
     boolean thence = startsAt(position);
@@ -273,6 +281,7 @@ public final class Run {
     if (marks && (!hasEnds() || other.fromSeq < fromSeq)) {
       fromSeq = other.fromSeq;
       fromPlace = other.fromPlace;
+      follows = other.follows;
     }
     if (marks && (!hasEnds() || toPlace == NOWHERE || other.toSeq >= toSeq)) {
       toSeq = other.toSeq;
@@ -339,7 +348,7 @@ public final class Run {
         .varint(firstTurn)
         .varint(lastTurn);
     out.bytes.signed(floor - ABSENT).varint(outage).varint(judgedEpoch);
-    out.bytes.varint(lookedUp);
+    out.bytes.varint(lookedUp).i64(follows);
     out.bytes.signed(datedMillis).signed(datedMillis - firstDatedMillis);
     gap.writeTo(out.bytes);
     out.optional(rows, held -> held.writeTo(out));
@@ -374,6 +383,7 @@ public final class Run {
     run.outage = bytes.count();
     run.judgedEpoch = bytes.varint();
     run.lookedUp = bytes.count();
+    run.follows = bytes.i64();
     run.datedMillis = bytes.signed();
     run.firstDatedMillis = run.datedMillis - bytes.signed();
     run.gap = Gap.readFrom(bytes);
