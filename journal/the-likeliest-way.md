@@ -18,7 +18,8 @@ The search does not place runs itself. It marks each with the position that it f
 |---|---|---|
 | Before (`-Dseed=11000001`) | 26 | 35 |
 | With the search, the look-up of counted positions and the new hearing (`-Dseed=13000001`) | 11 | 16 |
-| Of those, shown to be undecidable | 0 | 0 |
+| And with the last table of tries below (`-Dseed=15000001`) | 7 | 12 |
+| Of either, shown to be undecidable | 0 | 0 |
 
 ## The tries
 
@@ -89,4 +90,4 @@ Then we traced most of the fresh seeds' wrong journeys, and added them to the ha
 ## What is undecidable
 
 `Likelihood` weighs another order by the generator's own rules: the faults of the clock that would give those times, and a particle filter for the streets. `JourneyTest` excuses an order only if it is at least as likely as the truth.
-It weighs only whole orders of a shuffled backlog with no counter, and excuses nothing else. We had guessed that much of the tail on the streets would be excused. Of over 100 wrong journeys that it weighed, one was (11018770, by a factor of about 4).
+It weighs only whole orders of a shuffled backlog with no counter, and excuses nothing else. We had guessed that much of the tail on the streets would be excused. Of about 90 wrong journeys that it weighed, one was (11018770, by a factor of about 4).
