@@ -124,6 +124,12 @@ class TroubledTripsTest {
   }
 
   @Test
+  void aBacklogWithNoCounterIsReviewedThoughTheEngineSawNoGapThere() {
+    Trial trial = new Trial(folder, Delivery::troubled, _ -> {}).ofLongTrips().inEveryDetail();
+    assertThat(trial.run(IntStream.of(1275)).wrong).isEmpty();
+  }
+
+  @Test
   void alsoIfStragglersMoveTheirVisits() {
     Trial trial = new Trial(folder, Delivery::stragglingOnTheMove, _ -> {});
     assertThat(trial.inEveryDetail().run(IntStream.range(FIRST, FIRST + TRIPS)).wrong).isEmpty();
