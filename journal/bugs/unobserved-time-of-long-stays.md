@@ -17,3 +17,5 @@ A review that would move a visit now goes back until it is warm.
 
 Of 300 new long trips, number 1275 was then wrong. It has no `seq`, and two long steps had taught the engine that the third was no gap. So that part of its backlog was dropped as copies, with no review.
 A seeming copy with no `seq` is now reported wherever it lies in its run, unless its hash is known.
+
+Of 120 more, number 2117 lost 1,400 s. The run without the late positions did not find its stay in a bay, and that was taken for nothing outside the window. It is now counted from the track.

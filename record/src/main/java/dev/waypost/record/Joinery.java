@@ -25,6 +25,8 @@ final class Joinery {
 
   private record Earlier(TimelyRun run, Map<String, List<Visit>> byZone) {}
 
+  private static final long UNKNOWN = -1;
+
   private final Dossier dossier;
   private final TimelyRun truth;
   private final UnobservedTime unobserved;
@@ -56,7 +58,9 @@ final class Joinery {
   }
 
   private long outside(Graft graft, Splice splice) throws IOException, UnreviewableException {
-    if (!maySubtract) {
+    if (!maySubtract
+        || (graft.beginsOutside() && left(graft.start(), splice.afterMillis()) == UNKNOWN)
+        || (graft.endsOutside() && left(graft.end(), splice.untilMillis()) == UNKNOWN)) {
       return countBefore(graft.visit(), graft.start()) + countAfter(graft.visit(), graft.end());
     }
     long ofStart = graft.beginsOutside() ? left(graft.start(), splice.afterMillis()) : 0;
@@ -76,7 +80,8 @@ final class Joinery {
     return ofStart + ofEnd + truth.awaitedIn(graft.visit());
   }
 
-  /// What a published visit has on both sides of the window together.
+  /// What a published visit has on both sides of the window together. It is [#UNKNOWN] if the run
+  /// does not find that visit.
   private long left(Visit published, long jointMillis) throws UnreviewableException {
     if (published.unobservedMillis() == 0) {
       return 0;
@@ -90,7 +95,7 @@ final class Joinery {
     }
     Visit part = Splice.at(earlier.byZone.getOrDefault(published.zone(), List.of()), jointMillis);
     if (part == null) {
-      return 0;
+      return UNKNOWN;
     }
     long inside = part.unobservedMillis() + earlier.run.awaitedIn(part);
     return Math.max(0, published.unobservedMillis() - inside);

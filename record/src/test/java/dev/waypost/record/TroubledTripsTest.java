@@ -110,11 +110,12 @@ class TroubledTripsTest {
   }
 
   /// In 92 a backlog comes just after its wait, in 44 a review comes before the engine has reached
-  /// it, in 223 reviews come amid it, and in 335 some of it is only overtaken.
+  /// it, in 223 reviews come amid it, and in 335 some of it is only overtaken. In 2117 a run
+  /// without it does not find the stay.
   @Test
   void longStaysEndWithTheirUnobservedTimeToo() {
     Trial trial = new Trial(folder, Delivery::troubled, _ -> {}).ofLongTrips().inEveryDetail();
-    assertThat(trial.run(IntStream.of(44, 92, 223, 335)).wrong).isEmpty();
+    assertThat(trial.run(IntStream.of(44, 92, 223, 335, 2117)).wrong).isEmpty();
   }
 
   @Test
