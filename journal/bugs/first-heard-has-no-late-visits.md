@@ -4,5 +4,5 @@
 - **Cause:** what came before the first position is not remembered as an outage. To admit a late visit, the engine must know every zone that the device has been in since.
 - **Fix:** with [runs and holes](../runs-and-holes.md). A few bits of the row stand for the zones that the device has left, and the outage is made only when its backlog comes. Remembering it from the start was tried, and took a device from 480 bytes to 1,294.
 - **Wrong guesses:** None.
-- **Cost:** a late alert there is refused by chance once the device has left many zones. The visits are corrected all the same.
+- **Cost:** a late alert there was refused by chance once the device had left many zones, until [the log was asked](../zones-left-since-first-heard.md).
 - **Test:** `LateBacklogTest.aBacklogFromBeforeADeviceWasFirstHeardGivesItsVisits`, which fails on 0.3.0.

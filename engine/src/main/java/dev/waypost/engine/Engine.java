@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import dev.waypost.engine.pipeline.ExitRecalls;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatalogChange;
 import dev.waypost.engine.pipeline.CatchUp;
@@ -47,6 +48,7 @@ public final class Engine implements ShardEngine {
   private final CatchUp catchUp;
   private final Queries queries;
   private final Recalls recalls;
+  private final ExitRecalls exitRecalls;
   private final Device audited;
   private final PositionBatch decoded = new PositionBatch();
 
@@ -67,6 +69,7 @@ public final class Engine implements ShardEngine {
     catchUp = new CatchUp(pipeline, arrivals);
     queries = new Queries(pipeline);
     recalls = new Recalls(pipeline);
+    exitRecalls = new ExitRecalls(pipeline);
     audited = new Device(world);
   }
 
@@ -137,6 +140,10 @@ public final class Engine implements ShardEngine {
 
   public Recalls recalls() {
     return recalls;
+  }
+
+  public ExitRecalls exitRecalls() {
+    return exitRecalls;
   }
 
   /// See [World#hasTrueClock].

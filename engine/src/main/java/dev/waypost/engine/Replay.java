@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.recall.KeptExits;
 import dev.waypost.engine.recall.KeptTracks;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.storage.Spill;
@@ -40,6 +41,7 @@ public final class Replay {
   private final ExportedWaits waits = new ExportedWaits();
   private final FileClock clock = new FileClock();
   private final KeptTracks kept;
+  private final KeptExits exits = new KeptExits();
 
   /// A row that would move the clock far, and those after it.
   private final List<Position> ahead = new ArrayList<>();
@@ -173,6 +175,7 @@ public final class Replay {
     int from = out.size();
     if (engine instanceof Engine current) {
       current.recalls().answerFrom(kept);
+      current.exitRecalls().answerFrom(exits);
     }
     engine.replay(tick, hasArrivalTimes, batch.decode(rows, offset, length), out);
     throwFault();

@@ -339,6 +339,23 @@ class LateBacklogTest {
   }
 
   @Test
+  void soItDoesHoweverManyOtherZonesTheDeviceHasLeftSince() {
+    Trip.Place stacked = OUT.east(150);
+    for (int i = 0; i < 40; i++) {
+      trip.edit(Trip.zone("z" + i, Shape.circle(stacked.lon(), stacked.lat(), 70)));
+    }
+    List<Position> toA = join(trip.record(OUT, 10), trip.record(IN, 10), trip.record(OUT, 10));
+    List<Position> toStack = join(trip.record(stacked, 10), trip.record(OUT, 10));
+    trip.stay(OUT, 5).stay(stacked, 5).stay(OUT, 5).send(join(toA, toStack)).seconds(100);
+
+    assertThat(trip.alerts())
+        .hasSize(82)
+        .filteredOn(alert -> alert.has(Alert.LATE))
+        .extracting(Alert::zone)
+        .containsExactly("A", "A");
+  }
+
+  @Test
   void aVisitWithinASmallGapIsLoggedIfItComesWithinAMinute() {
     List<Position> missed = trip.strict().stay(OUT, 6).record(IN, 2);
     trip.stay(OUT, 10).expect().send(missed).expect("enter A 7 late", "exit A 9 late");

@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.recall.KeptExits;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.EditCensus;
 import dev.waypost.engine.query.EditStatus;
@@ -58,6 +59,7 @@ final class Trip {
   Engine engine;
   private final Spill spill;
   private final KeptTracks kept = new KeptTracks(Spill.HEAP);
+  private final KeptExits exits = new KeptExits();
   private final AlertWriter out = new AlertWriter();
 
   /// Our clock.
@@ -85,6 +87,7 @@ final class Trip {
     this.spill = spill;
     engine = new Engine(zones.catalog(), spill);
     engine.recalls().answerFrom(kept);
+    engine.exitRecalls().answerFrom(exits);
   }
 
   /// Leaves look-ups unanswered until the next [#restart].
@@ -99,6 +102,7 @@ final class Trip {
   Trip restart() throws IOException {
     answerNone();
     engine.recalls().answerFrom(kept);
+    engine.exitRecalls().answerFrom(exits);
     return this;
   }
 
@@ -108,6 +112,7 @@ final class Trip {
     zones = compaction.next();
     engine = compaction.move(engine, out);
     engine.recalls().answerFrom(kept);
+    engine.exitRecalls().answerFrom(exits);
     return this;
   }
 

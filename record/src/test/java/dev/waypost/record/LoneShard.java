@@ -108,6 +108,11 @@ final class LoneShard {
         engine.recalls().give(List.of(ArchiveLookUp.answer(lookUp, history().positions())));
       }
     }
+    for (var asker : engine.exitRecalls().askers().first(Integer.MAX_VALUE)) {
+      for (var question : engine.exitRecalls().questionOf(asker).stream().toList()) {
+        engine.exitRecalls().give(ExitLookUp.answer(question, history()));
+      }
+    }
     engine.apply(tick, batch.decode(rows.array(), 0, rows.size()), alerts);
     assertThat(engine.takeFaults()).isEmpty();
     record.judged(tick, true, batch, alerts, from);

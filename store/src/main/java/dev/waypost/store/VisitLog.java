@@ -3,6 +3,7 @@ package dev.waypost.store;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.HashSet;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
@@ -89,6 +90,27 @@ public final class VisitLog {
           records -> records.forEach(records.list(operator, period), from, finder));
     }
     return stamps;
+  }
+
+  /// The zones of the exits that the selection's device has had from a stamp on, whatever has been
+  /// corrected since.
+  public Set<String> zonesLeft(Selection selection, long fromStamp) throws IOException {
+    Set<String> zones = new HashSet<>();
+    AlertRecords.Visitor finder =
+        record -> {
+          var group = AlertCursor.over(record.bytes());
+          if (group.next() && group.device().equals(selection.device())) {
+            group.alerts().stream()
+                .filter(alert -> alert.type() == Alert.Type.EXIT)
+                .forEach(exit -> zones.add(exit.zone()));
+          }
+          return true;
+        };
+    var from = new AlertPlace(fromStamp, 0, 0);
+    log.forEachPart(
+        fromStamp,
+        records -> records.forEach(records.list(selection.operator(), selection), from, finder));
+    return zones;
   }
 
   /// Up to `limit` of the finished visits that the selection picks among `slots`, in the order that

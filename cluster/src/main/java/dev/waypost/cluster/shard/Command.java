@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.engine.recall.PossibleExits;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.engine.recall.Recall;
 import dev.waypost.engine.tick.Allowance;
@@ -34,6 +35,9 @@ public sealed interface Command {
 
   /// What look-ups of held positions have found. Only rules 4 and later have it.
   record Answer(List<Recall> recalls) implements Command {}
+
+  /// What a look-up of a device's exits has found. Only rules 4 and later have it.
+  record RuleOut(PossibleExits answer) implements Command {}
 
   /// Bounds the judging of its own entry, which without it has no bound.
   record Meter(Allowance allowance) implements Command {}
@@ -102,6 +106,7 @@ public sealed interface Command {
         out.u8(20).varint(answer.recalls.size());
         answer.recalls.forEach(recall -> recall.writeTo(out));
       }
+      case RuleOut ruleOut -> ruleOut.answer.writeTo(out.u8(21));
       case Split split -> Voter.writeAll(out.u8(5).varint(split.at), split.founders);
     }
   }
@@ -122,6 +127,7 @@ public sealed interface Command {
       case 8 -> new Meter(Allowance.readFrom(in));
       case 9 -> new Correct(Stream.generate(() -> Verdict.readFrom(in)).limit(in.count()).toList());
       case 20 -> new Answer(Stream.generate(() -> Recall.readFrom(in)).limit(in.count()).toList());
+      case 21 -> new RuleOut(PossibleExits.readFrom(in));
       case 30 -> new Erase(Erasure.readFrom(in));
       case 31 ->
           new EraseVisits(

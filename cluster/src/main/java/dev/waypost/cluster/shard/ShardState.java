@@ -176,7 +176,7 @@ public final class ShardState {
             ? null
             : hindrances.follow(ledger.stamp(), stamp, entry.waits(), engine.operatorsBehind());
     if (engine instanceof Engine current) {
-      giveAnswers(entry, current.recalls());
+      giveAnswers(entry, current);
     }
     engine.apply(tick, positions, alerts);
     devices = engine.count(Counter.DEVICES);
@@ -203,6 +203,7 @@ public final class ShardState {
             Command.Meter _,
             Command.Correct _,
             Command.Answer _,
+            Command.RuleOut _,
             Command.Split _ -> {}
         case Command.Erase _, Command.EraseVisits _, Command.Piece _ -> {}
       }
@@ -267,11 +268,14 @@ public final class ShardState {
     return imported;
   }
 
-  private static void giveAnswers(Entry entry, Recalls recalls) {
+  private static void giveAnswers(Entry entry, Engine engine) {
+    Recalls recalls = engine.recalls();
     recalls.expect();
     for (Command command : entry.commands()) {
       if (command instanceof Command.Answer answer) {
         recalls.give(answer.recalls());
+      } else if (command instanceof Command.RuleOut ruleOut) {
+        engine.exitRecalls().give(ruleOut.answer());
       }
     }
   }

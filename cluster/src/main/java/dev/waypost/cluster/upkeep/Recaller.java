@@ -1,5 +1,7 @@
 package dev.waypost.cluster.upkeep;
 
+import dev.waypost.record.ExitLookUp;
+import dev.waypost.engine.recall.PossibleExits;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Peers;
@@ -27,8 +29,8 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Answers the [LookUp]s of the shards that a node owns from their archives, and logs the answers.
-/// Like the [Corrector], it shares one thread equally among operators and pays as one reader does.
+/// Answers the [LookUp]s and [PossibleExits] of the shards that a node owns from their history, and
+/// logs the answers. Like the [Corrector], it shares one thread equally among operators and pays as one reader does.
 public final class Recaller implements Chore.Task {
   public static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -41,7 +43,19 @@ public final class Recaller implements Chore.Task {
   /// No operator has a line feed in its name.
   private static final String ACCOUNT = "\nlook-ups";
 
-  private record Job(Shard shard, Asker asker) {}
+  private record Job(Shard shard, Asker asker, boolean ofExits) {}
+
+  private record Found(List<Recall> recalls, List<PossibleExits> exits) {
+    CompletableFuture<Void> logIn(Shard shard) {
+      List<Command> commands = new ArrayList<>();
+      if (!recalls.isEmpty()) {
+        commands.add(new Command.Answer(recalls));
+      }
+      exits.forEach(answer -> commands.add(new Command.RuleOut(answer)));
+      return CompletableFuture.allOf(
+          commands.stream().map(shard::log).toArray(CompletableFuture<?>[]::new));
+    }
+  }
 
   private final Supplier<? extends Collection<Shard>> local;
   private final ReadTurns turns;
@@ -68,34 +82,35 @@ public final class Recaller implements Chore.Task {
     List<Job> jobs = new ArrayList<>();
     for (Shard shard : local.get()) {
       if (shard.isOwner() && !logging.containsKey(shard) && hasAskers(shard)) {
-        ask(shard, recalls -> recalls.askers(MOST_IN_ROUND))
-            .forEach(asker -> jobs.add(new Job(shard, asker)));
+        ask(shard, engine -> engine.recalls().askers(MOST_IN_ROUND))
+            .forEach(asker -> jobs.add(new Job(shard, asker, false)));
+        ask(shard, engine -> engine.exitRecalls().askers().first(MOST_IN_ROUND))
+            .forEach(asker -> jobs.add(new Job(shard, asker, true)));
       }
     }
     rota.refill(jobs, job -> job.asker.operator());
     if (!rota.isEmpty()) {
       turns
           .run(ACCOUNT, this::answerSome)
-          .forEach((shard, found) -> logging.put(shard, shard.log(new Command.Answer(found))));
+          .forEach((shard, found) -> logging.put(shard, found.logIn(shard)));
     }
   }
 
   private static boolean hasAskers(Shard shard) {
-    return shard.engine() instanceof Engine engine && engine.recalls().areAwaited();
+    return shard.engine() instanceof Engine engine && (engine.recalls().areAwaited() || !engine.exitRecalls().askers().isEmpty());
   }
 
-  private static <T> T ask(Shard shard, Function<Recalls, T> question) {
-    return shard.withEngine(engine -> question.apply(((Engine) engine).recalls()));
+  private static <T> T ask(Shard shard, Function<Engine, T> question) {
+    return shard.withEngine(engine -> question.apply((Engine) engine));
   }
 
-  private Map<Shard, List<Recall>> answerSome() {
-    Map<Shard, List<Recall>> found = new HashMap<>();
+  private Map<Shard, Found> answerSome() {
+    Map<Shard, Found> found = new HashMap<>();
     long began = steadyMillis.getAsLong();
     long now = began;
     for (int n = 0; n < MOST_IN_ROUND && !rota.isEmpty() && now - began < ROUND_MILLIS; n++) {
       Job job = rota.take();
-      answer(job)
-          .ifPresent(one -> found.computeIfAbsent(job.shard, _ -> new ArrayList<>()).add(one));
+      answer(job, found.computeIfAbsent(job.shard, _ -> new Found(new ArrayList<>(), new ArrayList<>())));
       long before = now;
       now = steadyMillis.getAsLong();
       rota.charge(job.asker.operator(), now - before);
@@ -103,18 +118,25 @@ public final class Recaller implements Chore.Task {
     return found;
   }
 
-  private Optional<Recall> answer(Job job) {
+  private void answer(Job job, Found found) {
     try {
-      Optional<LookUp> lookUp = ask(job.shard, recalls -> recalls.lookUpOf(job.asker));
-      return lookUp.isEmpty()
-          ? Optional.empty()
-          : Optional.of(ArchiveLookUp.answer(lookUp.get(), job.shard.history().positions()));
+      if (job.ofExits) {
+        Optional<PossibleExits> question =
+            ask(job.shard, engine -> engine.exitRecalls().questionOf(job.asker));
+        if (question.isPresent()) {
+          found.exits.add(ExitLookUp.answer(question.get(), job.shard.history()));
+        }
+      } else {
+        Optional<LookUp> lookUp = ask(job.shard, engine -> engine.recalls().lookUpOf(job.asker));
+        if (lookUp.isPresent()) {
+          found.recalls.add(ArchiveLookUp.answer(lookUp.get(), job.shard.history().positions()));
+        }
+      }
     } catch (IOException | RuntimeException e) {
       if (!Peers.messageOf(e).equals(lastFailure)) {
         lastFailure = Peers.messageOf(e);
         LOG.warn("The look-up for {} is put off: {}", job.asker, lastFailure);
       }
-      return Optional.empty();
     }
   }
 }

@@ -4,6 +4,8 @@ import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import dev.waypost.record.ExitLookUp;
+import dev.waypost.engine.pipeline.ExitRecalls;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.Replay;
 import dev.waypost.engine.pipeline.Recalls;
@@ -242,6 +244,51 @@ class ReplayedWaitsTest {
     pass(100_000);
 
     assertThat(recalls.areAwaited()).isFalse();
+  }
+
+  /// The van has left 40 zones since it was first heard, so its row can rule out none.
+  @ParameterizedTest
+  @ValueSource(strings = {"never", "before it asks", "before the answer is logged"})
+  void aVisitFromBeforeTheFirstPositionUnlessTheDeviceComesBack(String back) throws IOException {
+    for (int i = 0; i < 40; i++) {
+      zones.edit(0, List.of(Zone.of(OPERATOR, "z" + i, Shape.circle(10, OUT + 0.002, 100))));
+    }
+    double second = back.equals("before it asks") ? IN : OUT;
+    double third = back.equals("before the answer is logged") ? IN : OUT;
+    double[] lats = {OUT, OUT, IN, IN, OUT, OUT, OUT, OUT + 0.002, OUT, second, OUT, third, OUT};
+    List<Position> track =
+        IntStream.range(0, lats.length)
+            .mapToObj(i -> Position.of(OPERATOR, "van", i + 1, nowMillis + 5_000L * (i - 5), lats[i], 10))
+            .toList();
+    live(track.subList(6, 11));
+    arrive(track.subList(0, 6));
+    pass(1_000);
+    shard.history().cut();
+    open(shard.capture());
+
+    ExitRecalls recalls = ((Engine) shard.engine()).exitRecalls();
+    var question = recalls.questionOf(recalls.askers().first(1).getFirst()).orElseThrow();
+    var answer = new Command.RuleOut(ExitLookUp.answer(question, shard.history()));
+    live(track.subList(11, 13));
+    commands = List.of(answer);
+    pass(100);
+    pass(100_000);
+
+    assertThat(recalls.askers().isEmpty()).isTrue();
+    assertThat(logged())
+        .filteredOn(alert -> alert.zone().equals("A"))
+        .hasSize(2)
+        .allMatch(alert -> alert.has(Alert.LATE) == back.equals("never"));
+    if (third == OUT) {
+      assertThat(replayed()).isEqualTo(logged());
+    }
+  }
+
+  private void live(List<Position> positions) {
+    for (Position position : positions) {
+      pass(position.timeMillis() - nowMillis);
+      arrive(List.of(position));
+    }
   }
 
   private List<Position> overtake(int count) {

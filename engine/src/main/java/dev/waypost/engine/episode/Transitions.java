@@ -236,7 +236,7 @@ public final class Transitions {
       Device device, Episodes episodes, int pair, int revision, int moreFlags, long insideMillis) {
     long lastInside = Math.min(timeMillis, Math.max(insideMillis, episodes.enteredAtMillis(pair)));
     stay(Alert.Type.EXIT, device, episodes, pair, revision, moreFlags, lastInside);
-    Trait.ZONES_LEFT.add(device, label.idHash()); // The label is still that of the exit.
+    world.zonesLeft.addExit(device, label); // The label is still that of the exit.
     if (device.has(Device.OUTAGES)) {
       tellOutages(device, episodes.zone(pair));
     }

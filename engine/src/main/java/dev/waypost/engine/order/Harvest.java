@@ -120,23 +120,21 @@ final class Harvest {
       outage.defer(left);
       return false;
     }
-    if (hasVisitedSince(world.revisions, device, outage, zone)
-        || (open != null && open.find(zone) != Episodes.NONE)
+    if ((open != null && open.find(zone) != Episodes.NONE)
         || enter.revision < outages.lateRevisions.first(zone)
         || present == Revisions.NONE
         || exit.revision() > world.revisions.number(present)
         || enter.mark.compareTo(lastExit) <= 0
         || outage.next.compareTo(enter.mark) <= 0
-        || goesBackInTime(enter.mark, lastExit)) {
+        || goesBackInTime(enter.mark, lastExit)
+        || hasVisitedSince(world, device, outage, zone)) {
       return false;
     }
     outages.retrace = null; // It knows nothing of this visit.
     Spill spill = world.spill;
 
     outages.lateExits.put(zone, spill, left.toNote());
-    if (outage.serial > 0) {
-      Trait.ZONES_LEFT.add(device, idHash(world.revisions, zone));
-    }
+    world.zonesLeft.addLateExit(device, outage, zone);
     outages.lateRevisions.put(zone, spill, exit.revision());
     outages.visitedDuring(outage, zone, spill);
     if (left.compareTo(device.believedMark()) > 0) {
@@ -147,18 +145,11 @@ final class Harvest {
     return true;
   }
 
-  /// Whether the device may have had an episode in a zone since an outage began. For the time
-  /// before it was first heard, which has no notes, a few bits of its row must do.
-  static boolean hasVisitedSince(Revisions revisions, Device device, Outage outage, int zone) {
+  /// Whether the device may have had an episode in a zone since an outage began.
+  static boolean hasVisitedSince(World world, Device device, Outage outage, int zone) {
     return outage.serial == 0
-        ? Trait.ZONES_LEFT.mayHave(device, idHash(revisions, zone))
+        ? world.zonesLeft.mayInclude(device, outage, zone)
         : device.outages().hasVisitedSince(outage, zone);
-  }
-
-  private static int idHash(Revisions revisions, int zone) {
-    var label = new Label();
-    revisions.label(zone, label);
-    return label.idHash();
   }
 
   /// Whether the device may yet have an enter that belongs before a late visit's exit.

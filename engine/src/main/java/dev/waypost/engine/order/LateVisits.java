@@ -2,6 +2,7 @@ package dev.waypost.engine.order;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.engine.state.ZonesLeft;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Borderline;
@@ -217,6 +218,7 @@ public final class LateVisits implements Timeline.OutageListener {
   /// Whether some of a late backlog has come that is yet to be looked through.
   public static boolean isComing(Device device) {
     return (device.has(Device.OUTAGES) && device.outages().unread)
+        || ZonesLeft.isAwaited(device)
         || (device.has(Device.BUSY) && device.ledger().mayBeLate);
   }
 
@@ -227,7 +229,7 @@ public final class LateVisits implements Timeline.OutageListener {
             ? device.ledger().deadline
             : Limits.LONG_AGO;
     for (Outage outage : device.has(Device.OUTAGES) ? device.outages().active : List.<Outage>of()) {
-      deadline = outage.hasUnread() ? Math.max(deadline, outage.deadline()) : deadline;
+      deadline = outage.hasUnread() || outage.isAsking() ? Math.max(deadline, outage.deadline()) : deadline;
     }
     return deadline;
   }
@@ -252,6 +254,9 @@ public final class LateVisits implements Timeline.OutageListener {
         if (!read(device, outage, now)) {
           return;
         }
+      }
+      if (outage.isAsking() && outage.deadline() <= now) {
+        outage.inquiry().withdraw();
       }
       if (!outage.hasUnread() && outage.deadline() <= Math.min(now, device.now())) {
         forget(device, outage);
@@ -486,6 +491,7 @@ public final class LateVisits implements Timeline.OutageListener {
     harvest(device, outage);
     if (reading.whole
         && outage.deferred == null
+        && !outage.isAsking()
         && !(blind && followed == 0 && device.outages().awaitsFollowing(outage))) {
       forget(device, outage);
     }
@@ -503,8 +509,8 @@ public final class LateVisits implements Timeline.OutageListener {
     for (int revision :
         Arrays.stream(open.inMargin(), 0, open.inMarginCount()).sorted().toArray()) {
       int zone = world.revisions.zone(revision);
-      if (!Harvest.hasVisitedSince(world.revisions, device, outage, zone)
-          && (own == null || own.find(zone) == Episodes.NONE)) {
+      if ((own == null || own.find(zone) == Episodes.NONE)
+          && !Harvest.hasVisitedSince(world, device, outage, zone)) {
         asideTransitions.atLastPlace(twin, twin.believedTimeMillis(), 0, twin.believedSeq(), 0);
         open.removeInMargin(revision);
         asideTransitions.exit(twin, open, open.find(zone), revision, 0);

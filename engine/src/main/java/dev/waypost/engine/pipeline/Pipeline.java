@@ -116,6 +116,7 @@ public final class Pipeline {
     world.meter.charge(device, 0);
     world.rows.episodes.settle(device.index());
     inquiries.adopt(device);
+    world.zonesLeft.list(device);
     device.set(Device.WAITING, false);
     waits.countWaiting(device);
     world.count(Counter.DEVICES);

@@ -54,6 +54,9 @@ public final class Outage {
   /// The end of the first visit in its backlog that has to wait for an earlier verdict, if any.
   public @Nullable Mark deferred;
 
+  /// Only the time before a device was first heard has one.
+  @Nullable ExitInquiry inquiry;
+
   public Outage(
       Mark after,
       int serial,
@@ -75,7 +78,18 @@ public final class Outage {
         + (outset == null ? 0 : outset.length)
         + 120L * following.size()
         + (reading == null ? 0 : reading.heapBytes())
+        + (inquiry == null ? 0 : inquiry.heapBytes())
         + late.heapBytes();
+  }
+
+  public ExitInquiry inquiry() {
+    inquiry = inquiry == null ? new ExitInquiry() : inquiry;
+    return inquiry;
+  }
+
+  /// Whether some visit in its backlog waits for a look-up.
+  public boolean isAsking() {
+    return inquiry != null && !inquiry.asked.isEmpty();
   }
 
   public void defer(Mark exit) {
@@ -86,8 +100,11 @@ public final class Outage {
     return firstUnreadAt != Limits.NEVER;
   }
 
-  /// When its backlog is to be looked through or, with none unread, it is to be forgotten.
+  /// When its backlog is to be looked through or, with none unread, it is to stop asking or be forgotten.
   public long deadline() {
+    if (isAsking() && !hasUnread()) {
+      return inquiry().deadline;
+    }
     return hasUnread()
         ? Math.min(
             lastUnreadAt + Limits.OUTAGE_WAIT_MILLIS, firstUnreadAt + Limits.LONGEST_WAIT_MILLIS)
@@ -120,6 +137,7 @@ public final class Outage {
     out.optional(from, run -> run.writeTo(out));
     out.optional(to, run -> run.writeTo(out));
     out.optional(reading, part -> part.writeTo(out));
+    out.optional(inquiry, part -> part.writeTo(out));
   }
 
   static Outage readFrom(StateReader in) {
@@ -141,6 +159,7 @@ public final class Outage {
     outage.from = in.optional(() -> Run.readFrom(in));
     outage.to = in.optional(() -> Run.readFrom(in));
     outage.reading = in.optional(() -> Reading.readFrom(in));
+    outage.inquiry = in.optional(() -> ExitInquiry.readFrom(in));
     return outage;
   }
 }

@@ -285,6 +285,11 @@ public final class Outages {
   /// @param rest does the same for the outset of an outage
   public void renumber(IntUnaryOperator zones, Spill spill, Consumer<Outage> rest) {
     active.forEach(rest);
+    for (Outage outage : active) {
+      if (outage.inquiry != null) {
+        outage.inquiry.answers.renumber(zones, spill);
+      }
+    }
     if (fresh != null && !active.contains(fresh)) {
       rest.accept(fresh);
     }

@@ -44,6 +44,7 @@ public final class World {
   public final List<Reclassification> reclassifications = new ArrayList<>();
   public final LatePositions late;
   public final Askers askers = new Askers();
+  public final ZonesLeft zonesLeft = new ZonesLeft(this);
   public EditLog edits;
   public AlertWriter alerts = new AlertWriter();
 
