@@ -83,7 +83,7 @@ It is level from day 20, when the first ids are forgotten, at about twice a week
 A cluster with a week's retention keeps three days more, for backlogs.
 
 `CompactionSimulationTest` compares an engine whose catalog is compacted every minute with one whose is not. Seeds 1 to 973 give the same alerts. Seed 974 does not, and is meant not to: a device's positions are held for ten
-minutes, longer than the test's horizon of 450 s, so they meet the horizon's zones. Later seeds were not tried. That was before job zones and the new order stage; with those, seeds 1 to 300 agree, a third of them with `only_devices`. With horizons only seconds old, 400 seeds of each of three kinds of trouble kept the promises and the replicas alike.
+minutes, longer than the test's horizon of 450 s, so they meet the horizon's zones. [Later seeds](bugs/model-differs-on-late-visits.md) were tried since. That was before job zones and the new order stage; with those, seeds 1 to 300 agree, a third of them with `only_devices`. With horizons only seconds old, 400 seeds of each of three kinds of trouble kept the promises and the replicas alike.
 
 Twenty lines were broken on purpose, one at a time. Six went unnoticed, all in the engine, and now have tests.
 

@@ -29,3 +29,22 @@
 - **What is left:** each round of fresh seeds showed fewer: 72 of 4,000, then 13 of 5,000, 3, 2 and 4 of 4,000, and 1 and 2 of 3,000. So expect about one more in 2,000. Seed 430361 still differs, and the contract allows both answers. Its first positions are 1, 3, 5 and 7, so the engine takes the counter to go by twos and waits for no 6. The model waits 3 s.
 - **Cost:** a few comparisons for each held position. Ordinary ones meet none of this.
 - **Test:** `SimulationTest` has named tests on most of the engine's seeds, each of which differed before its fix.
+
+## After order came to be decided by places
+
+Seeds 600,000 to 611,999 gave 23 differences, which is four times the rate above. Scoring [the whole way](../deciding-at-a-batchs-end.md) had made the engine worse here, unnoticed.
+
+| Seed | Wrong side | What happened | The rule now |
+|---|---|---|---|
+| 600522 and 13 more | Engine | A held wild time whose place was noisy was not bridged. It paid for a step of the clock, and sound runs were put behind it for nothing, to save a detour round a glitch. Up to 80 positions were late or out of order | `WildTimes` dates one whose number and arrival agree |
+| 601658, 607312 | Engine | The front ended in a wild time and a position with no fix. An outage across a wrap then got 3 s, and an old backlog seemed to fill the open gap | A held run that keeps the rhythm shows it up too |
+| 603936, 642667 | Engine | A slow backlog that went on after its device's last position was taken for the present | Not if it is newest first, or lies in a hole by both number and time |
+| 601931 | Both | An edit of one zone settled every pinned pair at a suspect, so another zone never met that position and its exit was late | The edit waits for the filter, unless the suspects leave those pairs alone |
+| 611372 | Model | It counted a mended stay's unobserved time afresh where the engine leaves that to the record | It is told which stays those are |
+| 600564, 627913 | Model | Its twin logged a crossing that a late visit had explained, and a stop began under a stale revision | As the engine |
+| 608537, 640108, 430361 | Model | It waited longer than the manual asks: on a wild time, after one, and for a counter that goes by twos | As the engine |
+
+The wrong guess was that any position with no fix which shows our time ends the wait on a wild one. That holds only where the leap has no room for a new count, and it broke four seeds in 5,000.
+
+`CompactionSimulationTest` differed on 6 of seeds 1,000 to 1,599, and the test was wrong each time. In four, as in 974, a chain of waits outlasted its horizon of 450 s, which it now checks.
+In 1408 a compaction ended an old `Retrace`, so the next gap got a new one and its straggler was mended rather than reviewed. In 1023 a late visit waited for a silent device's undecided stop, which the compaction decided.

@@ -4,6 +4,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Predicate;
+import dev.waypost.model.DeviceKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import dev.waypost.engine.query.DeviceStatus;
+import java.util.stream.Stream;
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.Story.Trouble;
 import dev.waypost.engine.tick.Allowance;
@@ -54,6 +60,11 @@ class CompactionSimulationTest {
   }
 
   @Test
+  void longWaitsStragglersAndUndecidedLateVisitsChangeNothingElse() {
+    SimulationTest.forEach(LongStream.of(974, 1_023, 1_408), CompactionSimulationTest::compareWithUncompacted);
+  }
+
+  @Test
   void anyHorizonLeavesReplicasAlikeAndThePromisesKept() {
     SimulationTest.forEach(Story.seeds(10), seed -> compareReplicas(seed, Trouble.LATENESS));
     SimulationTest.forEach(Story.seeds(10), seed -> compareReplicas(seed, Trouble.NONSENSE));
@@ -61,7 +72,8 @@ class CompactionSimulationTest {
   }
 
   /// Devices report to the end, and are then silent for hours, in which the zones are redrawn
-  /// twice.
+  /// twice. Two things may differ, as neither changes the final visits: whether a straggler is
+  /// mended or left to a review, and a late visit that waits for a silent device until a compaction.
   private static void compareWithUncompacted(long seed) throws IOException {
     Story story = story(seed, Trouble.LATENESS);
     Set<String> lasting =
@@ -83,22 +95,64 @@ class CompactionSimulationTest {
     Random random = new Random(seed);
     Replica plain = new Replica(story, IndexOptions.DEFAULT);
     Replica compacted = new Replica(story, IndexOptions.DEFAULT);
+    Set<String> mendedUnlike = new HashSet<>();
+    List<Alert> hastened = new ArrayList<>();
     for (int second = 0, step = 1; second < 4 * 3_600; second += step) {
       for (Replica replica : List.of(plain, compacted)) {
         replica.apply(
             Tick.of(Story.millis(second), 1_000L * step, replica.versionAt(second)),
             bySecond.getOrDefault(second, List.of()));
       }
+      Set<String> ours = takeMended(compacted);
+      Set<String> theirs = takeMended(plain);
+      Stream.concat(ours.stream(), theirs.stream())
+          .filter(device -> ours.contains(device) != theirs.contains(device))
+          .forEach(mendedUnlike::add);
+      long horizonMillis = Story.millis(second - 450);
       step = second < LAST_SECOND ? 1 : 100;
-      if (second < LAST_SECOND - 100 && random.nextInt(60) == 0) {
-        compacted.compact(Story.millis(second - 450), Story.millis(second - 450));
+      if (second < LAST_SECOND - 100 && random.nextInt(60) == 0 && lasting.stream().noneMatch(device -> isHeldUpBefore(horizonMillis, plain, device))) {
+        compacted.compact(horizonMillis, horizonMillis);
       } else if (second >= 7_200 && second % 3_600 == 0) {
+        int before = compacted.log.alerts();
         compacted.compact(Story.millis(second), Story.millis(second));
+        compacted.log.cursor().drain().stream()
+            .skip(before)
+            .filter(alert -> alert.has(Alert.LATE))
+            .forEach(hastened::add);
       }
     }
     assertThat(compacted.zones.catalog().revisions().count())
         .isLessThan(plain.zones.catalog().revisions().count() / 2);
-    SimulationTest.assertSamePairs(compacted.finish(), plain.finish());
+    assertThat(mendedUnlike).hasSizeLessThan(2);
+    Predicate<Alert> comparable =
+        alert ->
+            !hastened.contains(alert)
+                && !mendedUnlike.contains(alert.operator() + "/" + alert.device());
+    List<Alert> alerts = compacted.finish();
+    SimulationTest.checkPromises(alerts);
+    SimulationTest.assertSamePairs(
+        alerts.stream().filter(comparable).toList(),
+        plain.finish().stream().filter(comparable).toList());
+  }
+
+  private static Set<String> takeMended(Replica replica) {
+    return replica.engine.takeMended().stream()
+        .map(each -> DeviceKey.operator(each.key(), 0) + "/" + DeviceKey.device(each.key(), 0))
+        .collect(toSet());
+  }
+
+  /// A chain of waits can outlast this test's horizon. A real one is days old.
+  private static boolean isHeldUpBefore(long horizonMillis, Replica replica, String device) {
+    String[] names = device.split("/", 2);
+    return replica.engine.queries().device(names[0], names[1]).stream()
+        .anyMatch(status -> status.held() > 0 && undecidedSince(status) < horizonMillis);
+  }
+
+  private static long undecidedSince(DeviceStatus status) {
+    boolean nearEdge = status.waits().stream().anyMatch(wait -> wait.reason().equals("near_edge"));
+    return status.place() == null
+        ? Long.MAX_VALUE
+        : status.place().timeMillis() - (nearEdge ? 300_000 : 0);
   }
 
   private static String device(Arrival arrival) {

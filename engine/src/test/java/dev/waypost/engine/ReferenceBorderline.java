@@ -372,7 +372,7 @@ final class ReferenceBorderline {
                 .anyMatch(bay -> areRivals(pair, bay) && depth(bay, place) > -spread(place));
     if ((atRival ? place.stoodMillis < 120_000 : inRow) && !hasStop()) {
       Map<Pair, Integer> numbers = new HashMap<>();
-      pairs.forEach(each -> numbers.put(each, each.byPositions));
+      pairs.forEach(each -> numbers.put(each, each.byPositionsAt(heard)));
       int bay = likeliest(row, place, Float.MAX_VALUE).orElseThrow().handle();
       tentatives.add(new Stop(bay, heard, place, numbers));
     }

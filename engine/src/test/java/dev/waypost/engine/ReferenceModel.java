@@ -71,6 +71,7 @@ final class ReferenceModel {
   private final TrackFilter filter = new TrackFilter();
   private final long[] track = new long[TrackFilter.LONGS];
   final ReferenceLateVisits late;
+  private final List<Long> firstSteps = new ArrayList<>();
   private int unfilled;
   private int skips;
   private int unbroken;
@@ -166,19 +167,19 @@ final class ReferenceModel {
         && stragglers.containsKey(mendings.getFirst().timeMillis())
         && mendings.getFirst().throughMillis() == last.timeMillis()) {
       Mending due = mendings.removeFirst();
-      mend(stragglers.get(due.timeMillis()), due.wasReported());
+      mend(stragglers.get(due.timeMillis()), due);
     }
   }
 
-  /// Goes on as if a straggler had come in time.
-  private void mend(Heard straggler, boolean wasReported) {
+  /// Goes on as if a straggler had come in time. A stay that the record corrects keeps its count.
+  private void mend(Heard straggler, Mending due) {
     taken.put(straggler.arrival.index(), straggler);
     long from = beforeGaps.floorKey(straggler.arrival.index());
     ReferenceModel twin = twins.get().copyAll(beforeGaps.get(from));
     taken.tailMap(from, false).values().forEach(twin::take);
     beforeGaps.tailMap(from).clear();
     beforeGaps.putAll(twin.beforeGaps);
-    pairs.takeOver(twin.pairs, last.unobservedMillis - twin.last.unobservedMillis, wasReported);
+    pairs.takeOver(twin.pairs, last.unobservedMillis - twin.last.unobservedMillis, episode -> due.wasReported() || due.logged().stream().anyMatch(stay -> stay.episode().equals(episode)));
     suspects.clear();
     suspects.addAll(twin.suspects);
     last = twin.last;
@@ -194,7 +195,7 @@ final class ReferenceModel {
 
   void arrive(Arrival arrival, int now) {
     Heard heard = new Heard(arrival, keepsTime, 0);
-    keepsTime |= Math.abs(heard.timeMillis() - Story.millis(now)) <= 60_000;
+    keepsTime |= isPunctual(heard);
     long index = arrival.index();
     if (last != null && index < last.arrival.index()) {
       stragglers.putIfAbsent(heard.timeMillis(), heard);
@@ -216,6 +217,7 @@ final class ReferenceModel {
       noteMissing(heard, top == null ? heard : waiting.firstEntry().getValue(), now);
     } else if (index > top.arrival.index()) {
       noteMissing(top, heard, now);
+      noteFirstSteps(top, heard, now);
       boolean held = !waiting.isEmpty() || index > top.arrival.index() + 1;
       sweepSoon &= !held || heard.position().latE7() == 0;
     } else if (missing.get(index).outage) {
@@ -230,11 +232,18 @@ final class ReferenceModel {
   }
 
   private void noteMissing(Heard before, Heard after, int now) {
-    boolean afterWildTime = last != null && newestWithFix().leaps() && areMany(before, after);
     Missing gap =
-        new Missing(now, afterWildTime || isSilence(before, after, now) || isOutage(before, after));
+        new Missing(now, isSilence(before, after, now) || isOutage(before, after));
     for (long index = before.arrival.index() + 1; index < after.arrival.index(); index++) {
       missing.put(index, gap);
+    }
+  }
+
+  /// A counter that goes by twos at its first three steps is taken to have lost nothing.
+  private void noteFirstSteps(Heard top, Heard heard, int now) {
+    long steps = heard.arrival.index() - top.arrival.index();
+    if (firstSteps.size() < 3 && firstSteps.add(steps) && firstSteps.equals(List.of(2L, 2L, 2L))) {
+      missing.replaceAll((_, _) -> new Missing(now - 3, false));
     }
   }
 
@@ -284,15 +293,20 @@ final class ReferenceModel {
     late.settle(second, Math.min(suspected, pairs.borderline.firstEntering() - 1));
   }
 
-  /// A wild time waits for the next position, which shows it up. One with no fix does so only once
-  /// a better one is overdue.
+  /// A wild time waits for the next position, which shows it up. One with no fix does so only if
+  /// it shows our time and the leap has no room for a new count, or once a better one is overdue.
   private boolean awaitsProof(int now) {
     Heard first = waiting.firstEntry().getValue();
     boolean overdue = (now - first.arrival.second() - 3) * 1_000L >= pairs.intervalMillis * 3 / 2;
+    boolean mayHaveRestarted = first.arrival.wildMillis() > first.position().seq() * pairs.intervalMillis / 2;
     return first.leaps()
         && waiting.values().stream()
             .skip(1)
-            .noneMatch(next -> overdue || next.position().latE7() != 0);
+            .noneMatch(next -> overdue || next.position().latE7() != 0 || (!mayHaveRestarted && isPunctual(next)));
+  }
+
+  private static boolean isPunctual(Heard heard) {
+    return Math.abs(heard.timeMillis() - Story.millis(heard.arrival.second())) <= 60_000;
   }
 
   /// Believes the suspects and goes on, then takes it all back unless there was an alert.

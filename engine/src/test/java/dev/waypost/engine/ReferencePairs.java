@@ -232,6 +232,11 @@ final class ReferencePairs {
               0,
               place.noise);
       Heard settledBefore = settled;
+      if (earlier.stream()
+          .filter(each -> !isAtOrBefore(each, settledBefore))
+          .anyMatch(each -> pairs.stream().anyMatch(p -> p.isPinned() && !p.isLeftAloneBy(each)))) {
+        continue;
+      }
       for (Pair pair : pairs) {
         int number = pair.inForceAt(suspect);
         if (pair.isSettledBeyond(suspect, settledBefore)
@@ -334,19 +339,20 @@ final class ReferencePairs {
       pair.byPositions = theirs.byPositions;
       pair.stay = theirs.stay;
       pair.lingered = theirs.lingered;
+      pair.lateExitIndex = Math.max(pair.lateExitIndex, theirs.lateExitIndex);
     }
     borderline.become(other.borderline, theirs -> pair(theirs.id()));
   }
 
   /// The same for a twin that has seen `seenMillis` more. It must be in the same zones, whose stays
   /// keep the starts that they were logged with.
-  void takeOver(ReferencePairs twin, long seenMillis, boolean keepsUnobserved) {
+  void takeOver(ReferencePairs twin, long seenMillis, Predicate<String> keepsUnobserved) {
     for (Pair theirs : twin.pairs) {
       Pair pair = pair(theirs.id());
       Stay own = pair.stay;
       assertThat(theirs.stay != null).as("inside %s once mended", pair.id()).isEqualTo(own != null);
       if (own != null
-          && (keepsUnobserved
+          && (keepsUnobserved.test(own.episode)
               || !own.episode.equals(theirs.stay.episode)
               || own.sinceMillis != theirs.stay.sinceMillis)) {
         theirs.stay =
@@ -429,7 +435,7 @@ final class ReferencePairs {
       editMillis = alerts.getLast().timeMillis();
     }
 
-    private int byPositionsAt(Heard heard) {
+    int byPositionsAt(Heard heard) {
       return inForce(
           byPositions, now.getAsInt(), heard.arrival().second(), datedBy(heard), backlogBy(heard));
     }
@@ -518,7 +524,12 @@ final class ReferencePairs {
           holds(revision, placeOf(later))
               ? holds(revision, at)
               : revision == 0 || zone(revision).deleted() || !keeps(revision, at);
-      if (!same || inForceAt(suspect) != number) {
+      return same && isLeftAloneBy(suspect);
+    }
+
+    boolean isLeftAloneBy(Heard suspect) {
+      Place at = placeOf(suspect);
+      if (inForceAt(suspect) != number) {
         return false;
       }
       if (stay == null) {

@@ -191,6 +191,26 @@ class SimulationTest {
   }
 
   @Test
+  void soundPositionsAreNotPutBehindAWildTimeThatIsHeld() {
+    forEach(LongStream.of(600_522, 610_943, 611_037), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aWildTimeAtTheFrontHidesNoOutageAndMakesNoBacklogSeemAhead() {
+    forEach(LongStream.of(601_658, 607_312), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aSlowBacklogThatOutlastsItsDeviceIsNotThePresent() {
+    forEach(LongStream.of(603_936, 642_667), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void anEditAmongSuspectsHidesNoneOfThemFromAnotherZone() {
+    forEach(LongStream.of(601_931), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void anAlertThatIsPresumedAfterItsBacklogLeavesReplicasAlike() {
     forEach(LongStream.of(1_030), SimulationTest::compareUnderStrain);
   }

@@ -39,7 +39,7 @@ public final class EarlyEdits {
         plan.only(
             change ->
                 change.byEdit() && earlier.stream().allMatch(fix -> isIdle(device, change, fix)));
-    if (!certain.changes().isEmpty()) {
+    if (!certain.changes().isEmpty() && leavePinnedAlone(device, earlier)) {
       Fix last = earlier.getLast();
       edits.reportAhead(device, certain, last, next.timeMillis, next.unobservedDs, decidedSeq, 0);
       edits.pin(device, certain, _ -> true);
@@ -51,29 +51,40 @@ public final class EarlyEdits {
 
   /// Whether believing a suspect would do nothing to a pair, nor to what the edit does to it.
   private boolean isIdle(Device device, Change change, Fix suspect) {
-    int zone = change.zone();
+    boolean sameAfterEdit =
+        change.inside()
+            ? edits.holds(device, change.revision(), suspect.latE7, suspect.lonE7)
+            : !edits.keeps(
+                device, change.revision(), suspect.latE7, suspect.lonE7, device.marginMeters());
+    return sameAfterEdit && leavesAlone(device, change.zone(), suspect);
+  }
+
+  /// All pinned pairs are settled together, so those of earlier edits must lose nothing by it.
+  private boolean leavePinnedAlone(Device device, List<Fix> suspects) {
+    List<Integer> zones = device.has(Device.PINS) ? List.copyOf(device.pins().keySet()) : List.of();
+    return suspects.stream()
+        .filter(suspect -> !isSettled(device, suspect))
+        .allMatch(suspect -> zones.stream().allMatch(zone -> leavesAlone(device, zone, suspect)));
+  }
+
+  private boolean leavesAlone(Device device, int zone, Fix suspect) {
     int old = edits.lastJudgedBy(device, zone);
     view.set(
         world.version,
         Math.max(device.viewUndatedVersion(), suspect.undatedVersion),
         Math.max(device.viewTimeMillis(), suspect.trusted ? suspect.timeMillis : 0));
-    int latE7 = suspect.latE7;
-    int lonE7 = suspect.lonE7;
-    float noise = device.marginMeters();
-    boolean sameAfterEdit =
-        change.inside()
-            ? edits.holds(device, change.revision(), latE7, lonE7)
-            : !edits.keeps(device, change.revision(), latE7, lonE7, noise);
-    if (!sameAfterEdit || revisions.governing(zone, view) > old) {
+    if (revisions.governing(zone, view) > old) {
       return false;
     }
-    if (!change.wasOpen()) {
+    int latE7 = suspect.latE7;
+    int lonE7 = suspect.lonE7;
+    Episodes open = device.episodes();
+    if (open == null || open.find(zone) == Episodes.NONE) {
       return old == NONE
           || !(edits.holds(device, old, latE7, lonE7)
               || (revisions.crossings(old) && !isForOthers(device, old)));
     }
-    Episodes open = requireNonNull(device.episodes());
-    return edits.keeps(device, old, latE7, lonE7, noise)
+    return edits.keeps(device, old, latE7, lonE7, device.marginMeters())
         && transitions.lingerDueMillis(open, open.find(zone)) > suspect.timeMillis;
   }
 

@@ -87,7 +87,7 @@ final class Front {
   }
 
   private void takeNew(Device device, Ledger ledger, Fix fix, Run position, boolean within) {
-    forgetWildTime(device, ledger, position);
+    WildTimes.forgetLast(ledger, position, Habits.rhythm(device));
     Run front = ledger.judged.getLast();
     Link link = Habits.rhythm(device).link(front, position);
     boolean sameEpoch = (within || link.keepsEpoch()) && fix.seq > device.seq();
@@ -128,31 +128,6 @@ final class Front {
         && !fix.byTime
         && Pace.isLive(device.pace())
         && Habits.rhythm(device).hasTimeToCountTo(fix.seq, fix.arrivedAt - device.heardAt());
-  }
-
-  /// Takes the last position into the run before it, if this one shows that only its time was wild.
-  private void forgetWildTime(Device device, Ledger ledger, Run position) {
-    List<Run> runs = ledger.judged;
-    Run last = runs.getLast();
-    Rhythm rhythm = Habits.rhythm(device);
-    if (runs.size() < 2
-        || last.firstSeq != last.lastSeq
-        || last.byTime
-        || last.outage != 0
-        || !last.isTimed()) {
-      return;
-    }
-    Run before = runs.get(runs.size() - 2);
-    if (rhythm.isNext(before, last)
-        && last.lastSeq < position.firstSeq
-        && position.isTimed()
-        && (last.toMillis < before.toMillis || last.toMillis > position.fromMillis)
-        && position.fromMillis > before.toMillis) {
-      runs.removeLast();
-      ledger.spent.add(last.ends());
-      last.forgetTimes();
-      before.absorb(last, rhythm.intervalMillis(), world.spill);
-    }
   }
 
   private static int lastOutage(Device device) {

@@ -1,5 +1,7 @@
 package dev.waypost.engine.order;
 
+import dev.waypost.engine.state.Habits;
+import java.util.stream.IntStream;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
@@ -44,6 +46,7 @@ final class Hearing {
     unheard.fixes.add(fix.copy());
     return unheard.fixes.size() == Patience.RELAPSE_POSITIONS
         && !unheard.leftToLookUp
+        && !Past.liesInHole(ledger, Run.of(fix, true), new Costs(Habits.rhythm(device), front, false, 0))
         && leadsOn(
             ledger, front, (device.wallAt(fix) - unheard.firstMillis) / (unheard.fixes.size() - 1));
   }
@@ -59,6 +62,7 @@ final class Hearing {
     return ledger.held.areFew()
         && Run.isKnown(last.toPlace)
         && ledger.judged.stream().noneMatch(run -> repeatAnEnd(steps, run))
+        && !areNewestFirst(steps)
         && (follow(last, steps, 1, beatMillis) || follow(last, steps, beats, beatMillis));
   }
 
@@ -82,6 +86,15 @@ final class Hearing {
     return strides.getMin() > Trail.NOISE_METERS / 2
         && strides.getMax() <= 2 * strides.getAverage()
         && last.metersTo(steps.getFirst()) <= (beats + 0.25) * strides.getMax();
+  }
+
+  /// A backlog that is sent so leads away from where its device has since parked.
+  private static boolean areNewestFirst(List<Run> steps) {
+    return IntStream.range(1, steps.size())
+        .allMatch(
+            i ->
+                steps.get(i).firstSeq < steps.get(i - 1).firstSeq
+                    && steps.get(i).fromMillis < steps.get(i - 1).fromMillis);
   }
 
   /// Whether each is further from the last place, by no more than twice their mean stride.

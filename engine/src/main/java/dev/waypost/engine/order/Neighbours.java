@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The runs of a set that another goes on from, lies within, or leads up to.
 record Neighbours(@Nullable Run below, @Nullable Run around, @Nullable Run above) {
-  private static final long WILD_MILLIS = 30 * Limits.MINUTE;
+  static final long WILD_MILLIS = 30 * Limits.MINUTE;
 
   static Neighbours of(Run run, Runs runs, Rhythm rhythm) {
     Run below = null;

@@ -65,7 +65,8 @@ final class Past {
       if (!doubted && arePlain(ledger.front(), runs, costs)) {
         return runs;
       }
-      if (Neighbours.bridgeWildTime(ledger.held, ledger.spent, costs.rhythm(), world.spill)) {
+      if (Neighbours.bridgeWildTime(ledger.held, ledger.spent, costs.rhythm(), world.spill)
+          || WildTimes.dateOne(ledger, costs)) {
         continue;
       }
       List<Run> procession = Procession.of(ledger, runs, costs);
