@@ -27,4 +27,29 @@ Only the last was built. `DeviceOrder` counts the faults that the file's order, 
 
 A file with no `received_at` is now read to its end before the first alert, into a temporary file. If any device needs sorting, each row takes 32 bytes of memory.
 A device with no `seq` whose clock is set back to before its first row is sorted, since two trips in the wrong order look the same.
-If a device's trips are shuffled and its counter and its clock have both gone back, no candidate is right, and it gets the nearest.
+
+## When counter and clock have both gone back
+
+No sort is right then. `TripChain` cuts the file into trips, joins those that plainly go on from each other, and looks for the cheapest order of the chains by counter, clock and place.
+These are wrong files of 1,000 from `TripChainTest`'s generator, before and after, with the second on unused seeds. Each has twelve shuffled trips.
+
+| | Anywhere | To and fro | A third of the trips begin elsewhere |
+|---|---|---|---|
+| A sound clock, and a count for each trip | 1,000 to 0 | 1,000 to 0 | 1,000 to 4 |
+| Both go back amid a trip | 1,000 to 0 | 1,000 to 10 | 1,000 to 8 |
+| Each goes back at its own time | 998 to 1 | 997 to 0 | 997 to 19 |
+| Both go back at a rest | 934 to 16 | 946 to 243 | 952 to 160 |
+
+The first row was a surprise: the file's order tied with the times', since both restart at each trip. Of the same 12,000 files in their true order, 71 were rearranged before and 14 are now.
+
+| Try | Result |
+|---|---|
+| Join the cheapest pair first, with no search | 220 and 157 wrong where there are now 8 and 19. A skip to another place looked cheaper than the true step |
+| Charge the file's order only for the worst fault at each step, as the sorts' contest does | Every misplaced trip then had a free step of the clock. It now gets one allowance in all |
+| A leap of the counter as cheap as a skip | 724 wrong for a shuttle at a rest, with the first way of joining |
+| A dearer step of the clock, 10 for 6 | Worse at a rest (29, 275 and 157 for 16, 251 and 125), and no better with a sound clock |
+| A dearer restart at a high number | No clear change |
+| The same cost for a step of the clock whether or not the counter goes on | 7 and 117 for 19 and 160, but it breaks a sound counter whose clock went back a day |
+
+What is left has another history that gives the very same rows, such as two rounds from one depot that each count from 1. The test shows two such pairs. A sound clock is believed if one
+explains the file as well. Where trips do not join up, the choice is only the likelier by these costs. The sender's `epoch` or `received_at` would decide it.

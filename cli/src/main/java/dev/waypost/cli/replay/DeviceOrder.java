@@ -2,6 +2,7 @@ package dev.waypost.cli.replay;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import java.util.function.ToLongFunction;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 /// The candidates are the file's order, that of the times and that of the counter. The one that
 /// needs the fewest faults of counter and clock wins, and the file's own wins a tie. So trips that
 /// are out of order are sorted, while a restart or a clock that is set back stays where it is.
+/// If both have happened and the trips are out of order too, it takes a [TripChain].
 final class DeviceOrder {
   // What each fault counts against an order.
   private static final int CROWDED = 1;
@@ -23,14 +25,23 @@ final class DeviceOrder {
   private static final int BREAK = 4;
 
   /// @param timeMillis absent too for a receiver with no fix, which may have any date
-  record Row(long epoch, long seq, long timeMillis) {
+  record Row(long epoch, long seq, long timeMillis, int latE7, int lonE7) {
     static final Comparator<Row> BY_COUNTER =
         Comparator.comparingLong(Row::epoch).thenComparingLong(Row::seq);
 
     static Row of(PositionCursor row) {
       boolean blind =
           row.accuracyDm() == Position.NO_FIX_DM || (row.latE7() == 0 && row.lonE7() == 0);
-      return new Row(row.epoch(), row.seq(), blind ? ABSENT : row.timeMillis());
+      return new Row(row.epoch(), row.seq(), blind ? ABSENT : row.timeMillis(), row.latE7(), row.lonE7());
+    }
+
+    boolean restartsAfter(Row last) {
+      int order = BY_COUNTER.compare(this, last);
+      return order < 0 || (order == 0 && timeMillis != last.timeMillis);
+    }
+
+    boolean skipsAfter(Row last) {
+      return epoch == last.epoch && seq > last.seq + 1;
     }
   }
 
@@ -43,13 +54,19 @@ final class DeviceOrder {
     counted =
         rows.stream().noneMatch(row -> row.seq == ABSENT)
             && rows.stream().anyMatch(row -> row.seq != rows.getFirst().seq);
-    long[] steps =
-        IntStream.range(1, rows.size())
-            .filter(i -> time(i) != ABSENT && time(i - 1) != ABSENT && time(i) > time(i - 1))
-            .mapToLong(i -> time(i) - time(i - 1))
+    usualStepMillis = usualRise(rows, Row::timeMillis);
+  }
+
+  /// The median rise of a field from one row to the next, or 0 if it never rises.
+  static long usualRise(List<Row> rows, ToLongFunction<Row> field) {
+    long[] values = rows.stream().mapToLong(field).toArray();
+    long[] rises =
+        IntStream.range(1, values.length)
+            .filter(i -> values[i - 1] != ABSENT && values[i] > values[i - 1])
+            .mapToLong(i -> values[i] - values[i - 1])
             .sorted()
             .toArray();
-    usualStepMillis = steps.length == 0 ? 0 : steps[(steps.length - 1) / 2];
+    return rises.length == 0 ? 0 : rises[(rises.length - 1) / 2];
   }
 
   /// The rows' numbers, in the order in which they were taken.
@@ -73,7 +90,7 @@ final class DeviceOrder {
         least = faults;
       }
     }
-    return best;
+    return counted ? new TripChain(rows).improve(best) : best;
   }
 
   /// A row with no time, or with a lone wild one, goes with the row before it.
@@ -121,10 +138,7 @@ final class DeviceOrder {
   }
 
   private int counterFault(Row last, Row next) {
-    if (!counted || next.equals(last) || next.epoch > last.epoch) {
-      return 0;
-    }
-    return Row.BY_COUNTER.compare(next, last) <= 0 ? BREAK : next.seq > last.seq + 1 ? SKIP : 0;
+    return !counted ? 0 : next.restartsAfter(last) ? BREAK : next.skipsAfter(last) ? SKIP : 0;
   }
 
   /// Sorting by a clock that was set back shuffles two stretches together. With no counter, that

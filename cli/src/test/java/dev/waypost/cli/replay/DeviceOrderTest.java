@@ -29,7 +29,7 @@ class DeviceOrderTest {
         life("a stuck counter", i -> row(0, i, 0)),
         life("a counter", i -> row(i, i, 0)),
         life("a counter that skips", i -> row(10L * i, i, 0)),
-        life("a counter and no clock", i -> new Row(ABSENT, i, ABSENT)),
+        life("a counter and no clock", i -> new Row(ABSENT, i, ABSENT, 1, 1)),
         life("a wrap", i -> row((65_436 + i) % 65_536, i, 0)),
         life("restarts", i -> row(i % 70, i, 0)),
         life("a wild seq", i -> row(i == 90 ? 1_000_000 : i, i, 0)),
@@ -89,7 +89,7 @@ class DeviceOrderTest {
   }
 
   private static Row row(long seq, int step, long clockErrorMillis) {
-    return new Row(ABSENT, seq, 1_800_000_000_000L + 30_000L * step + clockErrorMillis);
+    return new Row(ABSENT, seq, 1_800_000_000_000L + 30_000L * step + clockErrorMillis, 1, 1);
   }
 
   private static Named<List<Row>> life(String name, IntFunction<Row> row) {
