@@ -14,16 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -82,10 +72,12 @@ class EarlierBacklogIT {
     var rows = new StringBuilder("device,seq,time,lat,lon\n");
     for (int truck = 0; truck < TRUCKS; truck++) {
       for (int seq = firstSeq; seq <= lastSeq; seq++) {
-        rows.append("truck-%d,%d,%d,%s,21\n".formatted(truck, seq, 1_772_352_000 + 10 * seq, latOf(seq)));
+        rows.append(
+            "truck-%d,%d,%d,%s,21\n".formatted(truck, seq, 1_772_352_000 + 10 * seq, latOf(seq)));
       }
     }
-    http.send("POST", "/v1/positions", "text/csv", rows.toString().getBytes(StandardCharsets.UTF_8));
+    http.send(
+        "POST", "/v1/positions", "text/csv", rows.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   private static JsonNode alerts(HttpApi http) throws IOException {

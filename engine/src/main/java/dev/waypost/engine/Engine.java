@@ -1,9 +1,9 @@
 package dev.waypost.engine;
 
-import dev.waypost.engine.pipeline.ExitRecalls;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatalogChange;
 import dev.waypost.engine.pipeline.CatchUp;
+import dev.waypost.engine.pipeline.ExitRecalls;
 import dev.waypost.engine.pipeline.Forgetting;
 import dev.waypost.engine.pipeline.Pipeline;
 import dev.waypost.engine.pipeline.Recalls;

@@ -4,27 +4,27 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Predicate;
-import dev.waypost.model.DeviceKey;
-import java.util.ArrayList;
-import java.util.HashSet;
-import dev.waypost.engine.query.DeviceStatus;
-import java.util.stream.Stream;
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.Story.Trouble;
+import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// Seeded [Story] runs in which the catalog is compacted every minute or so. For a long run, add
@@ -61,7 +61,8 @@ class CompactionSimulationTest {
 
   @Test
   void longWaitsStragglersAndUndecidedLateVisitsChangeNothingElse() {
-    SimulationTest.forEach(LongStream.of(974, 1_023, 1_408), CompactionSimulationTest::compareWithUncompacted);
+    SimulationTest.forEach(
+        LongStream.of(974, 1_023, 1_408), CompactionSimulationTest::compareWithUncompacted);
   }
 
   @Test
@@ -73,7 +74,8 @@ class CompactionSimulationTest {
 
   /// Devices report to the end, and are then silent for hours, in which the zones are redrawn
   /// twice. Two things may differ, as neither changes the final visits: whether a straggler is
-  /// mended or left to a review, and a late visit that waits for a silent device until a compaction.
+  /// mended or left to a review, and a late visit that waits for a silent device until a
+  /// compaction.
   private static void compareWithUncompacted(long seed) throws IOException {
     Story story = story(seed, Trouble.LATENESS);
     Set<String> lasting =
@@ -110,7 +112,9 @@ class CompactionSimulationTest {
           .forEach(mendedUnlike::add);
       long horizonMillis = Story.millis(second - 450);
       step = second < LAST_SECOND ? 1 : 100;
-      if (second < LAST_SECOND - 100 && random.nextInt(60) == 0 && lasting.stream().noneMatch(device -> isHeldUpBefore(horizonMillis, plain, device))) {
+      if (second < LAST_SECOND - 100
+          && random.nextInt(60) == 0
+          && lasting.stream().noneMatch(device -> isHeldUpBefore(horizonMillis, plain, device))) {
         compacted.compact(horizonMillis, horizonMillis);
       } else if (second >= 7_200 && second % 3_600 == 0) {
         int before = compacted.log.alerts();

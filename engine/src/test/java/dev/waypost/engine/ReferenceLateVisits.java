@@ -155,6 +155,12 @@ final class ReferenceLateVisits {
         ReferenceModel twin = twins.get();
         if (from == 0 && outage.believed != null) {
           twin.begin(outage.outset);
+          lasts.forEach(
+              (zone, last) -> {
+                if (last.exitIndex <= index(outage.after)) {
+                  twin.late.pairs.pair(zone).lateExitIndex = last.exitIndex;
+                }
+              });
           stretch = stretch.subList(1, stretch.size());
         }
         boolean ruledOn = twin.judgeAlone(stretch, to == all.size() ? outage.following : List.of());

@@ -179,7 +179,12 @@ final class ReferenceModel {
     taken.tailMap(from, false).values().forEach(twin::take);
     beforeGaps.tailMap(from).clear();
     beforeGaps.putAll(twin.beforeGaps);
-    pairs.takeOver(twin.pairs, last.unobservedMillis - twin.last.unobservedMillis, episode -> due.wasReported() || due.logged().stream().anyMatch(stay -> stay.episode().equals(episode)));
+    pairs.takeOver(
+        twin.pairs,
+        last.unobservedMillis - twin.last.unobservedMillis,
+        episode ->
+            due.wasReported()
+                || due.logged().stream().anyMatch(stay -> stay.episode().equals(episode)));
     suspects.clear();
     suspects.addAll(twin.suspects);
     last = twin.last;
@@ -232,8 +237,7 @@ final class ReferenceModel {
   }
 
   private void noteMissing(Heard before, Heard after, int now) {
-    Missing gap =
-        new Missing(now, isSilence(before, after, now) || isOutage(before, after));
+    Missing gap = new Missing(now, isSilence(before, after, now) || isOutage(before, after));
     for (long index = before.arrival.index() + 1; index < after.arrival.index(); index++) {
       missing.put(index, gap);
     }
@@ -293,16 +297,22 @@ final class ReferenceModel {
     late.settle(second, Math.min(suspected, pairs.borderline.firstEntering() - 1));
   }
 
-  /// A wild time waits for the next position, which shows it up. One with no fix does so only if
-  /// it shows our time and the leap has no room for a new count, or once a better one is overdue.
+  /// A wild time waits for the next position, which shows it up. One with no fix does so only if it
+  /// shows our time and the leap has no room for a new count, or once a better one is overdue.
   private boolean awaitsProof(int now) {
     Heard first = waiting.firstEntry().getValue();
     boolean overdue = (now - first.arrival.second() - 3) * 1_000L >= pairs.intervalMillis * 3 / 2;
-    boolean mayHaveRestarted = first.arrival.wildMillis() > first.position().seq() * pairs.intervalMillis / 2;
+    boolean mayHaveRestarted =
+        first.arrival.wildMillis() > first.position().seq() * pairs.intervalMillis / 2;
     return first.leaps()
+        && waiting.size() < 3
         && waiting.values().stream()
             .skip(1)
-            .noneMatch(next -> overdue || next.position().latE7() != 0 || (!mayHaveRestarted && isPunctual(next)));
+            .noneMatch(
+                next ->
+                    overdue
+                        || next.position().latE7() != 0
+                        || (!mayHaveRestarted && isPunctual(next)));
   }
 
   private static boolean isPunctual(Heard heard) {

@@ -211,6 +211,11 @@ class SimulationTest {
   }
 
   @Test
+  void twoLateBacklogsBesideOneSuspectDoNotBothCrossAZone() {
+    forEach(LongStream.of(664_741, 665_831), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void anAlertThatIsPresumedAfterItsBacklogLeavesReplicasAlike() {
     forEach(LongStream.of(1_030), SimulationTest::compareUnderStrain);
   }

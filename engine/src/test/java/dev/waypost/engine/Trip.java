@@ -3,10 +3,10 @@ package dev.waypost.engine;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.engine.recall.KeptExits;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.EditCensus;
 import dev.waypost.engine.query.EditStatus;
+import dev.waypost.engine.recall.KeptExits;
 import dev.waypost.engine.recall.KeptTracks;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;

@@ -3,7 +3,6 @@ package dev.waypost.store;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
-import java.util.HashSet;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
@@ -15,6 +14,7 @@ import dev.waypost.store.AlertLog.Wanted;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;

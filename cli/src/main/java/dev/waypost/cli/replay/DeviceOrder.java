@@ -2,21 +2,21 @@ package dev.waypost.cli.replay;
 
 import static dev.waypost.model.Position.ABSENT;
 
-import java.util.function.ToLongFunction;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /// Finds the order in which one device took the rows of a file that does not say when they came.
 ///
 /// The candidates are the file's order, that of the times and that of the counter. The one that
 /// needs the fewest faults of counter and clock wins, and the file's own wins a tie. So trips that
-/// are out of order are sorted, while a restart or a clock that is set back stays where it is.
-/// If both have happened and the trips are out of order too, it takes a [TripChain].
+/// are out of order are sorted, while a restart or a clock that is set back stays where it is. If
+/// both have happened and the trips are out of order too, it takes a [TripChain].
 final class DeviceOrder {
   // What each fault counts against an order.
   private static final int CROWDED = 1;
@@ -32,7 +32,8 @@ final class DeviceOrder {
     static Row of(PositionCursor row) {
       boolean blind =
           row.accuracyDm() == Position.NO_FIX_DM || (row.latE7() == 0 && row.lonE7() == 0);
-      return new Row(row.epoch(), row.seq(), blind ? ABSENT : row.timeMillis(), row.latE7(), row.lonE7());
+      return new Row(
+          row.epoch(), row.seq(), blind ? ABSENT : row.timeMillis(), row.latE7(), row.lonE7());
     }
 
     boolean restartsAfter(Row last) {

@@ -184,9 +184,7 @@ final class TripChain {
   }
 
   private long cost(int[] order) {
-    return IntStream.range(1, order.length)
-        .mapToLong(i -> cost(order[i - 1], order[i]))
-        .sum();
+    return IntStream.range(1, order.length).mapToLong(i -> cost(order[i - 1], order[i])).sum();
   }
 
   private int cost(int last, int next) {

@@ -109,12 +109,14 @@ class TripChainTest {
     List<List<Row>> trips = new ArrayList<>();
     for (int trip = 0; trip < TRIPS; trip++) {
       from = route == Route.WITH_UNSEEN_MOVES && random.nextInt(3) == 0 ? anywhere(random) : from;
-      int[] to = route == Route.TO_AND_FRO ? new int[] {0, trip % 2 == 0 ? 600_000 : 0} : anywhere(random);
+      int[] to =
+          route == Route.TO_AND_FRO ? new int[] {0, trip % 2 == 0 ? 600_000 : 0} : anywhere(random);
       trips.add(new ArrayList<>());
       for (int step = 0; step < STEPS; step++) {
         int number = trip * STEPS + step;
         seq = (sound ? step == 0 : number == restart) ? 1 : seq + 1;
-        millis += 30_000 - (number == setBack && !sound ? random.nextLong(MINUTE, 300 * MINUTE) : 0);
+        millis +=
+            30_000 - (number == setBack && !sound ? random.nextLong(MINUTE, 300 * MINUTE) : 0);
         int latE7 = from[0] + (to[0] - from[0]) * step / (STEPS - 1) + random.nextInt(1_000);
         int lonE7 = from[1] + (to[1] - from[1]) * step / (STEPS - 1) + random.nextInt(1_000);
         trips.getLast().add(new Row(ABSENT, seq, millis, latE7, lonE7));

@@ -1,7 +1,7 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.engine.recall.PossibleExits;
 import dev.waypost.cluster.raft.Voter;
+import dev.waypost.engine.recall.PossibleExits;
 import dev.waypost.engine.recall.Recall;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.model.ByteReader;

@@ -1,18 +1,17 @@
 package dev.waypost.cluster.upkeep;
 
-import dev.waypost.record.ExitLookUp;
-import dev.waypost.engine.recall.PossibleExits;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.engine.Engine;
-import dev.waypost.engine.pipeline.Recalls;
 import dev.waypost.engine.recall.Askers.Asker;
 import dev.waypost.engine.recall.LookUp;
+import dev.waypost.engine.recall.PossibleExits;
 import dev.waypost.engine.recall.Recall;
 import dev.waypost.record.ArchiveLookUp;
+import dev.waypost.record.ExitLookUp;
 import dev.waypost.record.Rota;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,7 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Answers the [LookUp]s and [PossibleExits] of the shards that a node owns from their history, and
-/// logs the answers. Like the [Corrector], it shares one thread equally among operators and pays as one reader does.
+/// logs the answers. Like the [Corrector], it shares one thread equally among operators and pays as
+/// one reader does.
 public final class Recaller implements Chore.Task {
   public static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -97,7 +97,8 @@ public final class Recaller implements Chore.Task {
   }
 
   private static boolean hasAskers(Shard shard) {
-    return shard.engine() instanceof Engine engine && (engine.recalls().areAwaited() || !engine.exitRecalls().askers().isEmpty());
+    return shard.engine() instanceof Engine engine
+        && (engine.recalls().areAwaited() || !engine.exitRecalls().askers().isEmpty());
   }
 
   private static <T> T ask(Shard shard, Function<Engine, T> question) {
@@ -110,7 +111,9 @@ public final class Recaller implements Chore.Task {
     long now = began;
     for (int n = 0; n < MOST_IN_ROUND && !rota.isEmpty() && now - began < ROUND_MILLIS; n++) {
       Job job = rota.take();
-      answer(job, found.computeIfAbsent(job.shard, _ -> new Found(new ArrayList<>(), new ArrayList<>())));
+      answer(
+          job,
+          found.computeIfAbsent(job.shard, _ -> new Found(new ArrayList<>(), new ArrayList<>())));
       long before = now;
       now = steadyMillis.getAsLong();
       rota.charge(job.asker.operator(), now - before);

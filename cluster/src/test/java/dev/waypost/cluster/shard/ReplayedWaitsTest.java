@@ -4,10 +4,9 @@ import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import dev.waypost.record.ExitLookUp;
-import dev.waypost.engine.pipeline.ExitRecalls;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.Replay;
+import dev.waypost.engine.pipeline.ExitRecalls;
 import dev.waypost.engine.pipeline.Recalls;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Delay;
@@ -27,6 +26,7 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.ArchiveLookUp;
+import dev.waypost.record.ExitLookUp;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.PositionArchive;
 import dev.waypost.store.SegmentFolder;
@@ -258,7 +258,8 @@ class ReplayedWaitsTest {
     double[] lats = {OUT, OUT, IN, IN, OUT, OUT, OUT, OUT + 0.002, OUT, second, OUT, third, OUT};
     List<Position> track =
         IntStream.range(0, lats.length)
-            .mapToObj(i -> Position.of(OPERATOR, "van", i + 1, nowMillis + 5_000L * (i - 5), lats[i], 10))
+            .mapToObj(
+                i -> Position.of(OPERATOR, "van", i + 1, nowMillis + 5_000L * (i - 5), lats[i], 10))
             .toList();
     live(track.subList(6, 11));
     arrive(track.subList(0, 6));

@@ -1,7 +1,6 @@
 package dev.waypost.engine.edit;
 
 import static dev.waypost.geo.zone.Revisions.NONE;
-import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.edit.Edits.Change;
 import dev.waypost.engine.edit.Edits.Plan;

@@ -9,7 +9,6 @@ import dev.waypost.engine.state.DoubtfulSteps;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.Tentatives;
-import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.InlineKey;

@@ -2,7 +2,6 @@ package dev.waypost.engine.order;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.waypost.engine.state.ZonesLeft;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Borderline;
@@ -25,6 +24,7 @@ import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.LoneDevice;
 import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.state.World;
+import dev.waypost.engine.state.ZonesLeft;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
@@ -229,7 +229,10 @@ public final class LateVisits implements Timeline.OutageListener {
             ? device.ledger().deadline
             : Limits.LONG_AGO;
     for (Outage outage : device.has(Device.OUTAGES) ? device.outages().active : List.<Outage>of()) {
-      deadline = outage.hasUnread() || outage.isAsking() ? Math.max(deadline, outage.deadline()) : deadline;
+      deadline =
+          outage.hasUnread() || outage.isAsking()
+              ? Math.max(deadline, outage.deadline())
+              : deadline;
     }
     return deadline;
   }
@@ -372,6 +375,7 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     if (outage.previous != null) {
       outset.restore(twin, outage.previous, outage);
+      Outset.addLateExits(twin, device.outages(), outage);
     }
   }
 

@@ -4,13 +4,16 @@ import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Borderline;
 import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Outage;
+import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.Window;
 import dev.waypost.geo.zone.Survivors;
@@ -182,6 +185,22 @@ final class Outset {
     twin.setEpoch(outage.after.epoch());
     twin.setSeq(outage.after.seq());
     twin.setTimeMillis(outage.after.timeMillis());
+  }
+
+  /// Tells a twin of the visits that earlier backlogs have shown since its believed position, so
+  /// that its first step does not cross their zones again.
+  static void addLateExits(Device twin, Outages outages, Outage outage) {
+    Mark believed = twin.believedMark();
+    if (believed.compareTo(outage.after) < 0) {
+      outages.lateExits.forEach(
+          (zone, note) -> {
+            Mark exit = Mark.ofNote(note);
+            if (exit.compareTo(believed) > 0 && exit.compareTo(outage.after) <= 0) {
+              twin.outages().lateExits.put(zone, Spill.HEAP, note);
+              twin.set(Device.OVERTAKEN, true);
+            }
+          });
+    }
   }
 
   private void readStand(Device twin, Fix believed, boolean hasStarts, ByteReader in) {

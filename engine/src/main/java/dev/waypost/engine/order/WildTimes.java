@@ -1,13 +1,12 @@
 package dev.waypost.engine.order;
 
-import java.util.List;
-import dev.waypost.engine.storage.Spill;
-import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
-import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.storage.Spill;
+import java.util.List;
 
 /// Finds the positions whose time alone is wrong. Left as it is, such a one would pay for a step of
 /// the clock, which sound runs could then be put behind for nothing.
@@ -43,7 +42,8 @@ final class WildTimes {
   private static boolean forgetLastByHeld(Ledger ledger, Rhythm rhythm) {
     Run last = ledger.judged.getLast();
     Run before = ledger.judged.get(Math.max(0, ledger.judged.size() - 2));
-    for (Run run : before.isTimed() && areFarApart(before, last) ? ledger.nearest() : List.<Run>of()) {
+    for (Run run :
+        before.isTimed() && areFarApart(before, last) ? ledger.nearest() : List.<Run>of()) {
       Link link = rhythm.link(before, run);
       if (link.missing() > last.size
           && link.missing() == rhythm.missingIn(link.stepMillis())
@@ -96,6 +96,8 @@ final class WildTimes {
     long dueMillis = after.fromMillis - steps * intervalMillis;
     long cameMillis = wild.toMillis + Pace.slowerMillis(wild.pace, after.pace);
     if ((link.kind() != Link.Kind.COUNTS_ON && link.kind() != Link.Kind.ROLLS_OVER)
+        || dueMillis <= ledger.judged.getLast().toMillis
+        || dueMillis >= after.fromMillis
         || Math.abs(cameMillis - dueMillis) > Pace.slackMillis(intervalMillis)) {
       return false;
     }

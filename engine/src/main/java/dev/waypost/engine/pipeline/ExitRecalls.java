@@ -4,8 +4,8 @@ import dev.waypost.engine.recall.Askers;
 import dev.waypost.engine.recall.Askers.Asker;
 import dev.waypost.engine.recall.KeptExits;
 import dev.waypost.engine.recall.PossibleExits;
-import dev.waypost.engine.state.ZonesLeft;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.ZonesLeft;
 import dev.waypost.model.DeviceKey;
 import java.util.Optional;
 

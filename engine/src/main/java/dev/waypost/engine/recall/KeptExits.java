@@ -1,8 +1,8 @@
 package dev.waypost.engine.recall;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import dev.waypost.geo.zone.Label;
 import dev.waypost.model.DeviceKey;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /// Stands in for the log of alerts where there is none, as for a file. It keeps a hash of each pair

@@ -100,7 +100,8 @@ public final class Outage {
     return firstUnreadAt != Limits.NEVER;
   }
 
-  /// When its backlog is to be looked through or, with none unread, it is to stop asking or be forgotten.
+  /// When its backlog is to be looked through or, with none unread, it is to stop asking or be
+  /// forgotten.
   public long deadline() {
     if (isAsking() && !hasUnread()) {
       return inquiry().deadline;

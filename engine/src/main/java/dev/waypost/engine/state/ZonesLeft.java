@@ -68,7 +68,8 @@ public final class ZonesLeft {
     if (!Trait.ZONES_LEFT.mayHave(device, label.idHash())) {
       return false;
     }
-    // These notes are kept while there is an outage, so they have all that an answer came too early for.
+    // These notes are kept while there is an outage, so they have all that an answer came too early
+    // for.
     if (device.outages().visitedSince.get(zone) != null) {
       return true;
     }
