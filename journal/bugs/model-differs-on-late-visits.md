@@ -41,12 +41,17 @@ Seeds 600,000 to 611,999 gave 23 differences, which is four times the rate above
 | 603936, 642667 | Engine | A slow backlog that went on after its device's last position was taken for the present | Not if it is newest first, or lies in a hole by both number and time |
 | 601931 | Both | An edit of one zone settled every pinned pair at a suspect, so another zone never met that position and its exit was late | The edit waits for the filter, unless the suspects leave those pairs alone |
 | 665831, 664741 | Both | Two gaps lay on either side of a suspect. The second's twin began before the first, and logged its crossing again | The twin is told of those late visits |
+| 687112 | Engine | A new position had the 32-bit hash of one of the last 256, and was dropped as a copy | 64 bits, which is up to 1 kB more for a device that waits |
+| 701801 | Engine | A gap whose minute was over, but whose visit awaited a verdict, kept the next gap from being remembered | It no longer does |
+| 605952 | Engine | Two glitches in a shuffled backlog were put out of order, although counter and clock agreed | Such runs are not parted |
 | 611372 | Model | It counted a mended stay's unobserved time afresh where the engine leaves that to the record | It is told which stays those are |
 | 600564, 627913 | Model | Its twin logged a crossing that a late visit had explained, and a stop began under a stale revision | As the engine |
-| 608537, 640108, 430361 | Model | It waited longer than the manual asks: on a wild time, after one, and for a counter that goes by twos | As the engine |
+| 608537, 666297, 640108, 688597, 430361 | Model | Its wait differed on a wild time, after one, after a position with no fix, and for a counter that goes by twos | As the engine |
 
 The wrong guess was that any position with no fix which shows our time ends the wait on a wild one. That holds only where the leap has no room for a new count, and it broke four seeds in 5,000.
 The first `WildTimes` could date a position to before the front, where it was wild again, for ever. Only `HandOverTest` met that.
+
+Rounds of fresh seeds, each after the fixes for the last, gave 6 of 5,000, 4 of 10,000 and 2 of 10,000. So expect about one more in 5,000.
 
 `CompactionSimulationTest` differed on 6 of seeds 1,000 to 1,599, and the test was wrong each time. In four, as in 974, a chain of waits outlasted its horizon of 450 s, which it now checks.
 In 1408 a compaction ended an old `Retrace`, so the next gap got a new one and its straggler was mended rather than reviewed. In 1023 a late visit waited for a silent device's undecided stop, which the compaction decided.

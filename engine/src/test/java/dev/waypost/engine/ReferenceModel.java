@@ -258,9 +258,14 @@ final class ReferenceModel {
         .orElse(lastWithFix == null ? last : lastWithFix);
   }
 
-  /// A position with no fix has no time to go by, so the silence before it counts instead.
-  private static boolean isSilence(Heard before, Heard after, int now) {
-    return after.position().latE7() == 0
+  /// A position with no fix has no time to go by, so the silence before it counts instead. So does
+  /// the one after it, if it followed a gap.
+  private boolean isSilence(Heard before, Heard after, int now) {
+    boolean adrift =
+        before.position().latE7() == 0
+            && taken.containsKey(before.arrival.index())
+            && !taken.containsKey(before.arrival.index() - 1);
+    return (adrift || after.position().latE7() == 0)
         && areMany(before, after)
         && now - before.arrival.second() >= 20;
   }

@@ -216,6 +216,11 @@ class SimulationTest {
   }
 
   @Test
+  void aPositionIsNoCopyOfOneThatSharesHalfOfItsHash() {
+    forEach(LongStream.of(687_112), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void anAlertThatIsPresumedAfterItsBacklogLeavesReplicasAlike() {
     forEach(LongStream.of(1_030), SimulationTest::compareUnderStrain);
   }

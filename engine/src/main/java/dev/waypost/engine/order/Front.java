@@ -178,7 +178,7 @@ final class Front {
             || ledger.ties.stream()
                 .anyMatch(tie -> Halves.pair(tie.latE7, tie.lonE7) == position.toPlace);
     if (!known) {
-      int hash = Recent.hash(front.lastSeq, front.toMillis, front.toPlace);
+      long hash = Recent.hash(front.lastSeq, front.toMillis, front.toPlace);
       if (!ledger.recent.contains(hash)) {
         ledger.recent.add(hash, ++ledger.turns);
       }

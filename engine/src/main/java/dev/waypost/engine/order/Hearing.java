@@ -1,7 +1,5 @@
 package dev.waypost.engine.order;
 
-import dev.waypost.engine.state.Habits;
-import java.util.stream.IntStream;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
@@ -9,6 +7,7 @@ import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Unheard;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.tick.Limits;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -46,7 +45,8 @@ final class Hearing {
     unheard.fixes.add(fix.copy());
     return unheard.fixes.size() == Patience.RELAPSE_POSITIONS
         && !unheard.leftToLookUp
-        && !Past.liesInHole(ledger, Run.of(fix, true), new Costs(Habits.rhythm(device), front, false, 0))
+        && !Past.liesInHole(
+            ledger, Run.of(fix, true), new Costs(Habits.rhythm(device), front, false, 0))
         && leadsOn(
             ledger, front, (device.wallAt(fix) - unheard.firstMillis) / (unheard.fixes.size() - 1));
   }

@@ -3,30 +3,31 @@ package dev.waypost.engine.sequence;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.Halves;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /// Hashes of a device's latest positions, while it is out of the ordinary. They tell a copy from a
-/// new position where the ends of a [Run] cannot.
+/// new position where the ends of a [Run] cannot. With 32 bits, one in 17 million new ones would be
+/// dropped.
 public final class Recent {
   public static final int MOST = 256;
 
-  private final IntArrayList hashes = new IntArrayList(0);
+  private final LongArrayList hashes = new LongArrayList(0);
 
   /// Every position from this turn on is here.
   private long sinceTurn = Long.MAX_VALUE;
 
   /// For a position as it was sent.
-  public static int hash(Fix fix) {
+  public static long hash(Fix fix) {
     return hash(
         fix.seq, fix.ownTime ? fix.timeMillis : Run.NO_TIME, Halves.pair(fix.latE7, fix.lonE7));
   }
 
-  public static int hash(long seq, long timeMillis, long place) {
+  public static long hash(long seq, long timeMillis, long place) {
     long hash = (seq ^ place * 31) * 0x9e3779b97f4a7c15L;
-    return Halves.high((hash ^ hash >>> 29 ^ timeMillis) * 0xbf58476d1ce4e5b9L);
+    return (hash ^ hash >>> 29 ^ timeMillis) * 0xbf58476d1ce4e5b9L;
   }
 
-  public void add(int hash, long turn) {
+  public void add(long hash, long turn) {
     if (hashes.size() == MOST) {
       hashes.removeElements(0, MOST / 8);
       sinceTurn = turn - hashes.size();
@@ -35,7 +36,7 @@ public final class Recent {
     hashes.add(hash);
   }
 
-  public boolean contains(int hash) {
+  public boolean contains(long hash) {
     return hashes.lastIndexOf(hash) >= 0;
   }
 
@@ -56,16 +57,16 @@ public final class Recent {
 
   /// An estimate.
   long heapBytes() {
-    return 60 + 6L * hashes.size();
+    return 60 + 10L * hashes.size();
   }
 
   void writeTo(StateWriter out) {
-    out.each(hashes, hash -> out.bytes.i32(hash));
+    out.each(hashes, hash -> out.bytes.i64(hash));
     out.bytes.varint(hashes.isEmpty() ? 0 : sinceTurn);
   }
 
   void readFrom(StateReader in) {
-    in.each(() -> hashes.add(in.bytes().i32()));
+    in.each(() -> hashes.add(in.bytes().i64()));
     long turn = in.bytes().varint();
     sinceTurn = hashes.isEmpty() ? Long.MAX_VALUE : turn;
   }
