@@ -38,12 +38,15 @@ Seeds 600,000 to 611,999 gave 23 differences, which is four times the rate above
 |---|---|---|---|
 | 600522 and 13 more | Engine | A held wild time whose place was noisy was not bridged. It paid for a step of the clock, and sound runs were put behind it for nothing, to save a detour round a glitch. Up to 80 positions were late or out of order | `WildTimes` dates one whose number and arrival agree |
 | 601658, 607312 | Engine | The front ended in a wild time and a position with no fix. An outage across a wrap then got 3 s, and an old backlog seemed to fill the open gap | A held run that keeps the rhythm shows it up too |
-| 603936, 642667 | Engine | A slow backlog that went on after its device's last position was taken for the present | Not if it is newest first, or lies in a hole by both number and time |
+| 603936, 630892, 642667 | Engine | A slow backlog that went on after its device's last position was taken for the present | Not if it is newest first, or lies in a hole by both number and time |
 | 601931 | Both | An edit of one zone settled every pinned pair at a suspect, so another zone never met that position and its exit was late | The edit waits for the filter, unless the suspects leave those pairs alone |
 | 665831, 664741 | Both | Two gaps lay on either side of a suspect. The second's twin began before the first, and logged its crossing again | The twin is told of those late visits |
 | 687112 | Engine | A new position had the 32-bit hash of one of the last 256, and was dropped as a copy | 64 bits, which is up to 1 kB more for a device that waits |
-| 701801 | Engine | A gap whose minute was over, but whose visit awaited a verdict, kept the next gap from being remembered | It no longer does |
+| 701801 | Model | It forgot a small gap whose visit still awaited a verdict | As the engine. Changing the engine instead broke two seeds in 5,000 |
+| 720564, 720832 | Engine | Five retries in a silence were heard as the present | Not if counter and clock go back together twice |
+| 720056, 720184, 724747 | Engine | A straggler and the next of a backlog seemed to keep a beat, and were put in their order of arrival | No procession has a run that lies in a hole |
 | 605952 | Engine | Two glitches in a shuffled backlog were put out of order, although counter and clock agreed | Such runs are not parted |
+| 741905 | Engine | The position that filled a gap counted as unheard, and was judged again with four retries | Not if any judged run has it |
 | 611372 | Model | It counted a mended stay's unobserved time afresh where the engine leaves that to the record | It is told which stays those are |
 | 600564, 627913 | Model | Its twin logged a crossing that a late visit had explained, and a stop began under a stale revision | As the engine |
 | 608537, 666297, 640108, 688597, 430361 | Model | Its wait differed on a wild time, after one, after a position with no fix, and for a counter that goes by twos | As the engine |
@@ -51,7 +54,15 @@ Seeds 600,000 to 611,999 gave 23 differences, which is four times the rate above
 The wrong guess was that any position with no fix which shows our time ends the wait on a wild one. That holds only where the leap has no room for a new count, and it broke four seeds in 5,000.
 The first `WildTimes` could date a position to before the front, where it was wild again, for ever. Only `HandOverTest` met that.
 
-Rounds of fresh seeds, each after the fixes for the last, gave 6 of 5,000, 4 of 10,000 and 2 of 10,000. So expect about one more in 5,000.
+Rounds of fresh seeds, each after the fixes for the last, gave 6 of 5,000, 4 of 10,000 and 2 of 10,000. Hearing a tracker by its beat then made it 11 of 5,000, and the fixes for those 1 of 4,000.
+
+The next 3,000 gave three, which are open. No fix for them has been tried.
+
+| Seed | What happens | To try |
+|---|---|---|
+| 760944 | Five retries in a silence are judged again | Hear none that all fit one judged run and go back even once |
+| 760112 | A position with no fix opens an outage. The next shows its span to be under 20 s, and the wait ends at 3 s. The model waits on | Decide which the manual should promise |
+| 761602 | A retry of a wild time turns a small gap into an outage, so the engine waits longer | Keep a run that may be a copy out of the line |
 
 `CompactionSimulationTest` differed on 6 of seeds 1,000 to 1,599, and the test was wrong each time. In four, as in 974, a chain of waits outlasted its horizon of 450 s, which it now checks.
 In 1408 a compaction ended an old `Retrace`, so the next gap got a new one and its straggler was mended rather than reviewed. In 1023 a late visit waited for a silent device's undecided stop, which the compaction decided.

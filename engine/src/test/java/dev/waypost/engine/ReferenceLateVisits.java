@@ -137,7 +137,10 @@ final class ReferenceLateVisits {
         outage.early = false;
         outage.filled &= outage.deferredIndex == Long.MAX_VALUE;
       }
-      outage.filled |= outage.firstUnreadAt < 0 && now >= outage.expiresAt;
+      outage.filled |=
+          outage.firstUnreadAt < 0
+              && now >= outage.expiresAt
+              && outage.deferredIndex == Long.MAX_VALUE;
     }
   }
 

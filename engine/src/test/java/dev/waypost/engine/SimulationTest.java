@@ -16,6 +16,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Mending;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -202,7 +203,9 @@ class SimulationTest {
 
   @Test
   void aSlowBacklogThatOutlastsItsDeviceIsNotThePresent() {
-    forEach(LongStream.of(603_936, 642_667), SimulationTest::compareWithModel);
+    forEach(
+        LongStream.of(603_936, 630_892, 642_667, 720_184, 720_564, 741_905),
+        SimulationTest::compareWithModel);
   }
 
   @Test
@@ -218,6 +221,12 @@ class SimulationTest {
   @Test
   void aPositionIsNoCopyOfOneThatSharesHalfOfItsHash() {
     forEach(LongStream.of(687_112), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  @KnownBug("model-differs-on-late-visits")
+  void retriesAndPositionsWithNoFixAmidAnOutageAreTakenAsTheModelTakesThem() {
+    forEach(LongStream.of(760_112, 760_944, 761_602), SimulationTest::compareWithModel);
   }
 
   @Test

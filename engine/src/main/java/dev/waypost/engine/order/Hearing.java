@@ -28,7 +28,7 @@ final class Hearing {
     Unheard unheard = ledger.unheard;
     Run front = ledger.front();
     if (front == null
-        || front.lastTurn > turnsBefore
+        || ledger.judged.stream().anyMatch(run -> run.lastTurn > turnsBefore)
         || device.wallAt(fix) - unheard.heardMillis < Rhythm.BURST_MILLIS
         || fix.arrivedAt == front.arrivedAt
         || unheard.fixes.size() == Patience.RELAPSE_POSITIONS
@@ -62,7 +62,7 @@ final class Hearing {
     return ledger.held.areFew()
         && Run.isKnown(last.toPlace)
         && ledger.judged.stream().noneMatch(run -> repeatAnEnd(steps, run))
-        && !areNewestFirst(steps)
+        && !areShuffled(steps)
         && (follow(last, steps, 1, beatMillis) || follow(last, steps, beats, beatMillis));
   }
 
@@ -88,13 +88,14 @@ final class Hearing {
         && last.metersTo(steps.getFirst()) <= (beats + 0.25) * strides.getMax();
   }
 
-  /// A backlog that is sent so leads away from where its device has since parked.
-  private static boolean areNewestFirst(List<Run> steps) {
+  /// Whether counter and clock go back together more than once, as in retries or a backlog that is
+  /// not sent oldest first. A clock alone has to at every step.
+  private static boolean areShuffled(List<Run> steps) {
     return IntStream.range(1, steps.size())
-        .allMatch(
-            i ->
-                steps.get(i).firstSeq < steps.get(i - 1).firstSeq
-                    && steps.get(i).fromMillis < steps.get(i - 1).fromMillis);
+            .filter(i -> steps.get(i).firstSeq < steps.get(i - 1).firstSeq)
+            .filter(i -> steps.get(i).fromMillis < steps.get(i - 1).fromMillis)
+            .count()
+        > (steps.getFirst().byTime ? steps.size() - 2 : 1);
   }
 
   /// Whether each is further from the last place, by no more than twice their mean stride.

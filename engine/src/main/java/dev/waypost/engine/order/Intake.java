@@ -63,7 +63,7 @@ final class Intake {
 
   /// @param hash that of the position as it was sent
   /// @param verdict what is known of a position that was set aside, and now comes again
-  Taken take(Device device, Ledger ledger, Fix fix, int hash, @Nullable Verdict verdict) {
+  Taken take(Device device, Ledger ledger, Fix fix, long hash, @Nullable Verdict verdict) {
     if (ledger.ignoresCounter
         && Copies.isOfFormerCount(
             ledger, Front.runOf(device, fix, 0), past.costs(device, ledger))) {

@@ -24,7 +24,8 @@ final class Procession {
     if (front == null
         || !costs.hasArrivals()
         || runs.isEmpty()
-        || runs.size() > 2 * Patience.RELAPSE_POSITIONS) {
+        || runs.size() > 2 * Patience.RELAPSE_POSITIONS
+        || runs.stream().anyMatch(run -> Past.liesInHole(ledger, run, costs))) {
       return null;
     }
     List<Run> line = runs.stream().sorted(BY_ARRIVAL).toList();

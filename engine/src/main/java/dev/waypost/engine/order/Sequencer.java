@@ -108,7 +108,7 @@ public final class Sequencer {
   }
 
   private void take(
-      Device device, Ledger ledger, Fix fix, int hash, @Nullable Verdict verdict, long now) {
+      Device device, Ledger ledger, Fix fix, long hash, @Nullable Verdict verdict, long now) {
     long floor = fix.floor;
     long epoch = fix.epoch;
     long turns = ledger.turns;

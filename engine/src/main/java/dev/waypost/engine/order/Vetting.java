@@ -129,7 +129,7 @@ final class Vetting {
         : Limits.NEVER;
   }
 
-  static boolean wasDismissed(Fix fix, int hash) {
+  static boolean wasDismissed(Fix fix, long hash) {
     return hash == ~Recent.hash(fix);
   }
 

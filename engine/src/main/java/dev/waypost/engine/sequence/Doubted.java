@@ -9,18 +9,18 @@ import java.util.Deque;
 /// The positions of a device that are set aside until each has been looked up, as they came.
 public final class Doubted {
   /// @param hash see [Recent#hash(Fix)]. Its `seq` may have been ignored since
-  public record Entry(Fix fix, long floor, int hash) {
-    public static Entry of(Fix fix, int hash) {
+  public record Entry(Fix fix, long floor, long hash) {
+    public static Entry of(Fix fix, long hash) {
       return new Entry(fix.copy(), fix.floor, hash);
     }
 
     void writeTo(StateWriter out) {
       fix.writeTo(out.bytes);
-      out.bytes.i64(floor).i32(hash);
+      out.bytes.i64(floor).i64(hash);
     }
 
     static Entry readFrom(StateReader in) {
-      return new Entry(Fix.readFrom(in.bytes()), in.bytes().i64(), in.bytes().i32());
+      return new Entry(Fix.readFrom(in.bytes()), in.bytes().i64(), in.bytes().i64());
     }
   }
 

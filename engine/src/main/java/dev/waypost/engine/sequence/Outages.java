@@ -116,8 +116,8 @@ public final class Outages {
   }
 
   /// Whether the newest still needs the positions after it.
-  public boolean isFollowing(long now) {
-    return fresh != null && (now < fresh.expiresAt || fresh.hasUnread());
+  public boolean isFollowing() {
+    return fresh != null;
   }
 
   /// Whether any has something to do with the device's next position.
