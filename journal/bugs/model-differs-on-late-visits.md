@@ -43,7 +43,7 @@ Seeds 600,000 to 611,999 gave 23 differences, which is four times the rate above
 | 665831, 664741 | Both | Two gaps lay on either side of a suspect. The second's twin began before the first, and logged its crossing again | The twin is told of those late visits |
 | 687112 | Engine | A new position had the 32-bit hash of one of the last 256, and was dropped as a copy | 64 bits, which is up to 1 kB more for a device that waits |
 | 701801 | Model | It forgot a small gap whose visit still awaited a verdict | As the engine. Changing the engine instead broke two seeds in 5,000 |
-| 720564, 720832 | Engine | Five retries in a silence were heard as the present | Not if counter and clock go back together twice |
+| 720564, 720832, 760944 | Engine | Five retries in a silence were heard as the present | Not if counter and clock go back together twice, or once if all may be copies |
 | 720056, 720184, 724747 | Engine | A straggler and the next of a backlog seemed to keep a beat, and were put in their order of arrival | No procession has a run that lies in a hole |
 | 605952 | Engine | Two glitches in a shuffled backlog were put out of order, although counter and clock agreed | Such runs are not parted |
 | 741905 | Engine | The position that filled a gap counted as unheard, and was judged again with four retries | Not if any judged run has it |
@@ -56,11 +56,10 @@ The first `WildTimes` could date a position to before the front, where it was wi
 
 Rounds of fresh seeds, each after the fixes for the last, gave 6 of 5,000, 4 of 10,000 and 2 of 10,000. Hearing a tracker by its beat then made it 11 of 5,000, and the fixes for those 1 of 4,000.
 
-The next 3,000 gave three, which are open. No fix for them has been tried.
+The next 3,000 gave three, of which two are open. No fix for them has been tried.
 
 | Seed | What happens | To try |
 |---|---|---|
-| 760944 | Five retries in a silence are judged again | Hear none that all fit one judged run and go back even once |
 | 760112 | A position with no fix opens an outage. The next shows its span to be under 20 s, and the wait ends at 3 s. The model waits on | Decide which the manual should promise |
 | 761602 | A retry of a wild time turns a small gap into an outage, so the engine waits longer | Keep a run that may be a copy out of the line |
 

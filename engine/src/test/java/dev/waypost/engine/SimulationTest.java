@@ -204,7 +204,7 @@ class SimulationTest {
   @Test
   void aSlowBacklogThatOutlastsItsDeviceIsNotThePresent() {
     forEach(
-        LongStream.of(603_936, 630_892, 642_667, 720_184, 720_564, 741_905),
+        LongStream.of(603_936, 630_892, 642_667, 720_184, 720_564, 741_905, 760_944),
         SimulationTest::compareWithModel);
   }
 
@@ -226,7 +226,7 @@ class SimulationTest {
   @Test
   @KnownBug("model-differs-on-late-visits")
   void retriesAndPositionsWithNoFixAmidAnOutageAreTakenAsTheModelTakesThem() {
-    forEach(LongStream.of(760_112, 760_944, 761_602), SimulationTest::compareWithModel);
+    forEach(LongStream.of(760_112, 761_602), SimulationTest::compareWithModel);
   }
 
   @Test

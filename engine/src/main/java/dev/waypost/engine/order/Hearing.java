@@ -62,7 +62,7 @@ final class Hearing {
     return ledger.held.areFew()
         && Run.isKnown(last.toPlace)
         && ledger.judged.stream().noneMatch(run -> repeatAnEnd(steps, run))
-        && !areShuffled(steps)
+        && !areShuffled(ledger, steps)
         && (follow(last, steps, 1, beatMillis) || follow(last, steps, beats, beatMillis));
   }
 
@@ -89,13 +89,16 @@ final class Hearing {
   }
 
   /// Whether counter and clock go back together more than once, as in retries or a backlog that is
-  /// not sent oldest first. A clock alone has to at every step.
-  private static boolean areShuffled(List<Run> steps) {
+  /// not sent oldest first. A clock alone has to at every step, and once will do if all may be
+  /// copies.
+  private static boolean areShuffled(Ledger ledger, List<Run> steps) {
+    boolean seen =
+        steps.stream().allMatch(step -> ledger.judged.stream().anyMatch(run -> run.spans(step)));
     return IntStream.range(1, steps.size())
             .filter(i -> steps.get(i).firstSeq < steps.get(i - 1).firstSeq)
             .filter(i -> steps.get(i).fromMillis < steps.get(i - 1).fromMillis)
             .count()
-        > (steps.getFirst().byTime ? steps.size() - 2 : 1);
+        > (steps.getFirst().byTime ? steps.size() - 2 : seen ? 0 : 1);
   }
 
   /// Whether each is further from the last place, by no more than twice their mean stride.
