@@ -14,8 +14,8 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -45,7 +45,7 @@ final class Tangle {
   private final Device device;
   private final Ledger ledger;
   private final Costs costs;
-  private final IntSet hashes = new IntOpenHashSet();
+  private final LongSet hashes = new LongOpenHashSet();
   private final List<Run> positions = new ArrayList<>();
   private final IdentityHashMap<Run, Origin> origins = new IdentityHashMap<>();
 

@@ -40,8 +40,8 @@ public final class Recent {
     return hashes.lastIndexOf(hash) >= 0;
   }
 
-  public boolean endsWith(int hash) {
-    return !hashes.isEmpty() && hashes.topInt() == hash;
+  public boolean endsWith(long hash) {
+    return !hashes.isEmpty() && hashes.topLong() == hash;
   }
 
   /// Whether every position of a run is here.
