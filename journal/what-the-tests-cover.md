@@ -1,0 +1,43 @@
+# What each of the project's tests covers
+
+The manual held these details, which only a maintainer needs. [Testing](../docs/testing.md) says how to run the tests.
+
+## Power cuts
+
+A Java agent in each node sees every sync, and keeps a copy of what it covered. A file's sync keeps its bytes, and a folder's sync its names, which is all that POSIX promises.
+A power cut takes back the unsynced bytes, the unsynced names, both, or the end of some files from a random sector on.
+
+To see that a test notices a missing sync, set `-Dwaypost.omitSync` to a pattern that matches that sync's stack, such as `OutputStream.flush` for the log's.
+For nodes, it goes in `WAYPOST_JAVA_OPTS`.
+
+## The operator's commands
+
+`OperatorFaultsIT` puts the same load and checks on four nodes. Among kills, freezes and cuts it drains a node, removes a live one and a dead one, overrides, takes a backup,
+sets a retention and, if it may mount a tmpfs, fills a disk. At the end it restores the backup, which must hold what could be read before it began.
+
+## One Raft group
+
+`FaultSchedulesTest` runs three replicas in one JVM, on the same failing disks and links. Each seed is two bouts of about 5 s: a first fault, and then
+stalls, dropped connections, hand-overs and crashes aimed into the recovery, some at a chosen sync. At every acknowledgement it checks that a majority of the disks
+would keep the entry through a power cut. It also checks that each term has one leader and is on a majority of disks, that all replicas apply the same entries, and that none
+finds its files damaged. Voters do not change in it.
+
+## Stored data
+
+`StoredDataIT` opens a node's folder and a backup of each release, from `e2e/stored`, and compares zones, positions, alerts, a cursor and the
+ends of open episodes with what that release gave. A release adds its own archive, once, by running that test with
+`-Dwaypost.release=VERSION`.
+
+## The engine
+
+Each rule of [alerts](../docs/alerts.md) and [order](../docs/order.md) is a short story in the `engine` module's tests. These tests go further:
+
+| Test | What it does |
+|---|---|
+| `CasesTest` | Replays whole files |
+| `JourneyTest` | Scores seeded trips with outages against the truth |
+| `DeafnessTest` | Runs seeded trackers whose counters and clocks go wrong in turn |
+| `IndifferenceTest`, `EditIndifferenceTest` | Check that unusable positions, corrected clocks, late backlogs, repeats and zones that are saved again change no visit |
+| `TroubledTripsTest` | Sends seeded trips in time, and again delayed, repeated and shuffled, and compares their [visits](../docs/visits.md). It also checks that reviews change nothing for a wrong clock with no late position |
+| `CorrectedVisitsIT` | Does the same on a cluster, through two kills and a split |
+| `SimulationTest` | Compares the engine with a plain reference model, on seeded fleets with bad links and edits. It varies the order of arrival and the cluster's delays, and compares replicas that restart from snapshots, split, and differ in their caches |
