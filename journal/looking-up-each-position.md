@@ -69,4 +69,4 @@ We did not keep those blocks, since an open one for each of 4 million devices wo
 
 - A position with the `seq` and the very time of a held one is a differing copy, by definition.
 - Where a restart and a step hide an outage wholly, its backlog lies inside one judged run and is dropped. Looking it up did not help: with no hole to go to, it was judged as the present.
-- A count that [starts again from the same values](bugs/count-restarts-from-same-values.md) can still lose positions, if its first 32 are lost and the rest come in batches.
+- A count that starts again from the same values could still lose positions, if its first 32 were lost. [That is mended](repeats-after-a-silence.md).

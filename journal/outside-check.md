@@ -37,7 +37,9 @@ Each has 20,000 bulk positions a second. From 2711 on, the nodes and the load sh
 
 **1. A glitch passed for a second clock.** Two gateways brought 61, 63, 65 and then 62, 64, and 63 was a glitch. That made three "intruders" in a row, so the review gave up and nothing was corrected.
 I first asked only that the outer two be in reach of each other, which misses a glitch of between one and two steps' reach. Now it also takes four in a row, and a counter that runs through them clears them.
-Reviews still change none of 3,000 trips with a wrong clock and nothing late. With no `seq`, a glitch of two positions at just that distance, amid rows that alternate exactly, could still pass for a clock.
+Reviews still change none of 3,000 trips with a wrong clock and nothing late.
+With no `seq`, a glitch of two positions 700 or 1,100 m off, amid rows that alternate exactly, still made four. Asking for five would only have moved the edge to two glitches close together.
+So the outer two must now be nearer to each other than they are, on average, to the intruder. That fails wherever just one of the outer two is a glitch, which breaks the row. The 3,000 trips are unchanged by reviews as before.
 
 **2. A review that someone waited for was put off,** twice for 30 s, in the hope that more of the track would spare a second one. Asking now ends that wait too.
 

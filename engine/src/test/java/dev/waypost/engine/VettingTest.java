@@ -11,12 +11,14 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Positions that fit a judged run are looked up, but only while their device is in doubt.
@@ -53,23 +55,52 @@ class VettingTest {
     assertThat(trip.alerts()).hasSize(2);
   }
 
-  @Test
-  void alsoIfManyAre() {
-    assertHeardFrom(100);
-  }
-
-  @Test
-  @KnownBug("count-restarts-from-same-values")
-  void alsoIfItLiesWhereARetryWould() {
-    assertHeardFrom(180);
-  }
-
-  private void assertHeardFrom(int seq) {
-    List<Position> first = trip.record(OUT, 200);
+  /// The old count ends at 600. The batch lies far from there, where a retry would, across that
+  /// end, or is long.
+  @ParameterizedTest
+  @CsvSource({"100, 0, 0", "580, 0, 0", "580, 0, 30", "590, 0, 30", "100, 300, 0", "100, 480, 30"})
+  void alsoIfManyAre(int seq, int before, int after) {
+    List<Position> first = trip.record(OUT, 600);
     trip.seq = seq;
     trip.timeMillis = first.get(seq - 1).timeMillis();
-    trip.live(first).seconds(1_000).send(secondCount()).seconds(100).seconds(200);
-    assertThat(trip.alerts()).hasSize(2);
+    List<Position> batch =
+        join(trip.record(OUT.east(9), before), secondCount(), trip.record(OUT.east(9), after));
+    trip.live(first).seconds(4_000).send(batch).seconds(100).seconds(200);
+    trip.expect("enter A 1:" + (seq + before + 5), "exit A 1:" + (seq + before + 10));
+  }
+
+  @Test
+  void alsoIfItComesWithTheEndOfTheOldCount() {
+    List<Position> first = firstCount();
+    trip.live(first.subList(0, 30)).seconds(200);
+    trip.send(join(first.subList(30, 40), secondCount().subList(2, 15))).seconds(100).seconds(200);
+    trip.expect("enter A 1:6", "exit A 1:11");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "10, true", "400, false", "400, true"})
+  void aRetryAfterASilenceIsNotLookedUpIfItHasTheLastPosition(int size, boolean newestFirst)
+      throws IOException {
+    List<Position> sent = trip.record(OUT, 600);
+    List<Position> retry = sent.subList(600 - size, 600);
+    trip.answerNone().live(sent).seconds(300).send(newestFirst ? retry.reversed() : retry);
+    trip.seconds(100).send(trip.record(IN, 80)).expect("enter A 601");
+  }
+
+  @Test
+  void norIsAReplayIfTheClockThenProvesToHaveRunOn() throws IOException {
+    List<Position> sent = trip.record(OUT, 600);
+    trip.answerNone().live(sent).sleep(Duration.ofMinutes(5)).send(sent.subList(100, 200));
+    trip.stay(IN, 1).expect("enter A 601");
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLongReplayThatStopsShortIsLookedUpOnlyOnce() {
+    List<Position> sent = trip.record(OUT, 600);
+    trip.live(sent).seconds(300).send(sent.subList(100, 500)).seconds(100);
+    trip.send(trip.record(IN, 1)).expect("enter A 601");
+    assertThat(trip.count(Counter.DUPLICATES)).isEqualTo(400);
   }
 
   @Test

@@ -209,8 +209,8 @@ final class ClockFaults {
   }
 
   /// Whether two positions that came one after the other have one between them that is out of their
-  /// reach, as when two clocks have passed the same time. Beside a glitch the two are mostly out of
-  /// each other's reach as well, and any counter runs through all three.
+  /// reach, as when two clocks have passed the same time. They are then nearer to each other than,
+  /// on average, to it, which they are not if one is a glitch. Nor does a counter run through all.
   private boolean hasIntruder(int at) {
     SavedRow before = rows.get(at - 2);
     SavedRow between = rows.get(at - 1);
@@ -218,6 +218,7 @@ final class ClockFaults {
     return after.number() == before.number() + 1
         && !(between.countsOnFrom(before) && after.countsOnFrom(between))
         && after.isWithinReachOf(before)
+        && 2 * after.metersTo(before) < between.metersTo(before) + between.metersTo(after)
         && !(between.isWithinReachOf(before) && between.isWithinReachOf(after));
   }
 

@@ -82,16 +82,17 @@ record SavedRow(
   }
 
   boolean hasPlaceOf(SavedRow other) {
-    return metersTo(other.position) == 0;
+    return metersTo(other) == 0;
   }
 
   /// Whether a vehicle can get from one to the other between their times.
   boolean isWithinReachOf(SavedRow other) {
-    return metersTo(other.position)
+    return metersTo(other)
         < NOISE_METERS + FASTEST_MPS * Math.abs(timeMillis() - other.timeMillis()) / 1000;
   }
 
-  private double metersTo(Position there) {
+  double metersTo(SavedRow other) {
+    Position there = other.position;
     return Ground.meters(position.lonE7(), position.latE7(), there.lonE7(), there.latE7());
   }
 }

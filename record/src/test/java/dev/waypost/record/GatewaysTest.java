@@ -40,7 +40,13 @@ class GatewaysTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 1, 1100", "false, 2, 2000", "true, 2, 1100"})
+  @CsvSource({
+    "false, 1, 1100",
+    "false, 2, 700",
+    "false, 2, 1100",
+    "false, 2, 2000",
+    "true, 2, 1100"
+  })
   void aGlitchAmidPositionsThatTwoGatewaysShareIsNoSecondClock(
       boolean counts, int positions, int meters) throws IOException {
     glitchPositions = positions;

@@ -88,8 +88,11 @@ final class Intake {
     boolean doubted =
         source != null
             && !known
-            && (Vetting.wasDismissed(fix, hash) || vetting.doubts(device, position, source, costs));
-    if (doubted && verdict == null) {
+            && (Vetting.wasDismissed(fix, hash)
+                || (verdict != null && Vetting.isUnusualRepeat(position, costs))
+                || vetting.doubts(device, position, source, costs));
+    if (verdict == null
+        && (vetting.questionsDismissed(device, ledger, position, costs) || doubted)) {
       vetting.setAside(device, ledger, Doubted.Entry.of(fix, hash));
       return Taken.SET_ASIDE;
     }
@@ -99,7 +102,9 @@ final class Intake {
     boolean certain = !cleared && Copies.isCertain(ledger, position, costs);
     if (certain || known || (doubted && verdict == Verdict.COPY)) {
       past.dropCopiesBefore(device, ledger, position);
-      past.dropCopy(device, ledger, fix, known ? null : source);
+      if (!Vetting.wasDismissed(fix, hash)) {
+        past.dropCopy(device, ledger, fix, known ? null : source);
+      }
       return Taken.DROPPED;
     }
     ledger.recent.add(hash, ++ledger.turns);
@@ -107,7 +112,7 @@ final class Intake {
     if (recovered) {
       return judge(device, ledger, fix, position, false);
     }
-    Taken taken = sort(device, ledger, fix, position, source);
+    Taken taken = sort(device, ledger, fix, position, source, doubted);
     return taken.isAlone()
         ? reviewCounter(device, ledger, costs, costs.isCurrent(position), taken)
         : taken;
@@ -140,7 +145,8 @@ final class Intake {
         && fix.timeMillis < ledger.held.last().fromMillis;
   }
 
-  private Taken sort(Device device, Ledger ledger, Fix fix, Run position, @Nullable Run source) {
+  private Taken sort(
+      Device device, Ledger ledger, Fix fix, Run position, @Nullable Run source, boolean lookedUp) {
     if (source == null || position.timeless) {
       noteSkip(device, ledger, position);
     }
@@ -182,7 +188,9 @@ final class Intake {
         && source != null
         && Copies.fitsInto(source, position, ledger.front(), rhythm)
         && !Past.countsOnFromLate(device, position, rhythm)) {
-      vetting.noteDismissed(ledger, fix, position, costs);
+      if (!lookedUp) {
+        vetting.noteDismissed(ledger, fix, position, costs);
+      }
       past.dropCopy(device, ledger, fix, source);
       return Taken.DROPPED;
     }
@@ -246,6 +254,13 @@ final class Intake {
       return false;
     }
     Run rival = near.below();
+    if (rival != null
+        && !rival.seen
+        && !position.byTime
+        && last.spans(rival)
+        && last.tiesWith(position)) {
+      return false; // A second count from the same values has reached the end of the first.
+    }
     if (rival != null && !position.byTime && position.isTimed() && rival.isTimed()) {
       return last.toMillis > rival.toMillis
           || (last.toMillis == rival.toMillis && last.lastTurn > rival.lastTurn);

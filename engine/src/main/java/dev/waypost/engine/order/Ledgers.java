@@ -94,6 +94,7 @@ public final class Ledgers {
     boolean idle =
         ledger.heldPositions() == 0
             && ledger.dismissed.isEmpty()
+            && ledger.retriesUntil <= device.now()
             && ledger.ties.isEmpty()
             && ledger.unheard.fixes.isEmpty()
             && ledger.wary == 0

@@ -83,6 +83,13 @@ final class Vetting {
         && endsSilence(position, costs);
   }
 
+  /// A link repeats one of the last few positions, and soon.
+  static boolean isUnusualRepeat(Run position, Costs costs) {
+    long behind = requireNonNull(costs.front()).lastSeq - position.firstSeq;
+    return !position.byTime
+        && (behind > Limits.SMALL_GAP_POSITIONS || endsSilence(position, costs));
+  }
+
   private static boolean endsSilence(Run position, Costs costs) {
     return position.cameAfterMillis(requireNonNull(costs.front())) > costs.rhythm().reachMillis();
   }
@@ -90,16 +97,51 @@ final class Vetting {
   /// Notes a position that was taken for a copy, because it fits a judged run.
   void noteDismissed(Ledger ledger, Fix fix, Run position, Costs costs) {
     if (canBeLookedUp(position)
-        && endsSilence(position, costs)
+        && isUnusualRepeat(position, costs)
         && !holdsFault(ledger, costs)
-        && ledger.dismissed.size() < Recent.MOST) {
+        && position.arrivedAt >= ledger.retriesUntil) {
       // Its own hash has been noted, and would make it a known copy.
       ledger.dismissed.add(Doubted.Entry.of(fix, ~Recent.hash(fix)));
     }
   }
 
-  /// Sets those aside after all if a fault has shown since. Forgets them once the device has gone
-  /// on.
+  /// Forgets those if a position shows that the device has not restarted. Sets them aside, and says
+  /// so, if it would take the count on without having shown that.
+  boolean questionsDismissed(Device device, Ledger ledger, Run position, Costs costs) {
+    Run front = ledger.front();
+    if (front == null || position.byTime || !canBeLookedUp(position)) {
+      return false;
+    }
+    if (position.firstSeq < front.lastSeq) {
+      return false;
+    }
+    List<Doubted.Entry> dismissed = ledger.dismissed;
+    boolean isLast = front.tiesWith(position) && front.toPlace == position.toPlace;
+    if (!isLast && !dismissed.isEmpty() && mayHaveRestarted(ledger, position)) {
+      setAsideDismissed(device, ledger);
+      return true;
+    }
+    boolean retryGoesOn =
+        isLast
+            && (dismissed.isEmpty()
+                ? endsSilence(position, costs)
+                : dismissed.getLast().fix().seq < front.lastSeq - Limits.SMALL_GAP_POSITIONS - 1);
+    ledger.retriesUntil =
+        retryGoesOn ? position.arrivedAt + Limits.OUTAGE_WAIT_MILLIS : Limits.LONG_AGO;
+    dismissed.clear();
+    return false;
+  }
+
+  /// Whether a position has the last number at another place, or its clock has fallen behind ours.
+  private static boolean mayHaveRestarted(Ledger ledger, Run position) {
+    Run front = requireNonNull(ledger.front());
+    long lostMillis = position.beatAfterMillis(front) - (position.fromMillis - front.toMillis);
+    return position.firstSeq == front.lastSeq
+        || (lostMillis > Limits.CLOCK_TOLERANCE_MILLIS
+            && ledger.dismissed.size() >= Patience.RELAPSE_POSITIONS);
+  }
+
+  /// Sets those aside if a fault has shown since, or nothing has cleared them in time.
   void reviewDismissed(Device device, Ledger ledger) {
     if (ledger.dismissed.isEmpty()) {
       return;
@@ -109,24 +151,26 @@ final class Vetting {
         requireNonNull(ledger.front()).arrivedAt > cameAt + Limits.SMALL_GAP_WAIT_MILLIS;
     if ((!wentOn && dismissedEnd(ledger) <= device.now())
         || holdsFault(ledger, Costs.of(world, device, ledger))) {
-      ledger.dismissed.forEach(entry -> setAside(device, ledger, entry));
-      ledger.dismissed.clear();
+      setAsideDismissed(device, ledger);
     } else if (wentOn) {
       ledger.dismissed.clear();
     }
   }
 
-  /// When those are looked up if the device has not gone on. A retry would have reached its last
-  /// position, and a replay would be followed by its next.
+  private void setAsideDismissed(Device device, Ledger ledger) {
+    ledger.dismissed.forEach(entry -> setAside(device, ledger, entry));
+    ledger.dismissed.clear();
+  }
+
+  /// When those are looked up if the device has not gone on.
   static long dismissedEnd(Ledger ledger) {
     List<Doubted.Entry> dismissed = ledger.dismissed;
     if (dismissed.size() < Patience.RELAPSE_POSITIONS) {
       return Limits.NEVER;
     }
-    long highest = Math.max(dismissed.getFirst().fix().seq, dismissed.getLast().fix().seq);
-    return Math.abs(requireNonNull(ledger.front()).lastSeq - highest) > RETRIED_POSITIONS
+    return dismissed.size() < LookUp.MOST_POSITIONS
         ? dismissed.getFirst().fix().arrivedAt + Limits.OUTAGE_WAIT_MILLIS
-        : Limits.NEVER;
+        : Limits.LONG_AGO;
   }
 
   static boolean wasDismissed(Fix fix, long hash) {

@@ -51,9 +51,12 @@ public final class Ledger {
   /// It is never empty.
   public @Nullable Doubted doubted;
 
-  /// Positions that ended a silence and were taken for copies. The rest of their backlog may yet
-  /// put them in doubt.
+  /// Positions that were taken for copies, though they are old or ended a silence. What follows may
+  /// yet put them in doubt.
   public final List<Doubted.Entry> dismissed = new ArrayList<>(0);
+
+  /// Until when such positions are known for retries, since the last one has come again.
+  public long retriesUntil = Limits.LONG_AGO;
 
   /// Positions with the `seq` and time of the last, at other places.
   public final List<Fix> ties = new ArrayList<>(0);
@@ -191,6 +194,7 @@ public final class Ledger {
         .bool(mayBeLate);
     out.bytes.u8(awaited.ordinal()).signed(awaitedSeq);
     out.bytes
+        .signed(retriesUntil)
         .signed(letGoAt)
         .signed(unsettledAt)
         .signed(waitEnd)
@@ -231,6 +235,7 @@ public final class Ledger {
     ledger.mayBeLate = bytes.bool();
     ledger.awaited = Awaited.values()[bytes.u8()];
     ledger.awaitedSeq = bytes.signed();
+    ledger.retriesUntil = bytes.signed();
     ledger.letGoAt = bytes.signed();
     ledger.unsettledAt = bytes.signed();
     ledger.waitEnd = bytes.signed();
