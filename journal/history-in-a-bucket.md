@@ -25,6 +25,19 @@ a store that hangs stop the log from being trimmed. One case remains: a spool th
 An owner cannot delete what it drops, since the other half of a split and any replica that is behind may list it. So one member lists a day's objects, asks every member which it needs, asks again a second later, and
 deletes the rest. Each upload has a random number in its name, so a deletion that comes late cannot hit a new upload of the same segment. The same sweep finds what a killed owner left behind.
 
+### Two clusters with one id
+
+Cloned disks, or both sides of an override, would sweep each other's objects.
+
+| Option | Result |
+|---|---|
+| Delete only what this cluster uploaded | Not built. Both uploaded what they shared before they parted, so a short retention on a clone would still take it from the original |
+| A lease in the bucket | Not built. Its holder would delete the other's objects |
+| A mark that the sweeper changes at each sweep | Not built. A clone that starts between two sweeps knows the newest mark |
+| A mark for each node, written every 3 s and listed in the control group | Chosen. Old marks are deleted, and one that comes back or was never listed stops all deleting. It costs a put per node every 3 s, and 12 s more for an erasure |
+
+It rests on time: an original that cannot write for those 12 s, and has not renamed its marks since the copy, is not seen.
+
 ## Backups
 
 My first plan was a backup that only names archived objects. Then retention would break every backup within the hour, an erasure would break it for all other devices in those objects, and a drill

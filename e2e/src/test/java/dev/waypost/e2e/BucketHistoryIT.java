@@ -167,6 +167,7 @@ class BucketHistoryIT {
         archive.list(path).keySet().forEach(name -> names.add(path + "/" + name));
       }
     }
+    names.removeIf(name -> name.contains("/nodes/"));
     return names;
   }
 

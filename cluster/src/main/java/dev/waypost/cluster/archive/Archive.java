@@ -53,14 +53,13 @@ public final class Archive implements AutoCloseable {
     this.clusterId = clusterId;
     self = peers.self().id().text();
     archiver = new Archiver(clusterId, shards, control, System::currentTimeMillis);
-    sweeper =
-        new Sweeper(
-            shards.buckets()::at,
-            new NeededObjects(shards, raft, exports, peers, control)::on,
-            System::nanoTime);
+    var marks = new Marks(self, control, this::isMember, shards.buckets()::at, System::nanoTime);
+    var needed = new NeededObjects(shards, raft, exports, peers, control, marks);
+    sweeper = new Sweeper(shards.buckets()::at, needed::on, needed::marks, System::nanoTime);
     chores =
         List.of(
             new Chore("archive history", PAUSE, archiver::round),
+            new Chore("mark the archive", Marks.PAUSE, () -> marks.round(places())),
             new Chore("sweep the archive", PAUSE, this::sweep));
   }
 
@@ -125,6 +124,10 @@ public final class Archive implements AutoCloseable {
 
   private Set<String> places() {
     return control.view().list(PLACES).keySet();
+  }
+
+  private boolean isMember(String node) {
+    return control.view().members().stream().anyMatch(member -> member.id().text().equals(node));
   }
 
   private boolean isSweeping() {

@@ -18,10 +18,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/// Asks every member which of one day's objects it needs.
+/// Asks every member which of one day's objects it needs, and which mark is its own.
 final class NeededObjects {
   private static final Method<String, Names> METHOD =
       new Method<>("archive.needed/1", String.class, Names.class);
+  private static final Method<String, Names> MARK =
+      new Method<>("archive.mark/1", String.class, Names.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   record Names(List<String> names) {}
@@ -32,19 +34,29 @@ final class NeededObjects {
   private final Peers peers;
   private final Control control;
 
-  NeededObjects(Shards shards, RaftHost raft, Exports exports, Peers peers, Control control) {
+  NeededObjects(Shards shards, RaftHost raft, Exports exports, Peers peers, Control control, Marks marks) {
     this.shards = shards;
     this.raft = raft;
     this.exports = exports;
     this.peers = peers;
     this.control = control;
     peers.register(METHOD, day -> here(LocalDate.parse(day)));
+    peers.register(MARK, _ -> new Names(List.of(marks.name())));
   }
 
   /// Throws unless every member can tell.
   Set<String> on(String day) {
+    return askAll(METHOD, day);
+  }
+
+  /// Likewise, the names of their [Marks].
+  Set<String> marks() {
+    return askAll(MARK, "");
+  }
+
+  private Set<String> askAll(Method<String, Names> method, String question) {
     return control.refresh().members().stream()
-        .map(member -> peers.call(member.id(), METHOD, day, TIMEOUT))
+        .map(member -> peers.call(member.id(), method, question, TIMEOUT))
         .toList()
         .stream()
         .flatMap(answer -> Peers.await(answer).names().stream())

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.archive;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
@@ -14,9 +16,14 @@ import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /// Deletes the objects that no node needs: those that have expired, that an erasure has replaced,
-/// or that were sent and never listed. One round finds them, and the next asks again before it
+/// or that were sent and never listed. One round finds them, and a later one asks again before it
 /// deletes, since nodes do not answer at one instant and a checkpoint may pass between them.
+///
+/// It deletes nothing in a place that has [Marks] of other nodes than the members.
 final class Sweeper {
+  /// Long enough for a live node to put back a mark that this cluster has deleted.
+  static final Duration WATCH = Marks.PAUSE.multipliedBy(4);
+
   private static final Pattern DAY = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern OBJECT = Pattern.compile(".*\\.segment\\.[0-9a-f]+");
 
@@ -24,6 +31,7 @@ final class Sweeper {
 
   private final Function<String, ObjectStore> stores;
   private final Function<String, Set<String>> neededOn;
+  private final Supplier<Set<String>> ownMarks;
   private final LongSupplier steadyNanos;
 
   /// The erasures that await a sweep, that the one under way is for, and that the last were for.
@@ -35,12 +43,15 @@ final class Sweeper {
   private List<Unneeded> found = List.of();
   private volatile String failure = "";
   private long lastNanos;
+  private @Nullable Long aloneSinceNanos;
 
   /// @param neededOn gives the names of a day's objects that any node needs
   Sweeper(
       Function<String, ObjectStore> stores,
       Function<String, Set<String>> neededOn,
+      Supplier<Set<String>> ownMarks,
       LongSupplier steadyNanos) {
+    this.ownMarks = ownMarks;
     this.stores = stores;
     this.neededOn = neededOn;
     this.steadyNanos = steadyNanos;
@@ -61,9 +72,7 @@ final class Sweeper {
   List<String> round(Set<String> places, Duration interval) throws IOException {
     List<String> empty = new ArrayList<>();
     try {
-      if (!found.isEmpty()) {
-        deleteFound();
-      } else if (!waiting.isEmpty() || steadyNanos.getAsLong() - lastNanos >= interval.toNanos()) {
+      if (found.isEmpty() && (!waiting.isEmpty() || steadyNanos.getAsLong() - lastNanos >= interval.toNanos())) {
         Set<String> erasures = Set.copyOf(waiting);
         List<Unneeded> unneeded = new ArrayList<>();
         for (String place : places) {
@@ -74,6 +83,9 @@ final class Sweeper {
         found = unneeded;
         serving = erasures;
         lastNanos = steadyNanos.getAsLong();
+      }
+      if (!found.isEmpty() && hasLongBeenAlone()) {
+        deleteFound();
       }
     } catch (IOException | RuntimeException e) {
       failure = ": " + Peers.messageOf(e);
@@ -106,6 +118,26 @@ final class Sweeper {
     return count;
   }
 
+  private boolean hasLongBeenAlone() throws IOException {
+    Long sinceNanos = aloneSinceNanos;
+    long nowNanos = steadyNanos.getAsLong();
+    aloneSinceNanos = null;
+    for (String place : found.stream().map(Unneeded::place).distinct().toList()) {
+      requireAloneIn(place);
+    }
+    aloneSinceNanos = sinceNanos == null ? steadyNanos.getAsLong() : sinceNanos;
+    return nowNanos - aloneSinceNanos >= WATCH.toNanos();
+  }
+
+  private void requireAloneIn(String place) throws IOException {
+    Set<String> marks = stores.apply(place).list(Marks.FOLDER).keySet();
+    if (!ownMarks.get().containsAll(marks)) {
+      throw new IOException(
+          "another cluster with this one's id may need the old objects. If none does, delete the marks in "
+              + (place + "/" + Marks.FOLDER));
+    }
+  }
+
   private void deleteFound() throws IOException {
     for (Unneeded some : found) {
       for (String name : spareOf(some.day, some.names)) {
@@ -113,6 +145,7 @@ final class Sweeper {
       }
     }
     found = List.of();
+    aloneSinceNanos = null;
   }
 
   private List<String> spareOf(String day, List<String> names) {

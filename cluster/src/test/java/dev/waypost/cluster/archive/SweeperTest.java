@@ -1,5 +1,6 @@
 package dev.waypost.cluster.archive;
 
+import dev.waypost.cluster.control.MemoryControl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,18 +18,24 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SweeperTest {
   private static final String OBJECT = "2027-01-08/positions-0-9-1-2.segment.1f";
+  private static final Set<String> PLACES = Set.of("place");
   private static final List<String> ERASURE = List.of("one");
 
   @TempDir Path root;
 
   private final Set<String> needed = new HashSet<>();
   private boolean isNodeDown;
-  private final Sweeper sweeper = new Sweeper(_ -> new FolderStore(root), _ -> askAll(), () -> 0);
+  private long nanos;
+  private final MemoryControl control = new MemoryControl();
+  private Marks marks = startNode(control);
+  private final Sweeper sweeper = new Sweeper(_ -> new FolderStore(root), _ -> askAll(), () -> Set.of(marks.name()), () -> nanos);
 
   @BeforeEach
   void upload() throws IOException {
     Files.createDirectory(root.resolve("2027-01-08"));
     Files.createFile(root.resolve(OBJECT));
+    Files.createDirectory(root.resolve(Marks.FOLDER));
+    marks.round(PLACES);
   }
 
   @Test
@@ -58,8 +65,72 @@ class SweeperTest {
     assertThat(sweeper.awaitedBy(List.of("later"))).isPresent();
   }
 
+  @Test
+  void aCloneDeletesNothingWhileTheOriginalRuns() throws IOException {
+    Marks original = marks;
+    marks = startNode(control.copy());
+    marks.round(PLACES);
+    assertThat(sweeper.awaitedBy(ERASURE)).isPresent();
+    for (; nanos <= Marks.PAUSE.toNanos(); nanos += 1_000_000_000) {
+      var _ = sweeper.round(PLACES, Duration.ZERO);
+    }
+    original.round(PLACES);
+    marks.round(PLACES);
+
+    assertSweepsAreRefused();
+    assertThat(sweeper.awaitedBy(ERASURE).orElseThrow()).endsWith("place/nodes");
+
+    Files.delete(root.resolve(Marks.FOLDER).resolve(original.name()));
+    round(Duration.ZERO);
+    assertThat(root.resolve(OBJECT)).exists();
+    round(Duration.ZERO);
+    assertThat(root.resolve(OBJECT)).doesNotExist();
+  }
+
+  @Test
+  void theOriginalDeletesNothingOnceACloneHasRun() throws IOException {
+    startNode(control.copy()).round(PLACES);
+    marks.round(PLACES);
+    assertSweepsAreRefused();
+  }
+
+  @Test
+  void anOldCloneDeletesNothingThoughTheOriginalHasStopped() throws IOException {
+    MemoryControl snapshot = control.copy();
+    nanos += Duration.ofMinutes(10).toNanos();
+    marks.round(PLACES);
+    marks = startNode(snapshot);
+    marks.round(PLACES);
+    assertSweepsAreRefused();
+  }
+
+  @Test
+  void neitherARestartNorARemovedNodeIsTakenForAClone() throws IOException {
+    new Marks("removed", control, _ -> true, _ -> new FolderStore(root), () -> 0).round(PLACES);
+    marks = startNode(control);
+    marks.round(PLACES);
+    round(Duration.ZERO);
+    round(Duration.ZERO);
+    assertThat(root.resolve(OBJECT)).doesNotExist();
+
+    marks.round(Set.of());
+    assertThat(root.resolve(Marks.FOLDER)).isEmptyDirectory();
+  }
+
+  private void assertSweepsAreRefused() {
+    for (int i = 0; i < 3; i++) {
+      assertThatThrownBy(() -> round(Duration.ZERO)).hasMessageContaining("another cluster");
+    }
+    assertThat(root.resolve(OBJECT)).exists();
+  }
+
+  private Marks startNode(MemoryControl tables) {
+    return new Marks("n1", tables, "n1"::equals, _ -> new FolderStore(root), () -> nanos);
+  }
+
   private void round(Duration interval) throws IOException {
-    var _ = sweeper.round(Set.of("place"), interval);
+    nanos += Sweeper.WATCH.toNanos();
+    var _ = sweeper.round(PLACES, interval);
   }
 
   private Set<String> askAll() {

@@ -17,6 +17,11 @@ public final class MemoryControl implements Control {
     view = first;
   }
 
+  /// One that goes its own way from the present tables.
+  public MemoryControl copy() {
+    return new MemoryControl(view);
+  }
+
   @Override
   public ControlView view() {
     return view;
