@@ -18,7 +18,10 @@ ignores. A pack of an earlier release is taken at the length that it has at the 
 | In the manifest, as part of the segment's id | Chosen. It travels as packs do, with the owner's checkpoint |
 
 A thread sends objects, and the next checkpoint only swaps ids. An erasure's rewriting goes the same way. Doing that inside the checkpoint, as for local files, would have let
-a store that hangs stop the log from being trimmed. One case remains: a spool that is thinned from an archived segment is read at a checkpoint, which fails if the store has gone down since the order was logged.
+a store that hangs stop the log from being trimmed.
+
+At first a spool was still thinned from its object inside the checkpoint. With the store down every checkpoint failed, and a split, which writes one on the apply thread, would have failed each replica.
+Fetching before the order is logged would not help a new owner, and holding retention back would let one operator's dead sink keep everyone's alerts. So retention now only marks the id, and the owner thins it later (`Spools`).
 
 ## Deleting
 

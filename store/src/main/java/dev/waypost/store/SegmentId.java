@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /// @param madeStamp the entry that gave it its content: `lastStamp`, the retention that thinned it,
 ///   or the checkpoint that repacked it
 /// @param spooled the operators left in a segment that retention has thinned, else empty
+/// @param awaitsThinning whether it is a spool that still has the bytes and the name of the whole
+///   segment
 /// @param archived null unless it lies in a bucket
 public record SegmentId(
     Kind kind,
@@ -29,12 +31,15 @@ public record SegmentId(
     long lastStamp,
     long madeStamp,
     List<String> spooled,
+    boolean awaitsThinning,
     @Nullable Archived archived) {
   private static final Pattern FILE_NAME =
       Pattern.compile("[a-z]+-\\d+-\\d+-(\\d+)(?:-\\d+)?-(\\d+)\\.segment");
 
   /// Added to the kind, in a manifest.
   private static final int ARCHIVED = 0x80;
+
+  private static final int AWAITS_THINNING = 0x40;
 
   public enum Kind {
     POSITIONS,
@@ -49,7 +54,7 @@ public record SegmentId(
       long lastStamp,
       long madeStamp,
       List<String> spooled) {
-    this(kind, slots, afterStamp, lastStamp, madeStamp, spooled, null);
+    this(kind, slots, afterStamp, lastStamp, madeStamp, spooled, false, null);
   }
 
   static SegmentId whole(Kind kind, SlotRange slots, long afterStamp, long lastStamp) {
@@ -60,17 +65,21 @@ public record SegmentId(
     return new SegmentId(kind, slots, afterStamp, lastStamp, stamp, operators);
   }
 
+  SegmentId toBeThinnedTo(List<String> operators) {
+    return new SegmentId(kind, slots, afterStamp, lastStamp, madeStamp, operators, true, archived);
+  }
+
   SegmentId repacked(long after, long last, long stamp) {
     return new SegmentId(kind, slots, after, last, stamp, List.of());
   }
 
   SegmentId rewritten(SlotRange keptSlots, long stamp) {
-    return new SegmentId(kind, keptSlots, afterStamp, lastStamp, stamp, spooled);
+    return new SegmentId(kind, keptSlots, afterStamp, lastStamp, stamp, spooled, awaitsThinning, null);
   }
 
   /// The same bytes in another object, or on disk if that is null.
   public SegmentId with(@Nullable Archived object) {
-    return new SegmentId(kind, slots, afterStamp, lastStamp, madeStamp, spooled, object);
+    return new SegmentId(kind, slots, afterStamp, lastStamp, madeStamp, spooled, awaitsThinning, object);
   }
 
   public boolean isArchived() {
@@ -102,7 +111,7 @@ public record SegmentId(
 
   /// Whether it is a [Pack], or was taken out of one or of a wider file.
   boolean isRepacked() {
-    return madeStamp != lastStamp && spooled.isEmpty();
+    return madeStamp != lastStamp && (spooled.isEmpty() || awaitsThinning);
   }
 
   /// Whether both are spools, for the same operators.
@@ -153,7 +162,8 @@ public record SegmentId(
 
   /// @param lastPlace that of the last archived segment before it in its list
   void writeTo(ByteWriter out, String lastPlace) {
-    slots.writeTo(out.u8(kind.ordinal() | (archived == null ? 0 : ARCHIVED)));
+    int flags = (archived == null ? 0 : ARCHIVED) | (awaitsThinning ? AWAITS_THINNING : 0);
+    slots.writeTo(out.u8(kind.ordinal() | flags));
     out.varint(afterStamp).varint(lastStamp).varint(madeStamp).varint(spooled.size());
     spooled.forEach(out::text);
     if (archived != null) {
@@ -164,12 +174,13 @@ public record SegmentId(
   static SegmentId readFrom(ByteReader in, String lastPlace) {
     int tag = in.u8();
     return new SegmentId(
-        Kind.values()[tag & ~ARCHIVED],
+        Kind.values()[tag & ~(ARCHIVED | AWAITS_THINNING)],
         SlotRange.readFrom(in),
         in.varint(),
         in.varint(),
         in.varint(),
         Stream.generate(in::text).limit(in.count()).toList(),
+        (tag & AWAITS_THINNING) != 0,
         (tag & ARCHIVED) == 0 ? null : Archived.readFrom(in, lastPlace));
   }
 }

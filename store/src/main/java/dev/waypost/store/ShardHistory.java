@@ -50,6 +50,7 @@ public final class ShardHistory {
   private volatile long newestDroppedAlertStamp;
   private volatile @Nullable Packing packing;
   private final Archiving archiving;
+  private final Spools spools;
   private final Purge purge;
   private volatile Erased erased = Erased.NOTHING;
   private volatile Purge.Progress purged;
@@ -139,6 +140,7 @@ public final class ShardHistory {
     alerts = new AlertLog(alertSeries, reads, () -> lastStamp, () -> newestDroppedAlertStamp);
     visits = new VisitLog(alerts);
     archiving = new Archiving(reads);
+    spools = new Spools(alerts, reads, sizes);
     purge = new Purge(reads, archiving);
     purged = manifest.purged();
     saved = manifest;
@@ -197,13 +199,17 @@ public final class ShardHistory {
     if (captured.stamp() <= savedStamp) {
       return captured;
     }
-    Manifest manifest = archiving.listIn(captured);
+    Manifest manifest = spools.listIn(archiving.listIn(captured));
     Optional<Manifest> rest = purge.run(manifest, erased);
     if (rest.isPresent()) {
       return rest.get();
     }
     Packing limits = packing;
     return limits == null ? manifest : new Repacker(reads, limits, manifest, savedStamp).run();
+  }
+
+  public Spools spools() {
+    return spools;
   }
 
   public Archiving archiving() {
@@ -370,7 +376,7 @@ public final class ShardHistory {
       alertsDroppedStamp = stamp;
       newestDroppedAlertStamp = newestAlertStamp;
     }
-    alertSeries.expire(retention.alertsThroughStamp(), segment -> spool(segment, retention, stamp));
+    alertSeries.expire(retention.alertsThroughStamp(), segment -> spools.restOf(segment, retention, stamp));
     return changes;
   }
 
@@ -379,32 +385,6 @@ public final class ShardHistory {
     return positionSeries.hasHeadOlderThan(retention.cutBeforeStamp())
         || alertSeries.hasHeadOlderThan(retention.cutBeforeStamp())
         || segments().stream().anyMatch(retention::changes);
-  }
-
-  /// What is left of an expired segment: the alerts that some sink has yet to receive.
-  private @Nullable Segment<AlertHead> spool(
-      Segment<AlertHead> expired, Retention retention, long stamp) {
-    List<String> awaiting = retention.awaiting(expired.id());
-    if (awaiting.isEmpty()) {
-      return null;
-    }
-    if (awaiting.equals(expired.id().spooled())) {
-      return expired;
-    }
-    Head.Image image =
-        out -> {
-          var thinned = new AlertHead(expired.id().afterStamp(), sizes);
-          alerts.forEachPart(
-              expired,
-              0,
-              records -> {
-                thinned.copy(records, Set.copyOf(awaiting)::contains, SlotRange.ALL);
-                return true;
-              });
-          thinned.capture().writeTo(out);
-        };
-    return new Segment<>(
-        expired.id().thinnedTo(awaiting, stamp), new Segment.Draft<>(null, expired, image));
   }
 
   private void requireNew(long stamp) {

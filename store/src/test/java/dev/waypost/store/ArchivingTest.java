@@ -212,12 +212,68 @@ class ArchivingTest {
     Manifest saved = archive();
     long stamp = owner.lastStamp();
     owner.retain(stamp + 1, new Retention(stamp, stamp, 0, Map.of("acme", 0L)));
+    owner.spools().thin();
     assertThat(owner.neededObjects()).containsAll(saved.segments());
 
     save(owner);
     assertThat(owner.neededObjects()).isEmpty();
     bucket.down = true;
     assertThat(alertsOf(owner)).isEqualTo(alerts);
+  }
+
+  @Test
+  void aCheckpointNeedsNoStoreAfterObjectsHaveBecomeSpools() throws IOException {
+    List<Alert> alerts = alertsOf(owner);
+    Manifest saved = spoolInAnOutage();
+    owner = open("next owner", saved);
+    assertThatThrownBy(owner.spools()::thin).hasMessage("the store is down");
+
+    bucket.down = false;
+    assertThat(alertsOf(owner)).isEqualTo(alerts);
+    assertThinningLeaves(alerts);
+  }
+
+  @Test
+  void aSpoolThatIsStillWholeCanBeRestoredToADisk() throws IOException {
+    List<Alert> alerts = alertsOf(owner);
+    Manifest saved = spoolInAnOutage();
+    Path folder = Files.createDirectory(root.resolve("restored"));
+    for (SegmentId id : saved.segments()) {
+      Files.write(folder.resolve(id.fileName()), requireNonNull(bucket.objects.get(id.objectName())));
+    }
+    owner = open("restored", saved.withArchiveAt(null));
+    assertThat(alertsOf(owner)).isEqualTo(alerts);
+    assertThinningLeaves(alerts);
+  }
+
+  @Test
+  void anErasureReachesASpoolThatIsStillWhole() throws IOException {
+    List<Alert> rest =
+        alertsOf(owner).stream().filter(alert -> !alert.device().equals("truck-7")).toList();
+    spoolInAnOutage();
+    bucket.down = false;
+    owner.spools().thin();
+    var _ = Traffic.erase(owner, "truck-7", Long.MIN_VALUE, Long.MAX_VALUE);
+    assertThat(owner.archiving().purge(owner, () -> ++uploads)).isTrue();
+    Manifest saved = save(owner);
+    owner = open("owner", saved);
+    assertThinningLeaves(rest);
+  }
+
+  private Manifest spoolInAnOutage() throws IOException {
+    archive();
+    long stamp = owner.lastStamp();
+    owner.retain(stamp + 1, new Retention(stamp, stamp, 0, Map.of("acme", 0L)));
+    bucket.down = true;
+    return save(owner);
+  }
+
+  private void assertThinningLeaves(List<Alert> alerts) throws IOException {
+    owner.spools().thin();
+    assertThat(owner.spools().awaitsCheckpoint()).isTrue();
+    assertThat(save(owner).segments()).noneMatch(id -> id.isArchived() || id.awaitsThinning());
+    assertThat(owner.spools().awaitsCheckpoint()).isFalse();
+    assertThat(alertsOf(owner)).isNotEmpty().isEqualTo(alerts);
   }
 
   private Manifest archive() throws IOException {

@@ -69,9 +69,10 @@ final class Archiver {
         cut = history.isChangedBy(new Retention(0, 0, dueStamp, Map.of()));
       }
       var _ = archiving.purge(history, this::newUpload);
+      history.spools().thin();
     } finally {
       attended = null;
-      if (cut || archiving.awaitsCheckpoint()) {
+      if (cut || archiving.awaitsCheckpoint() || history.spools().awaitsCheckpoint()) {
         var _ = shard.log(new Command.Checkpoint(cut, false));
       }
     }
