@@ -53,7 +53,7 @@ public class RecomputeCost {
       var counts = Rejudging.Counts.NONE;
       for (String operator : replay.engine().queries().operators()) {
         var job = new Recomputation(operator, 0, Long.MAX_VALUE / 8, Set.of(), Set.of(), zones.catalog().version(), history.lastStamp() / 1000);
-        try (var run = new Rejudging(job, record, SlotRange.ALL, Long.MIN_VALUE, job.throughMillis(), Rejudging.Room.in(folder))) {
+        try (var run = new Rejudging(job, record, SlotRange.ALL, Long.MIN_VALUE, job.throughMillis(), Rejudging.Room.in(folder, () -> false))) {
           while (run.step()) {}
           counts = counts.plus(run.counts());
           if (round == 0) run.proposals().read(dev.waypost.store.Selection.of(operator), SlotRange.ALL, "", 3).differences().forEach(System.out::println);

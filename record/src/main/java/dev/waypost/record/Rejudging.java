@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import java.util.function.BooleanSupplier;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.GatheredTracks;
@@ -24,11 +25,11 @@ public final class Rejudging implements AutoCloseable {
   ///
   /// @param pileBytes of coded tracks
   /// @param rows of one device's track
-  public record Room(Path scratchFolder, int pileBytes, int rows) {
+  public record Room(Path scratchFolder, BooleanSupplier isDiskFull, int pileBytes, int rows) {
     static final int ROWS = 250_000;
 
-    public static Room in(Path scratchFolder) {
-      return new Room(scratchFolder, 16 << 20, ROWS);
+    public static Room in(Path scratchFolder, BooleanSupplier isDiskFull) {
+      return new Room(scratchFolder, isDiskFull, 16 << 20, ROWS);
     }
   }
 
@@ -90,7 +91,7 @@ public final class Rejudging implements AutoCloseable {
     this.keptFromMillis = keptFromMillis;
     this.room = room;
     proposals =
-        new Proposals(new SlotPiles(room.scratchFolder, Math.min(RESULT_BYTES, room.pileBytes)));
+        new Proposals(new SlotPiles(room.scratchFolder, Math.min(RESULT_BYTES, room.pileBytes), room.isDiskFull));
     reachMillis =
         Math.clamp((job.toMillis() - job.fromMillis()) / 8, LEAST_REACH_MILLIS, 4 * Limits.DAY);
     tracks = gather(job::hasDevice);
@@ -104,7 +105,7 @@ public final class Rejudging implements AutoCloseable {
         slots,
         devices,
         new GatheredTracks.Saved(job.firstStampOf(fromMillis), lateMillis, job::counts),
-        new SlotPiles(room.scratchFolder, room.pileBytes));
+        new SlotPiles(room.scratchFolder, room.pileBytes, room.isDiskFull));
   }
 
   /// Reads a segment or judges a device, and returns whether there is more to do. For one thread at

@@ -228,7 +228,7 @@ class AwkwardCorrectionTest {
                   SlotRange.ALL,
                   catalog.catalog().horizon().timeMillis(),
                   shard.nowMillis(),
-                  Rejudging.Room.in(folder))));
+                  Rejudging.Room.in(folder, () -> false))));
     }
     assertThat(found.getLast()).hasSize(1).isEqualTo(found.getFirst());
   }

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.waypost.record.Town.OPERATOR;
 import static dev.waypost.record.Town.START_MILLIS;
 import static java.util.function.Predicate.not;
@@ -44,6 +45,15 @@ class RecomputingTest {
 
   @TempDir Path folder;
   private int shards;
+  private boolean isDiskFull;
+
+  @Test
+  void aFullDiskGetsNoScratchFile() throws IOException {
+    LoneShard shard = shard().deliver(trips()).settle();
+    isDiskFull = true;
+    assertThatThrownBy(() -> judge(shard, job(shard, START_MILLIS, START_MILLIS + DAY)))
+        .hasMessageContaining("no room");
+  }
 
   @Test
   void aWrongDockIsPutRightAndTheFeedAddsUp() throws IOException {
@@ -389,7 +399,7 @@ class RecomputingTest {
             SlotRange.ALL,
             Long.MIN_VALUE,
             shard.nowMillis(),
-            new Rejudging.Room(folder, 4_096, 700)));
+            new Rejudging.Room(folder, () -> isDiskFull, 4_096, 700)));
   }
 
   private static Rejudging finish(Rejudging run) throws IOException {

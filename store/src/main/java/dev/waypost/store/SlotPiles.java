@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import java.util.function.BooleanSupplier;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -35,20 +36,22 @@ public final class SlotPiles implements AutoCloseable {
 
   private final Path folder;
   private final long memoryBytes;
+  private final BooleanSupplier isDiskFull;
   private final Map<Integer, ByteWriter> held = new HashMap<>();
   private final Map<Integer, Link> lastChunks = new HashMap<>();
   private final NavigableMap<Integer, Long> sizes = new TreeMap<>();
   private long heldBytes;
   private @Nullable FileChannel file;
 
-  public SlotPiles(Path folder, long memoryBytes) {
+  public SlotPiles(Path folder, long memoryBytes, BooleanSupplier isDiskFull) {
+    this.isDiskFull = isDiskFull;
     this.folder = folder;
     this.memoryBytes = memoryBytes;
   }
 
   /// For so little that it needs no file.
   public static SlotPiles inMemory() {
-    return new SlotPiles(Path.of(""), Long.MAX_VALUE);
+    return new SlotPiles(Path.of(""), Long.MAX_VALUE, () -> true);
   }
 
   public synchronized void add(int slot, ByteWriter bytes) throws IOException {
@@ -62,6 +65,9 @@ public final class SlotPiles implements AutoCloseable {
   }
 
   private void spill() throws IOException {
+    if (isDiskFull.getAsBoolean()) {
+      throw new IOException("a node's disk has no room for more scratch space");
+    }
     FileChannel channel = file();
     for (Map.Entry<Integer, ByteWriter> pile : held.entrySet()) {
       Link before = lastChunks.getOrDefault(pile.getKey(), Link.NONE);

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.recompute;
 
+import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
@@ -57,7 +58,7 @@ public final class Recomputations implements AutoCloseable {
         new Recomputer(
             shards::local,
             control::view,
-            Rejudging.Room.in(scratchFolder),
+            Rejudging.Room.in(scratchFolder, () -> new DiskSpace(scratchFolder.toFile()).isFull()),
             turns,
             () -> System.nanoTime() / 1_000_000,
             Thread::startVirtualThread);
