@@ -71,6 +71,6 @@ clock that says 1970, so an object has up to eight runs of hours. A large fleet 
 ## Left open
 
 - The halves of a split each send the files that they share.
-- A page of positions ends after 2 s in the archive. Pages of visits and alerts have no such bound.
+- A page of positions ends after 2 s in the archive. A shard's page of a feed ends after 16 objects. Pages of visits have [no such bound](bugs/archive-is-read-whole.md).
 - A reader that waits for the store holds one of its operator's turns. A store that hangs holds it for 4 s, after which reads fail at once until a try in the background succeeds.
 - Nothing scrubs the archive, and the main number has not been measured with it on.

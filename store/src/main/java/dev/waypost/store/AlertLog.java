@@ -22,6 +22,9 @@ public final class AlertLog {
   /// A page ends at the first group that takes it past this size.
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
+  /// It also ends after so many archived segments, so that a quiet operator's comes in time.
+  static final int MOST_OBJECTS = 16;
+
   /// @param groups for an [AlertCursor]
   /// @param next where to go on
   /// @param complete whether the page reaches the end of the log, or the stamp that was its bound
@@ -157,19 +160,39 @@ public final class AlertLog {
         && from.stamp() <= Math.min(newestDropped.getAsLong(), dropped.newest(operator))) {
       return new Page(new byte[0], 0, oldest, false, true);
     }
-    var scan = new Scan(slots, from.isBefore(oldest) ? oldest : from, through, limit, items);
-    AlertPlace start = scan.next;
+    AlertPlace start = from.isBefore(oldest) ? oldest : from;
+    long reach = Math.min(through, reachOf(view, start.stamp()));
+    var scan = new Scan(slots, start, reach, limit, items);
     forEachPart(
         view,
         start.stamp(),
-        new Wanted(_ -> true, operator == null ? AlertRecords.SAMPLE : operator),
+        new Wanted(id -> id.afterStamp() < reach, operator == null ? AlertRecords.SAMPLE : operator),
         records ->
             operator == null
                 ? records.forEach(start, scan)
                 : records.forEach(records.list(operator, null), start, scan));
-    AlertPlace end = AlertPlace.after(through);
+    AlertPlace end = AlertPlace.after(reach);
     AlertPlace next = scan.full || end.isBefore(start) ? scan.next : end;
-    return new Page(items.groups(), scan.alerts, next, !scan.full, false);
+    return new Page(items.groups(), scan.alerts, next, !scan.full && reach == through, false);
+  }
+
+  /// The last stamp that a page from this one may come to.
+  private static long reachOf(SegmentSeries.View<AlertHead> view, long fromStamp) {
+    int objects = 0;
+    for (Segment<AlertHead> segment : segmentsFrom(view, fromStamp)) {
+      if (segment.id().isArchived() && ++objects == MOST_OBJECTS) {
+        return segment.id().lastStamp();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private static List<Segment<AlertHead>> segmentsFrom(SegmentSeries.View<AlertHead> view, long stamp) {
+    int first = view.segments().size();
+    while (first > 0 && view.segments().get(first - 1).id().lastStamp() >= stamp) {
+      first--;
+    }
+    return view.segments().subList(first, view.segments().size());
   }
 
   /// The oldest place from which none of this operator's alerts, or nobody's if null, are missing.
@@ -306,11 +329,7 @@ public final class AlertLog {
       Wanted wanted,
       SegmentReads.Visitor<AlertRecords> reading)
       throws IOException {
-    int first = view.segments().size();
-    while (first > 0 && view.segments().get(first - 1).id().lastStamp() >= fromStamp) {
-      first--;
-    }
-    List<Segment<AlertHead>> segments = view.segments().subList(first, view.segments().size());
+    List<Segment<AlertHead>> segments = segmentsFrom(view, fromStamp);
     if (segments.isEmpty()
         || new ReadAhead(reads.folder(), wanted::rehearse)
             .forEach(

@@ -1,5 +1,9 @@
 package dev.waypost.store;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import dev.waypost.testing.KnownBug;
 import static dev.waypost.store.Traffic.readPositions;
 import static dev.waypost.store.Traffic.save;
 import static java.util.Objects.requireNonNull;
@@ -33,6 +37,7 @@ class ArchivingTest {
 
   private static final class Memory implements Buckets {
     final Map<String, byte[]> objects = new HashMap<>();
+    final Set<String> touched = new HashSet<>();
     boolean down;
     long readBytes;
 
@@ -43,6 +48,7 @@ class ArchivingTest {
       if (object == null) {
         throw new NoSuchFileException(name);
       }
+      touched.add(name);
       readBytes += length;
       return Arrays.copyOfRange(
           object,
@@ -260,6 +266,45 @@ class ArchivingTest {
     assertThinningLeaves(rest);
   }
 
+  @Test
+  void aPageOfTheFeedLooksIntoFewObjectsAndThePagesAddUp() throws IOException {
+    addManySegments();
+    List<Alert> alerts = alertsOf(owner);
+    archive();
+    var page = owner.alerts().read("quiet", SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 10);
+    assertThat(bucket.touched).hasSize(AlertLog.MOST_OBJECTS);
+    assertThat(page.complete()).isFalse();
+    assertThat(alertsOf(owner)).isEqualTo(alerts);
+  }
+
+  @Test
+  @KnownBug("archive-is-read-whole")
+  void aPageOfVisitsLooksIntoFewObjects() throws IOException {
+    addManySegments();
+    archive();
+    var _ = owner.visits().read(ACME, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 1);
+    assertThat(bucket.touched).hasSizeLessThanOrEqualTo(AlertLog.MOST_OBJECTS);
+  }
+
+  /// The last try of a look-up reads like this. Other devices' wrong clocks have those times too.
+  @Test
+  @KnownBug("archive-is-read-whole")
+  void aLookUpOfAWildTimeLooksIntoFewObjects() throws IOException {
+    addManySegments();
+    archive();
+    var _ = owner.positions().readSince(ACME.withDevice("new").between(-1, 1), 0, 1000);
+    assertThat(bucket.touched).hasSizeLessThanOrEqualTo(AlertLog.MOST_OBJECTS);
+  }
+
+  private void addManySegments() throws IOException {
+    owner.setPacking(new Packing(1, Long.MAX_VALUE));
+    for (int i = 0; i < 3 * AlertLog.MOST_OBJECTS; i++) {
+      traffic.entries(20).forEach(entry -> entry.appendTo(owner));
+      owner.cut();
+    }
+    save(owner);
+  }
+
   private Manifest spoolInAnOutage() throws IOException {
     archive();
     long stamp = owner.lastStamp();
@@ -292,12 +337,15 @@ class ArchivingTest {
   }
 
   private static List<Alert> alertsOf(ShardHistory history) throws IOException {
-    return AlertCursor.over(
-            history
-                .alerts()
-                .read("acme", SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100_000)
-                .groups())
-        .drain();
+    List<Alert> all = new ArrayList<>();
+    for (AlertPlace from = AlertPlace.START; ; ) {
+      var page = history.alerts().read("acme", SlotRange.ALL, from, Long.MAX_VALUE, 100_000);
+      all.addAll(AlertCursor.over(page.groups()).drain());
+      if (page.complete()) {
+        return all;
+      }
+      from = page.next();
+    }
   }
 
   private static List<Visit> visitsOf(ShardHistory history, Selection selection)

@@ -188,7 +188,7 @@ final class Pass {
     cursor = cursor.with(reply.slots(), page.next());
     if (!page.complete()) {
       var rest = new Run(reply.slots(), page.next());
-      unfinished.add(new Task(task.shard(), rest, 0, 0, page.alerts() > 0));
+      unfinished.add(new Task(task.shard(), rest, 0, 0, task.afterAlerts() || page.alerts() > 0));
     } else if (closesRound) {
       close(task, reply, unfinished);
     }
