@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
@@ -58,7 +59,7 @@ class BucketHistoryIT {
         assertThat(filesOf(cluster)).isEmpty();
         assertFaultsAreNamed(cluster, store);
         assertThat(shell.use(cluster).lines(EVERYTHING)).isEqualTo(everything);
-        assertErasureAndRetentionReachTheBucket(shell, everything);
+        assertErasureAndRetentionReachTheBucket(cluster, shell, everything);
       }
       try (var cluster = start("third", store, "--restore", BACKUP)) {
         store.returnErrors();
@@ -128,10 +129,28 @@ class BucketHistoryIT {
     }
   }
 
-  private void assertErasureAndRetentionReachTheBucket(Shell shell, List<String> everything)
-      throws Exception {
+  private void assertErasureAndRetentionReachTheBucket(
+      LocalCluster cluster, Shell shell, List<String> everything) throws Exception {
     assertThat(objectsWithAlertsOf("truck-17")).isNotEmpty();
-    shell.lines("waypost erasures add truck-17 --operator shuttles --wait");
+    String marks = objects().getFirst().replaceAll("/.*", "/nodes");
+    eventually(() -> assertThat(archive.list(marks)).hasSize(3));
+    archive.write(marks + "/of-a-clone", _ -> {});
+    var erasing =
+        new FutureTask<>(
+            () -> shell.lines("waypost erasures add truck-17 --operator shuttles --wait"));
+    Thread.startVirtualThread(erasing);
+    eventually(
+        () ->
+            assertThat(cluster.nodes())
+                .anySatisfy(
+                    node ->
+                        assertThat(node.logFile())
+                            .content()
+                            .contains("another cluster with this one's id")));
+    assertThat(objectsWithAlertsOf("truck-17")).isNotEmpty();
+    assertThat(erasing).isNotDone();
+    archive.delete(marks + "/of-a-clone");
+    erasing.get();
     assertThat(objectsWithAlertsOf("truck-17")).isEmpty();
     assertThat(shell.lines(EVERYTHING))
         .isEqualTo(everything.stream().filter(line -> !line.contains("truck-17")).toList());

@@ -1,6 +1,5 @@
 package dev.waypost.record;
 
-import java.util.function.BooleanSupplier;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.GatheredTracks;
@@ -13,6 +12,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -91,7 +91,9 @@ public final class Rejudging implements AutoCloseable {
     this.keptFromMillis = keptFromMillis;
     this.room = room;
     proposals =
-        new Proposals(new SlotPiles(room.scratchFolder, Math.min(RESULT_BYTES, room.pileBytes), room.isDiskFull));
+        new Proposals(
+            new SlotPiles(
+                room.scratchFolder, Math.min(RESULT_BYTES, room.pileBytes), room.isDiskFull));
     reachMillis =
         Math.clamp((job.toMillis() - job.fromMillis()) / 8, LEAST_REACH_MILLIS, 4 * Limits.DAY);
     tracks = gather(job::hasDevice);

@@ -1,10 +1,10 @@
 package dev.waypost.record;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.waypost.record.Town.OPERATOR;
 import static dev.waypost.record.Town.START_MILLIS;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.zone.Zone;

@@ -166,7 +166,8 @@ public final class AlertLog {
     forEachPart(
         view,
         start.stamp(),
-        new Wanted(id -> id.afterStamp() < reach, operator == null ? AlertRecords.SAMPLE : operator),
+        new Wanted(
+            id -> id.afterStamp() < reach, operator == null ? AlertRecords.SAMPLE : operator),
         records ->
             operator == null
                 ? records.forEach(start, scan)
@@ -187,7 +188,8 @@ public final class AlertLog {
     return Long.MAX_VALUE;
   }
 
-  private static List<Segment<AlertHead>> segmentsFrom(SegmentSeries.View<AlertHead> view, long stamp) {
+  private static List<Segment<AlertHead>> segmentsFrom(
+      SegmentSeries.View<AlertHead> view, long stamp) {
     int first = view.segments().size();
     while (first > 0 && view.segments().get(first - 1).id().lastStamp() >= stamp) {
       first--;

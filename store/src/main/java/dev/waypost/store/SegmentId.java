@@ -74,12 +74,14 @@ public record SegmentId(
   }
 
   SegmentId rewritten(SlotRange keptSlots, long stamp) {
-    return new SegmentId(kind, keptSlots, afterStamp, lastStamp, stamp, spooled, awaitsThinning, null);
+    return new SegmentId(
+        kind, keptSlots, afterStamp, lastStamp, stamp, spooled, awaitsThinning, null);
   }
 
   /// The same bytes in another object, or on disk if that is null.
   public SegmentId with(@Nullable Archived object) {
-    return new SegmentId(kind, slots, afterStamp, lastStamp, madeStamp, spooled, awaitsThinning, object);
+    return new SegmentId(
+        kind, slots, afterStamp, lastStamp, madeStamp, spooled, awaitsThinning, object);
   }
 
   public boolean isArchived() {

@@ -376,7 +376,8 @@ public final class ShardHistory {
       alertsDroppedStamp = stamp;
       newestDroppedAlertStamp = newestAlertStamp;
     }
-    alertSeries.expire(retention.alertsThroughStamp(), segment -> spools.restOf(segment, retention, stamp));
+    alertSeries.expire(
+        retention.alertsThroughStamp(), segment -> spools.restOf(segment, retention, stamp));
     return changes;
   }
 

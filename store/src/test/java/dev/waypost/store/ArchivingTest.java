@@ -1,9 +1,5 @@
 package dev.waypost.store;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Set;
-import dev.waypost.testing.KnownBug;
 import static dev.waypost.store.Traffic.readPositions;
 import static dev.waypost.store.Traffic.save;
 import static java.util.Objects.requireNonNull;
@@ -15,16 +11,20 @@ import dev.waypost.model.AlertCursor;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -245,7 +245,8 @@ class ArchivingTest {
     Manifest saved = spoolInAnOutage();
     Path folder = Files.createDirectory(root.resolve("restored"));
     for (SegmentId id : saved.segments()) {
-      Files.write(folder.resolve(id.fileName()), requireNonNull(bucket.objects.get(id.objectName())));
+      Files.write(
+          folder.resolve(id.fileName()), requireNonNull(bucket.objects.get(id.objectName())));
     }
     owner = open("restored", saved.withArchiveAt(null));
     assertThat(alertsOf(owner)).isEqualTo(alerts);

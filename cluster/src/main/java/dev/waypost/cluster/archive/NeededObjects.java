@@ -34,7 +34,8 @@ final class NeededObjects {
   private final Peers peers;
   private final Control control;
 
-  NeededObjects(Shards shards, RaftHost raft, Exports exports, Peers peers, Control control, Marks marks) {
+  NeededObjects(
+      Shards shards, RaftHost raft, Exports exports, Peers peers, Control control, Marks marks) {
     this.shards = shards;
     this.raft = raft;
     this.exports = exports;

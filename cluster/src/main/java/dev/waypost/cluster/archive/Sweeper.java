@@ -1,7 +1,5 @@
 package dev.waypost.cluster.archive;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
@@ -13,7 +11,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /// Deletes the objects that no node needs: those that have expired, that an erasure has replaced,
 /// or that were sent and never listed. One round finds them, and a later one asks again before it
@@ -72,7 +72,8 @@ final class Sweeper {
   List<String> round(Set<String> places, Duration interval) throws IOException {
     List<String> empty = new ArrayList<>();
     try {
-      if (found.isEmpty() && (!waiting.isEmpty() || steadyNanos.getAsLong() - lastNanos >= interval.toNanos())) {
+      if (found.isEmpty()
+          && (!waiting.isEmpty() || steadyNanos.getAsLong() - lastNanos >= interval.toNanos())) {
         Set<String> erasures = Set.copyOf(waiting);
         List<Unneeded> unneeded = new ArrayList<>();
         for (String place : places) {

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.recompute;
 
-import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
@@ -10,6 +9,7 @@ import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
 import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.Recomputation;

@@ -1,9 +1,9 @@
 package dev.waypost.cluster.archive;
 
-import dev.waypost.cluster.control.MemoryControl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.objects.FolderStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +28,9 @@ class SweeperTest {
   private long nanos;
   private final MemoryControl control = new MemoryControl();
   private Marks marks = startNode(control);
-  private final Sweeper sweeper = new Sweeper(_ -> new FolderStore(root), _ -> askAll(), () -> Set.of(marks.name()), () -> nanos);
+  private final Sweeper sweeper =
+      new Sweeper(
+          _ -> new FolderStore(root), _ -> askAll(), () -> Set.of(marks.name()), () -> nanos);
 
   @BeforeEach
   void upload() throws IOException {
