@@ -19,3 +19,24 @@ Of 300 new long trips, number 1275 was then wrong. It has no `seq`, and two long
 A seeming copy with no `seq` is now reported wherever it lies in its run, unless its hash is known.
 
 Of 120 more, number 2117 lost 1,400 s. The run without the late positions did not find its stay in a bay, and that was taken for nothing outside the window. It is now counted from the track.
+
+## A track that is cut
+
+Counting from the track took for granted that all of it is there. Retention drops its start, and `SavedTrack` leaves out all that lies before a clock fault.
+This was found by reading, and four tests in `AwkwardCorrectionTest` then showed it.
+
+| Stay | `unobserved_s` was | It is |
+|---|---|---|
+| An early outage has expired, and two later gaps are filled | 0 | 1,010 |
+| An early outage has expired, and a backlog is judged in parts | 310 | 1,320 |
+| The clock stuck after an early outage, and two later gaps are filled | 0 | What it was before those gaps |
+| It is split, and the clock stuck in its later part | 1,529.9 and 0 | 1,010 and 519.9 |
+
+The first idea was to fall back on the window's subtraction. It was not built: no window holds both ends of a gap that is judged in parts, so that gap would never come off, and it cannot share out a split stay.
+
+A count now follows the rows on both sides of a fault, and says whether it is sure. If not, it is made up by the published time, less what the same track gives without the late positions.
+Whatever the track misses is missing from both counts, and cancels. Later parts of a long backlog must take nothing off again, while positions that a review left out still must, so `Latecomers` tells the two apart.
+With every count forced to be unsure, the five long trips of `longStaysEndWithTheirUnobservedTimeToo` still end right.
+
+Three things remain estimates on a cut track, by reading. A split stay that is cut on both sides gives all that is missed to its first part. Where the dossier no longer has the late positions' times,
+an overtaken one among them is taken for late. And positions that come between the parts of a long review are taken to be counted already.

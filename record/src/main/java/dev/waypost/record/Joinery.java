@@ -3,6 +3,7 @@ package dev.waypost.record;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.waypost.record.Splice.Graft;
+import dev.waypost.record.UnobservedTime.Count;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class Joinery {
   private final boolean maySubtract;
   private final Uncorrected uncorrected;
   private final Map<Set<Long>, Earlier> uncorrectedRuns = new HashMap<>();
+  private final Map<Set<Long>, UnobservedTime> uncorrectedTimes = new HashMap<>();
 
   Joinery(
       Archive archive,
@@ -102,15 +104,43 @@ final class Joinery {
   }
 
   private long countBefore(Visit visit, Visit published) throws IOException, UnreviewableException {
-    return published.unobservedMillis() == 0
-        ? 0
-        : unobserved.between(published.enteredAtMillis(), visit.enteredAtMillis());
+    if (published.unobservedMillis() == 0) {
+      return 0;
+    }
+    Count count = unobserved.between(published.enteredAtMillis(), visit.enteredAtMillis());
+    return count.isSure() ? count.millis() : madeUp(count, published);
   }
 
+  /// If neither side is sure, the earlier one is made up.
   private long countAfter(Visit visit, Visit published) throws IOException, UnreviewableException {
-    return published.unobservedMillis() == 0
-        ? 0
-        : unobserved.between(lastMillis(visit), lastMillis(published));
+    if (published.unobservedMillis() == 0) {
+      return 0;
+    }
+    Count count = unobserved.between(lastMillis(visit), lastMillis(published));
+    return count.isSure()
+            || !unobserved.between(published.enteredAtMillis(), lastMillis(visit)).isSure()
+        ? count.millis()
+        : madeUp(count, published);
+  }
+
+  /// Adds to an unsure count what the track misses. That is how much more the visit was published
+  /// with than the track gives for the positions that it had then.
+  private long madeUp(Count count, Visit published) throws IOException, UnreviewableException {
+    Count then =
+        uncorrectedTimes
+            .computeIfAbsent(dossier.countedIn(published), this::uncorrectedTime)
+            .between(published.enteredAtMillis(), lastMillis(published));
+    return Math.max(0, count.millis() + published.unobservedMillis() - then.millis());
+  }
+
+  private UnobservedTime uncorrectedTime(Set<Long> counted) {
+    return dossier.latecomers().equals(Latecomers.IN_PART)
+        ? unobserved
+        : unobserved.without(
+            row ->
+                dossier.cameLate(row)
+                    && row.timeMillis() >= dossier.fromMillis()
+                    && !counted.contains(row.timeMillis()));
   }
 
   private static long lastMillis(Visit visit) {

@@ -13,8 +13,12 @@ import java.util.stream.Stream;
 record Latecomers(long stamp, List<Span> spans) {
   static final Latecomers NONE = new Latecomers(Dossier.NONE, List.of());
 
-  /// For when the published visits have taken in only some of them.
+  /// For when only the first part of their stretch has been reviewed. A stay that goes on beyond
+  /// that part has had all their gaps taken off.
   static final Latecomers IN_PART = new Latecomers(0, List.of());
+
+  /// For when a review has left out those that the engine had yet to reach.
+  static final Latecomers LEFT_OUT = new Latecomers(1, List.of());
 
   private static final int MOST_SPANS = 32;
 

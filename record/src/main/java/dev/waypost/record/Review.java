@@ -345,6 +345,7 @@ final class Review {
     Latecomers late = dossier.latecomers();
     return !isPart()
         && !late.equals(Latecomers.IN_PART)
+        && !late.equals(Latecomers.LEFT_OUT)
         && (!late.isVague() || track.gapsIn(track.withoutOvertaken(dossier::cameLate)) <= 1);
   }
 
@@ -388,7 +389,7 @@ final class Review {
         dossier.reviewed(
             need,
             Math.clamp(rightUntil, Math.min(dossier.fromMillis(), lastMillis), lastMillis),
-            leavesSomeOut ? Latecomers.IN_PART : Latecomers.NONE,
+            leavesSomeOut ? Latecomers.LEFT_OUT : Latecomers.NONE,
             isOvertaken ? Dossier.NONE : Present.progressOf(status),
             findings.stays()),
         findings.corrections());

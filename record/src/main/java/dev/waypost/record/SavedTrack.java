@@ -45,8 +45,22 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
     long faultMillis = ClockFaults.lastMillis(timed, window::holds);
     timed.removeIf(row -> !window.holds(row));
     long soundFrom = Math.max(lastBy(doubted, timed), faultMillis);
+    return new SavedTrack(eachOnce(timed, soundFrom), events, soundFrom);
+  }
+
+  /// All positions in the order of their times, sound or not.
+  static SavedTrack despiteFaults(Window window) {
+    List<SavedRow> timed =
+        window.rows().stream()
+            .filter(row -> row.isPosition() && row.timeMillis() != ABSENT && window.holds(row))
+            .sorted(AS_TAKEN)
+            .toList();
+    return new SavedTrack(eachOnce(timed, Long.MIN_VALUE), List.of(), Long.MIN_VALUE);
+  }
+
+  private static List<SavedRow> eachOnce(List<SavedRow> sorted, long soundFrom) {
     List<SavedRow> rows = new ArrayList<>();
-    for (SavedRow row : timed) {
+    for (SavedRow row : sorted) {
       SavedRow last = rows.isEmpty() ? null : rows.getLast();
       if (row.timeMillis() > soundFrom
           && (last == null || !row.isCopyOf(last))
@@ -54,7 +68,7 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
         rows.add(row);
       }
     }
-    return new SavedTrack(rows, events, soundFrom);
+    return rows;
   }
 
   /// The latest time of those that had come by a moment of doubt, and of the first at least.

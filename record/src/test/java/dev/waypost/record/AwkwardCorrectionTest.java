@@ -13,12 +13,14 @@ import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.Retention;
 import dev.waypost.store.Visit;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -152,6 +154,82 @@ class AwkwardCorrectionTest {
     send(live).settle();
     send(backlog).settle();
     assertThat(shard.visits()).map(Visit::unobservedMillis).containsExactly(1_320_000L);
+  }
+
+  @Test
+  void aStayKeepsTheUnobservedTimeOfATrackThatHasExpired() throws IOException {
+    stayUntilAnOutageHasExpired();
+    fillTwoGaps();
+    assertThat(shard.visits()).map(Visit::unobservedMillis).containsExactly(1_010_000L);
+  }
+
+  @Test
+  void soItDoesThroughABacklogThatIsJudgedInParts() throws IOException {
+    stayUntilAnOutageHasExpired();
+    stayWithAnOutage(backlog, 500_000, 500_300, 2_600_000);
+    stay(live, IN, 2_601_000);
+    send(live).settle();
+    send(backlog).settle();
+    assertThat(shard.visits()).map(Visit::unobservedMillis).containsExactly(1_320_000L);
+  }
+
+  @Test
+  void aStayKeepsItsUnobservedTimeFromBeforeAClockFault() throws IOException {
+    zones.edit(START_MILLIS - 1000, List.of(DEPOT));
+    stayWithAnOutage(live, 1_000, 2_000, 10_000);
+    stayWithAStuckClock(10_200);
+    stay(live, IN, 70_000);
+    long before = send(live).visits().getFirst().unobservedMillis();
+    assertThat(before).isGreaterThanOrEqualTo(1_010_000);
+    fillTwoGaps();
+    assertThat(shard.visits()).map(Visit::unobservedMillis).containsExactly(before);
+  }
+
+  @Test
+  void soDoesTheLaterPartOfAStayThatIsSplit() throws IOException {
+    zones.edit(START_MILLIS - 1000, List.of(DEPOT));
+    stayWithAnOutage(live, 1_000, 2_000, 70_000);
+    stay(backlog, IN, 70_100);
+    stay(backlog, OUT, 70_500);
+    stay(backlog, IN, 70_600);
+    stayWithAnOutage(live, 110_000, 110_300, 120_000);
+    stayWithAStuckClock(120_200);
+    stay(live, IN, 300_000);
+    long all = send(live).settle().visits().getFirst().unobservedMillis();
+    send(backlog).settle();
+    assertThat(shard.visits())
+        .map(Visit::unobservedMillis)
+        .containsExactly(1_010_000L, all - 1_010_000 - 610_000);
+  }
+
+  private void stayUntilAnOutageHasExpired() throws IOException {
+    zones.edit(START_MILLIS - 1000, List.of(DEPOT));
+    stayWithAnOutage(live, 1_000, 2_000, 70_000);
+    var retention = new Retention((START_MILLIS + 10_000_000) * 1000, 0, 0, Map.of());
+    send(live);
+    assertThat(shard.history().retain(shard.history().lastStamp() + 1, retention)).isTrue();
+  }
+
+  private void stayWithAStuckClock(int untilS) throws IOException {
+    long stuckMillis = send(live).nowMillis();
+    for (; taken * STEP_S < untilS; taken++) {
+      var row = Position.of(OPERATOR, "van", taken + 1, stuckMillis, Town.lat(0), Town.lon(IN));
+      shard.deliver(List.of(new Delivery(row, START_MILLIS + 1000 * taken * STEP_S)));
+    }
+  }
+
+  /// The backlog comes in more entries than a dossier keeps the times of.
+  private void fillTwoGaps() throws IOException {
+    stay(backlog, IN, 70_300);
+    stay(live, IN, 71_000);
+    stay(backlog, IN, 71_300);
+    stay(live, IN, 72_000);
+    stay(live, OUT, 72_500);
+    send(live).settle();
+    for (Position row : backlog) {
+      shard.deliver(List.of(new Delivery(row, shard.nowMillis() + 10)));
+    }
+    shard.settle();
   }
 
   private void stayWithAnOutage(List<Position> into, int fromS, int toS, int untilS) {
