@@ -25,7 +25,7 @@ These are the failures in each 10,000 seeds. The first five rows use the seeds t
 | The beat by the wall clock | 0.5 | 0.5 | 0.5 | 5 |
 | All, on 20,000 seeds that nothing was mended by (`-Dseed=1500000`) | 3.5 | 3.5 | 2.5 | 4 |
 
-The last two rows show how much of the gain was fitted to its seeds. What is left is [an open bug](bugs/faults-in-quick-succession.md).
+The last two rows show how much of the gain was fitted to its seeds. What was left is [a bug of its own](bugs/faults-in-quick-succession.md).
 
 ## Our own lag
 

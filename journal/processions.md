@@ -43,6 +43,21 @@ Treating what is believed as judged gives the same independence, with no new sta
 The old test only moved the clock of the waits. A real stall also makes a batch of live positions. Two stalls of 5 s changed the marks of 18 trackers in 4,000.
 Going by the order of arrival and the device's own times, where a counter is given up, left 2. A procession that its own clock shows left 2 of 8,000.
 
+## Bunched positions that look like copies
+
+Those two had [a cause each](bugs/faults-in-quick-succession.md). A look-up is for 9005092. It cannot help 9007269, which has no times, so `Hearing` keeps bunched positions too.
+They are no proof, since a replay is bunched as well, and five must still come on their own. The two changes were measured together, and with [one to `Trail`](bugs/jumpy-history-taken-for-a-new-clock.md).
+
+| Trackers | Seeds | Wrong before | After |
+|---|---|---|---|
+| Marks that differ when we stall | 8,000 from 9,000,000 | 2 | 0 |
+| When our waits lag | 2,000 from 2,000,000 | 0 | 0 |
+| With no retries, with retries, and with stalls | 3,000 each from 3,000,000, 1,500,000 and 9,000,000 | 0 | 0 |
+| On a winding road with arrivals up to 4 s late, with retries | 2,000 from 1,500,000 | 2 | 2 |
+| The same with stalls | 2,000 from 9,000,000 | 1 | 1 |
+
+The last three are not traced. 1500727 and 1500905 have no times, and have a position judged twice. 9001569 has one judged out of order, also with no stall.
+
 ## Parked, and in batches
 
 A batch that begins at the last place, and took as long as the device was unheard, is a procession too. That also mended moving trackers whose batches of four were filed as late for ever.

@@ -1,8 +1,8 @@
-# Open: a stall of ours just as a tracker's fault begins can change what is judged
+# A stall of ours changed what was judged of a tracker whose positions looked like copies
 - **Found by:** `DeafnessTest`, written by a model, with two stalls of 5 s in each trip (8,000 seeds from 9,000,000).
 - **How it showed:** two trackers had other positions judged than in a calm run (9005092, 9007269).
-- **Cause:** not traced. In both, a new clock or count begins among old ones. We think that the stall takes away the beat by which `Hearing` knows them to be new.
-- **Fix:** the rest of this bug, in which trackers lost or swapped positions with no stall, is [mended](../processions.md) for every seed that we know of. Left to try: have `Hearing` count the positions that a stall has bunched, or look them up.
-- **Wrong guesses:** see the account.
-- **Cost:** None.
-- **Test:** `DeafnessTest.evenIfTheyLookLikeCopies` is marked as a known bug.
+- **Cause:** in 9005092 a new position fitted a former count, and only coming at its turn had shown it to be new. In 9007269 three with no time came with the front's last, so `Hearing` did not note them.
+- **Fix:** the first kind is looked up. `Hearing` keeps bunched positions that drive on, and judges them once five others have come one by one. The [account](../processions.md#bunched-positions-that-look-like-copies) has the numbers.
+- **Wrong guesses:** we took the two seeds for one bug, and the two fixes for alternatives.
+- **Cost:** a device whose positions get nowhere keeps up to about 64 of them, where it kept five. Ordinary positions cost no more.
+- **Test:** `DeafnessTest.evenIfTheyLookLikeCopies`.

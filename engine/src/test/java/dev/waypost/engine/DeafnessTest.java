@@ -8,7 +8,6 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +85,6 @@ class DeafnessTest {
   }
 
   @Test
-  @KnownBug("faults-in-quick-succession")
   void evenIfTheyLookLikeCopies() {
     checkStalls(9_005_092, 9_007_269);
   }

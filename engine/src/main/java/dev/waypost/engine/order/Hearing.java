@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 /// Counters and clocks can make new positions look like anything. But a replay or a backlog does
 /// not take up the device's beat and drive on from where it last was.
 final class Hearing {
+  private static final int MOST_KEPT = 64;
+
   private Hearing() {}
 
   /// Notes a position that was not judged. Returns whether there are now enough of them, and they
@@ -29,29 +31,49 @@ final class Hearing {
     Run front = ledger.front();
     if (front == null
         || ledger.judged.stream().anyMatch(run -> run.lastTurn > turnsBefore)
-        || device.wallAt(fix) - unheard.heardMillis < Rhythm.BURST_MILLIS
-        || fix.arrivedAt == front.arrivedAt
-        || unheard.fixes.size() == Patience.RELAPSE_POSITIONS
+        || (unheard.alone == Patience.RELAPSE_POSITIONS && !unheard.fixes.isEmpty())
         || Tracker.isUnusable(device, fix)
         || front.endsWith(Run.of(fix, true))) {
       return false;
     }
+    long gapMillis = device.wallAt(fix) - unheard.heardMillis;
+    boolean bunched = gapMillis < Rhythm.BURST_MILLIS || fix.arrivedAt == front.arrivedAt;
+    if ((bunched || unheard.alone == 0) && !goesOn(device, unheard, front, Run.of(fix, true))) {
+      if (bunched) {
+        return false;
+      }
+      unheard.fixes.clear();
+    }
     if (unheard.fixes.isEmpty()) {
+      unheard.alone = 0;
       unheard.turns = turnsBefore;
       unheard.firstMillis = device.wallAt(fix);
       unheard.leftToLookUp = true;
     }
     unheard.leftToLookUp &= leftToLookUp;
     unheard.fixes.add(fix.copy());
-    return unheard.fixes.size() == Patience.RELAPSE_POSITIONS
+    unheard.alone += bunched ? 0 : 1;
+    return unheard.alone == Patience.RELAPSE_POSITIONS
         && !unheard.leftToLookUp
         && !Past.liesInHole(
             ledger, Run.of(fix, true), new Costs(Habits.rhythm(device), front, false, 0))
-        && leadsOn(
-            ledger, front, (device.wallAt(fix) - unheard.firstMillis) / (unheard.fixes.size() - 1));
+        && leadsOn(ledger, front, device.wallAt(fix));
   }
 
-  private static boolean leadsOn(Ledger ledger, Run front, long beatMillis) {
+  /// Whether a position is the next after those noted, and further from the front. A first one must
+  /// be a step from the front, and no retry of that.
+  private static boolean goesOn(Device device, Unheard unheard, Run front, Run position) {
+    Rhythm rhythm = Habits.rhythm(device);
+    if (unheard.fixes.isEmpty()) {
+      return !front.spans(position) && Trail.isInReach(front, position, rhythm.intervalMillis());
+    }
+    Run before = Run.of(unheard.fixes.getLast(), true);
+    return unheard.fixes.size() < MOST_KEPT
+        && rhythm.adjoins(before, position)
+        && front.metersTo(position) > front.metersTo(before);
+  }
+
+  private static boolean leadsOn(Ledger ledger, Run front, long wallMillis) {
     List<Run> steps = ledger.unheard.fixes.stream().map(fix -> Run.of(fix, true)).toList();
     Run last = front;
     for (Run run : ledger.nearest()) {
@@ -59,11 +81,15 @@ final class Hearing {
     }
     // Some may have been let go of since, one by one.
     long beats = Math.clamp(ledger.unheard.turns - last.lastTurn + 1, 1, steps.size());
+    Beat beat =
+        new Beat(
+            (wallMillis - ledger.unheard.firstMillis) / (steps.size() - 1),
+            wallMillis - ledger.unheard.heardMillis);
     return ledger.held.areFew()
         && Run.isKnown(last.toPlace)
         && ledger.judged.stream().noneMatch(run -> repeatAnEnd(steps, run))
         && !areShuffled(ledger, steps)
-        && (follow(last, steps, 1, beatMillis) || follow(last, steps, beats, beatMillis));
+        && (follow(last, steps, 1, beat) || follow(last, steps, beats, beat));
   }
 
   private static boolean repeatAnEnd(List<Run> steps, Run run) {
@@ -71,10 +97,24 @@ final class Hearing {
         .anyMatch(step -> run.spans(step) && (run.startsAt(step) || run.toPlace == step.toPlace));
   }
 
-  private static boolean follow(Run last, List<Run> steps, long beats, long beatMillis) {
-    return Math.abs(steps.getFirst().beatAfterMillis(last) - beats * beatMillis)
-            <= beatMillis / 2 + Limits.SMALL_GAP_WAIT_MILLIS
+  private static boolean follow(Run last, List<Run> steps, long beats, Beat beat) {
+    return beat.isKept(last, steps, beats)
         && (drivesOn(last, steps, beats) || windsOn(last, steps, beats));
+  }
+
+  /// The time between arrivals, over all that were noted and between the latest two.
+  private record Beat(long meanMillis, long latestMillis) {
+    /// Whether the first came at its turn or, where some were bunched, the last did.
+    boolean isKept(Run last, List<Run> steps, long beats) {
+      return isAt(steps.getFirst().beatAfterMillis(last), beats, meanMillis)
+          || (steps.size() > Patience.RELAPSE_POSITIONS
+              && isAt(
+                  steps.getLast().beatAfterMillis(last), beats + steps.size() - 1, latestMillis));
+    }
+
+    private static boolean isAt(long millis, long beats, long beatMillis) {
+      return Math.abs(millis - beats * beatMillis) <= beatMillis / 2 + Limits.SMALL_GAP_WAIT_MILLIS;
+    }
   }
 
   /// Whether they go on from the last place in like strides, too long for noise, whichever way.

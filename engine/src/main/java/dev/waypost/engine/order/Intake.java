@@ -64,11 +64,18 @@ final class Intake {
   /// @param hash that of the position as it was sent
   /// @param verdict what is known of a position that was set aside, and now comes again
   Taken take(Device device, Ledger ledger, Fix fix, long hash, @Nullable Verdict verdict) {
-    if (ledger.ignoresCounter
-        && Copies.isOfFormerCount(
-            ledger, Front.runOf(device, fix, 0), past.costs(device, ledger))) {
-      world.count(Counter.DUPLICATES);
-      return Taken.DROPPED;
+    if (ledger.ignoresCounter) {
+      Run counted = Front.runOf(device, fix, 0);
+      Costs costs = past.costs(device, ledger);
+      boolean doubted = vetting.mayBeNext(ledger, counted, costs) && !ledger.recent.contains(hash);
+      if (!(doubted && verdict == Verdict.NEW) && Copies.isOfFormerCount(ledger, counted, costs)) {
+        if (doubted && verdict == null) {
+          vetting.setAside(device, ledger, Doubted.Entry.of(fix, hash));
+          return Taken.SET_ASIDE;
+        }
+        world.count(Counter.DUPLICATES);
+        return Taken.DROPPED;
+      }
     }
     boolean recovered = UselessCounter.recovers(world, device, ledger, fix);
     if (fix.byTime && Tracker.isUnusable(device, fix) && !isAwaited(device, ledger, fix)) {

@@ -65,7 +65,7 @@ final class Trail {
     if (after.byTime && isTooSoon(before, after, rhythm)) {
       return true;
     }
-    if (areInStep(before, after, rhythm)) {
+    if (areInStep(before, after, rhythm) || cameInStep(before, after, rhythm)) {
       return false;
     }
     // The ends of a run that winds understate its stride, so an ordinary speed parts nothing.
@@ -98,12 +98,32 @@ final class Trail {
     return steps > 0 && Math.abs(beats - steps) <= steps * BEAT_TOLERANCE;
   }
 
+  /// The same for held runs with no `seq`, where the order of arrival stands in for the counter.
+  private static boolean cameInStep(Run before, Run after, Rhythm rhythm) {
+    long beatMillis = beatMillis(before, after, rhythm);
+    return after.byTime
+        && (after.firstTurn == before.lastTurn + 1 || before.firstTurn == after.lastTurn + 1)
+        && Math.abs(after.arrivedAt - before.arrivedAt) < Rhythm.BURST_MILLIS
+        && Math.abs(after.fromMillis - before.toMillis - beatMillis) <= beatMillis * BEAT_TOLERANCE;
+  }
+
   /// Whether a run is timed well before the next was due, and no vehicle got that far so soon.
   private static boolean isTooSoon(Run before, Run after, Rhythm rhythm) {
     long millis = after.fromMillis - before.toMillis;
     return millis > 0
-        && millis < rhythm.intervalMillis() / 2
+        && millis < beatMillis(before, after, rhythm) / 2
         && before.metersTo(after) > JITTER_METERS + FASTEST_MPS * millis / Limits.SECOND;
+  }
+
+  /// The usual interval, or that of a held run which was taken faster.
+  private static long beatMillis(Run before, Run after, Rhythm rhythm) {
+    return Math.min(beatMillis(before, rhythm), beatMillis(after, rhythm));
+  }
+
+  private static long beatMillis(Run run, Rhythm rhythm) {
+    return showsStride(run)
+        ? Math.min(run.intervalMillis(), rhythm.intervalMillis())
+        : rhythm.intervalMillis();
   }
 
   /// Whether a position is nearer to each of two runs than they are to each other.

@@ -61,6 +61,17 @@ final class Vetting {
     return (mayBeBacklog && hasHadFault(ledger, costs)) || holdsFault(ledger, costs);
   }
 
+  /// Whether a position that fits a former count is timed just after the front, and so is to be
+  /// looked up. Coming at its turn would show it to be new, but a stall takes that away.
+  boolean mayBeNext(Ledger ledger, Run position, Costs costs) {
+    Run front = ledger.front();
+    return front != null
+        && ledger.replayed == null
+        && canBeLookedUp(position)
+        && position.fromMillis > front.toMillis
+        && position.fromMillis <= front.toMillis + costs.rhythm().reachMillis();
+  }
+
   /// Whether a young count after a hole spans more time than its positions took. With a wild first
   /// time, it takes in the times of that hole.
   private static boolean mayCoverHole(Run run, Costs costs) {

@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /// The first few positions that have come one by one, and got nowhere, since a device last had one
-/// that was judged or is sure to be.
+/// that was judged or is sure to be. Those that a stall may have bunched with them are kept too.
 public final class Unheard {
   /// In order of arrival.
   public final List<Fix> fixes = new ArrayList<>(0);
+
+  /// How many of them came on their own.
+  public int alone;
 
   /// How many turns the device had had before the first of them.
   public long turns;
@@ -37,7 +40,7 @@ public final class Unheard {
 
   void writeTo(StateWriter out) {
     out.each(fixes, fix -> fix.writeTo(out.bytes));
-    out.bytes.varint(turns).signed(firstMillis).signed(heardMillis).bool(leftToLookUp);
+    out.bytes.varint(turns).signed(firstMillis).signed(heardMillis).bool(leftToLookUp).u8(alone);
   }
 
   void readFrom(StateReader in) {
@@ -46,5 +49,6 @@ public final class Unheard {
     firstMillis = in.bytes().signed();
     heardMillis = in.bytes().signed();
     leftToLookUp = in.bytes().bool();
+    alone = in.bytes().u8();
   }
 }
