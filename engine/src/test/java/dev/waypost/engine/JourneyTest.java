@@ -29,7 +29,7 @@ class JourneyTest {
   private static final int MOST_WRONG_PERCENT = 3;
 
   /// One of each kind.
-  private static final long[] STILL_WRONG = {13_001_762, 13_001_360, 13_008_080, 13_004_850};
+  private static final long[] STILL_WRONG = {13_001_762, 13_001_360, 13_008_080};
 
   /// From best to worst.
   enum Outcome {
@@ -110,6 +110,11 @@ class JourneyTest {
     "1012868, the arrival of a retry of a batch that raised a question",
     "13019293, the hole that one wild time lies in",
     "13011165, the held run that one wild time was found to follow",
+    "13004850, a look-up of a retry that keeps the rhythm of a later count",
+    "15017541, a look-up of a retry of a late backlog whose clock steps",
+    "15005459, a look-up of a retry among unheard positions",
+    "15013423, a look-up of a whole retried batch before unheard positions",
+    "13015814, the rest of a run that fills the gap before a wild time",
     "7005908, the likeliest way through two counts",
     "7004808, the likeliest way through a late backlog",
     "1008879, our clock against a restart and a step that hide an outage",
@@ -120,6 +125,12 @@ class JourneyTest {
   })
   void twoFaultsAreToldApartBy(long seed, String evidence) {
     assertThat(wrong(Variant.STRAIGHT, seed)).as(evidence).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11017395", "13003787", "15013380"})
+  void oneOrTwoPositionsByANewClockOutlastAnOutage(long seed) {
+    assertThat(wrong(Variant.STREETS, seed)).isEmpty();
   }
 
   /// With no `seq`, a clock is set back by four intervals within a shuffled backlog. The vehicle

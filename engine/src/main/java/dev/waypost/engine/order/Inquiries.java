@@ -13,6 +13,7 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Inquiry;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.World;
@@ -60,7 +61,7 @@ public final class Inquiries {
   }
 
   /// Whether a run that may be copies is to be looked up before it is let go of. It has grown by
-  /// enough to show a new clock, or seemed live until the front went on.
+  /// enough to show a new clock, or seemed live until the front went on or a silence began.
   static boolean isUnexamined(Ledger ledger, Run run) {
     if (ledger.inquiry == null || !run.seen || !isInQuestion(ledger.inquiry, run)) {
       return false;
@@ -70,8 +71,18 @@ public final class Inquiries {
     // Each look-up reads the run from its start, so a very long one is looked up less often.
     boolean grown =
         run.size >= run.lookedUp + Patience.RELAPSE_POSITIONS + run.lookedUp / MOST_POSITIONS;
-    return ((overtaken && run.lookedUp == 0) || grown)
+    return ((run.lookedUp == 0 && (overtaken || beganSilence(ledger, run))) || grown)
         && front.arrivedAt - run.arrivedAt < Limits.LONGEST_WAIT_MILLIS / 2;
+  }
+
+  /// Whether a run was the last that was heard of a live device before a silence that has ended.
+  private static boolean beganSilence(Ledger ledger, Run run) {
+    Run front = requireNonNull(ledger.front());
+    Run next = ledger.held.last();
+    return Pace.isLive(front.pace)
+        && run.cameAfterMillis(front) >= Rhythm.BURST_MILLIS
+        && !next.seen
+        && next.cameAfterMillis(run) > Limits.SMALL_GAP_SPAN_MILLIS;
   }
 
   /// Asks about such a run, unless it is waiting for another answer.
@@ -256,7 +267,13 @@ public final class Inquiries {
     int old = run.size - rest.size() - kept.size();
     run.size -= old;
     run.lookedUp = 0;
-    rows.release(() -> rows.size() == run.size, fix -> world.late.add(device, fix), world.spill);
+    rows.release(
+        () -> rows.size() == run.size,
+        fix -> {
+          world.late.add(device, fix);
+          device.ledger().unheard.endAtCopy(fix);
+        },
+        world.spill);
     if (run.size > 0) {
       Run head = Front.runOf(device, kept.getFirst(), 0);
       run.firstSeq = head.firstSeq;

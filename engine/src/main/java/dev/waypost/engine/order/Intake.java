@@ -98,6 +98,7 @@ final class Intake {
             && (Vetting.wasDismissed(fix, hash)
                 || (verdict != null && Vetting.isUnusualRepeat(position, costs))
                 || vetting.doubts(device, position, source, costs));
+    doubted |= source == null && !known && vetting.mayBeRetry(device, position, costs);
     if (verdict == null
         && (vetting.questionsDismissed(device, ledger, position, costs) || doubted)) {
       vetting.setAside(device, ledger, Doubted.Entry.of(fix, hash));

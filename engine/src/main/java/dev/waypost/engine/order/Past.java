@@ -444,6 +444,18 @@ final class Past {
             .anyMatch(outage -> Neighbours.of(position, outage.late, rhythm).countsOn(position));
   }
 
+  /// Whether a position lies between the ends of a late run, but does not fit into it.
+  static boolean isOffBeatOfLate(Device device, Run position, Rhythm rhythm) {
+    for (Outage outage : device.has(Device.OUTAGES) ? device.outages().active : List.<Outage>of()) {
+      for (Run late : outage.late.near(position)) {
+        if (late.spans(position) && !rhythm.fits(late, position)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /// Adds a position to a late run that it goes on from, leads up to or lies in, if there is one.
   boolean extendLate(Device device, Fix fix, Run position, Rhythm rhythm) {
     for (Outage outage : device.has(Device.OUTAGES) ? device.outages().active : List.<Outage>of()) {

@@ -114,7 +114,7 @@ public final class Sequencer {
     long turns = ledger.turns;
     long late = world.counts[Counter.LATE.ordinal()];
     boolean waited = false;
-    boolean repeated = ledger.recent.contains(hash);
+    boolean repeated = verdict == Verdict.COPY || ledger.recent.contains(hash);
     Intake.Taken taken = intake.take(device, ledger, fix, hash, verdict);
     if (taken.equals(Intake.Taken.SET_ASIDE)) {
       return;

@@ -72,6 +72,19 @@ final class Vetting {
         && position.fromMillis <= front.toMillis + costs.rhythm().reachMillis();
   }
 
+  /// Whether a counted position would pass for new, though a run has its number and its time
+  /// between its ends. It keeps the front's rhythm, or is off the beat of that late run.
+  boolean mayBeRetry(Device device, Run position, Costs costs) {
+    if (position.byTime || !canBeLookedUp(position) || costs.isCurrent(position)) {
+      return false;
+    }
+    Ledger ledger = device.ledger();
+    return (costs.keepsRhythm(position)
+            && !costs.rhythm().adjoins(ledger.judged.getLast(), position)
+            && Copies.source(ledger, position) != null)
+        || Past.isOffBeatOfLate(device, position, costs.rhythm());
+  }
+
   /// Whether a young count after a hole spans more time than its positions took. With a wild first
   /// time, it takes in the times of that hole.
   private static boolean mayCoverHole(Run run, Costs costs) {

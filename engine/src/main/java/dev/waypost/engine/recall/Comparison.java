@@ -60,7 +60,7 @@ public final class Comparison {
     if (earlier && !former.computeIfAbsent(millis, _ -> saved).hasPlaceOf(saved)) {
       sharedTimes.add(millis);
     }
-    if (lookUp.isOfEach()) {
+    if (lookUp.isOfEach() || isOfFew()) {
       all.computeIfAbsent(millis, _ -> new ArrayList<>(2)).add(saved);
     }
     Sighting twin = held.get(millis);
@@ -80,8 +80,8 @@ public final class Comparison {
   /// lie in one small gap. But none lies elsewhere, so a copy after such a one is so by chance.
   public Recall answer() {
     List<Sighting> away = lookUp.held().stream().filter(this::isElsewhere).toList();
-    boolean elsewhere = away.size() >= Limits.RESET_POSITIONS;
-    Long lastCopy = copyTimes.lower(elsewhere ? away.getFirst().timeMillis() : Long.MAX_VALUE);
+    boolean strays = away.size() >= Limits.RESET_POSITIONS;
+    Long lastCopy = copyTimes.lower(strays ? away.getFirst().timeMillis() : Long.MAX_VALUE);
     long lastCopyMillis = lastCopy == null || isLoneMatch() ? Recall.NONE_OLD : lastCopy;
     return new Recall(
         lookUp.operator(),
@@ -90,8 +90,14 @@ public final class Comparison {
         lookUp.run(),
         lookUp.size(),
         away.isEmpty() && fillOneGap() ? lookUp.held().getLast().timeMillis() : lastCopyMillis,
-        elsewhere,
+        strays
+            || (isOfFew() && lookUp.held().stream().allMatch(one -> verdictOn(one) == Verdict.NEW)),
         lookUp.isOfEach() ? lookUp.held().stream().map(this::verdictOn).toList() : List.of());
+  }
+
+  /// Whether the run is too short to show another clock, unless each of its positions does.
+  private boolean isOfFew() {
+    return lookUp.size() < Limits.RESET_POSITIONS;
   }
 
   private Verdict verdictOn(Sighting one) {
@@ -123,9 +129,11 @@ public final class Comparison {
         && !copyTimes.contains(one.timeMillis());
   }
 
+  /// A part of a run that does says nothing of the rest.
   private boolean fillOneGap() {
     Step first = stepAt(former, lookUp.held().getFirst());
     return first != null
+        && lookUp.held().size() == lookUp.size()
         && (held.size() > 1 || first.lacks(lookUp.held().getFirst(), lookUp.intervalMillis()))
         && !first.from.equals(first.to)
         && others

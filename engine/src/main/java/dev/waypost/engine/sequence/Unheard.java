@@ -38,6 +38,13 @@ public final class Unheard {
     }
   }
 
+  /// Takes note of a position that has proved to be a copy. If it is among them, they show nothing.
+  public void endAtCopy(Fix copy) {
+    if (fixes.stream().anyMatch(fix -> Recent.hash(fix) == Recent.hash(copy))) {
+      fixes.clear();
+    }
+  }
+
   void writeTo(StateWriter out) {
     out.each(fixes, fix -> fix.writeTo(out.bytes));
     out.bytes.varint(turns).signed(firstMillis).signed(heardMillis).bool(leftToLookUp).u8(alone);
