@@ -361,6 +361,23 @@ class LateBacklogTest {
     trip.stay(OUT, 10).expect().send(missed).expect("enter A 7 late", "exit A 9 late");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aSmallGapIsRememberedSoonAfterAnUnfilledOne(int between) {
+    trip.strict().stay(OUT, 6).record(OUT, 1);
+    List<Position> missed = trip.stay(OUT, between).record(IN, 2);
+    trip.stay(OUT, 10).expect().send(missed);
+    trip.expect("enter A " + (8 + between) + " late", "exit A " + (10 + between) + " late");
+  }
+
+  @Test
+  void hundredsOfSmallGapsPushOutNoOutage() {
+    List<Position> backlog = missAVisit();
+    trip.send(trip.record(OUT, 800).stream().filter(each -> each.seq() % 5 % 2 == 0).toList());
+    trip.seconds(10).send(backlog).seconds(100);
+    trip.expect("enter A 11 late", "linger A 71 late", "exit A 81 late");
+  }
+
   @Test
   void aRetiredDevicesOutageIsStillRemembered() {
     List<Position> backlog = missAVisit();

@@ -71,16 +71,12 @@ final class ReferenceLateVisits {
 
   void giveUp(Heard after, Heard next, ReferenceModel device, int now) {
     boolean small = !ReferenceModel.isOutage(after, next);
-    if (small && !lost.isEmpty() && !lost.getLast().filled && awaitsFollowing(lost.getLast())) {
-      return;
-    }
     lost.add(new Lost(after, next, twins.get().copy(device)));
     lost.getLast().expiresAt = small ? now + 60 : Integer.MAX_VALUE;
   }
 
   void follow(Heard heard) {
-    if (!lost.isEmpty() && awaitsFollowing(lost.getLast())) {
-      Lost outage = lost.getLast();
+    for (Lost outage : lost.stream().filter(ReferenceLateVisits::awaitsFollowing).toList()) {
       if (outage.following.isEmpty()
           && !outage.backlog.isEmpty()
           && !outage.filled
@@ -92,8 +88,8 @@ final class ReferenceLateVisits {
     }
   }
 
-  private boolean awaitsFollowing(Lost outage) {
-    return outage.equals(lost.getLast()) && outage.following.size() < 4;
+  private static boolean awaitsFollowing(Lost outage) {
+    return outage.following.size() < 4;
   }
 
   /// Keeps a position of a gap that is still remembered, and returns whether that is an outage.

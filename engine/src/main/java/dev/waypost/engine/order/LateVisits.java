@@ -90,7 +90,7 @@ public final class LateVisits implements Timeline.OutageListener {
             && device.has(Device.PLACED)
             && next.arrivedAt - device.heardAt() < link.stepMillis() / 2
             && !Front.mayHideRestart(world, device, next);
-    if (unseen || (small && device.has(Device.OUTAGES) && device.outages().isFollowing())) {
+    if (unseen) {
       return;
     }
     Outages outages = device.outages();

@@ -29,6 +29,9 @@ public final class Outages {
   /// As many as the track filter waits for.
   private static final int FOLLOWING = 4;
 
+  /// More than [#FOLLOWING] are fresh only if unusable positions lie between them.
+  private static final int MOST_FRESH = 16;
+
   private record Dormant(int serial, long expiresAt, byte[] bytes) {
     static Dormant of(Outage outage) {
       StateWriter out = new StateWriter();
@@ -44,8 +47,8 @@ public final class Outages {
   /// Those whose backlog has begun to come, oldest first.
   public final List<Outage> active = new ArrayList<>(0);
 
-  /// The newest, until the positions that follow it have come.
-  private @Nullable Outage fresh;
+  /// The newest, until the positions that follow each have come, oldest first.
+  private final List<Outage> fresh = new ArrayList<>(0);
 
   /// The rest, oldest first.
   private final List<Dormant> dormant = new ArrayList<>(0);
@@ -77,47 +80,44 @@ public final class Outages {
   }
 
   public void add(Outage outage) {
-    retireFresh();
+    if (fresh.size() == MOST_FRESH) {
+      retireOldestFresh();
+    }
     serials = outage.serial;
-    fresh = outage;
+    fresh.add(outage);
     refresh();
   }
 
   /// For those of an earlier release, once they have been added.
   public void goOnFrom(int lastSerial, boolean lastIsFresh) {
     serials = lastSerial;
-    if (!lastIsFresh || (fresh != null && !awaitsFollowing(fresh))) {
-      retireFresh();
+    while (fresh.size() > (lastIsFresh ? 1 : 0)) {
+      retireOldestFresh();
     }
+    retireFollowed();
     refresh();
   }
 
   public boolean isEmpty() {
-    return fresh == null && dormant.isEmpty() && active.isEmpty() && retrace == null;
+    return fresh.isEmpty() && dormant.isEmpty() && active.isEmpty() && retrace == null;
   }
 
   /// Notes a usable position that has been taken in sequence. The first may end a visit in the
   /// backlog.
   public void follow(Fix fix) {
-    if (fresh != null && awaitsFollowing(fresh)) {
-      if (fresh.following.isEmpty()) {
-        readAgain(fresh);
+    for (int i = 0; i < fresh.size(); i++) {
+      Outage outage = fresh.get(i);
+      if (outage.following.isEmpty()) {
+        readAgain(outage);
       }
-      fresh.following.add(fix.copy());
-      if (!awaitsFollowing(fresh)) {
-        retireFresh();
-      }
+      outage.following.add(fix.copy());
     }
+    retireFollowed();
   }
 
   /// Whether more may yet come of [Outage#following].
   public boolean awaitsFollowing(Outage outage) {
-    return outage == fresh && outage.following.size() < FOLLOWING;
-  }
-
-  /// Whether the newest still needs the positions after it.
-  public boolean isFollowing() {
-    return fresh != null;
+    return fresh.contains(outage);
   }
 
   /// Whether any has something to do with the device's next position.
@@ -131,21 +131,28 @@ public final class Outages {
   }
 
   private boolean hasWork() {
-    boolean watched = fresh != null;
+    boolean watched = !fresh.isEmpty();
     for (int i = 0; i < active.size(); i++) {
       watched |= active.get(i).hasUnread() || active.get(i).deferred != null;
     }
     return watched;
   }
 
-  private void retireFresh() {
-    if (fresh != null && !active.contains(fresh)) {
-      if (dormant.size() == REMEMBERED) {
-        dormant.removeFirst();
-      }
-      dormant.add(Dormant.of(fresh));
+  private void retireFollowed() {
+    while (!fresh.isEmpty() && fresh.getFirst().following.size() >= FOLLOWING) {
+      retireOldestFresh();
     }
-    fresh = null;
+  }
+
+  private void retireOldestFresh() {
+    Outage outage = fresh.removeFirst();
+    if (!active.contains(outage)) {
+      if (dormant.size() == REMEMBERED) {
+        // Not simply the oldest, or a minute of small gaps would push out a day's outages.
+        dormant.remove(Collections.min(dormant, Comparator.comparingLong(Dormant::expiresAt)));
+      }
+      dormant.add(Dormant.of(outage));
+    }
   }
 
   /// Whether an outage is remembered.
@@ -154,12 +161,17 @@ public final class Outages {
   }
 
   private @Nullable Outage find(int serial) {
-    for (Outage outage : active) {
+    Outage outage = find(active, serial);
+    return outage == null ? find(fresh, serial) : outage;
+  }
+
+  private static @Nullable Outage find(List<Outage> outages, int serial) {
+    for (Outage outage : outages) {
       if (outage.serial == serial) {
         return outage;
       }
     }
-    return fresh != null && fresh.serial == serial ? fresh : null;
+    return null;
   }
 
   private int dormantAt(int serial) {
@@ -193,28 +205,26 @@ public final class Outages {
   /// Forgets an active outage.
   public void forget(Outage outage) {
     active.remove(outage);
-    fresh = fresh == outage ? null : fresh;
+    fresh.remove(outage);
   }
 
   /// Forgets some that are not being read, and has the rest looked at soon.
   public void forgetIf(Predicate<Outage> unwanted) {
     active.removeIf(unwanted);
     dormant.removeIf(each -> unwanted.test(each.wake()));
-    fresh = fresh != null && unwanted.test(fresh) ? null : fresh;
+    fresh.removeIf(unwanted);
     deadline = Limits.LONG_AGO;
   }
 
   /// Forgets the outages with no backlog whose day is over, and the episodes that matter to none.
   public void expire(long now) {
     dormant.removeIf(each -> each.expiresAt <= now);
-    if (fresh != null && !active.contains(fresh) && fresh.expiresAt <= now) {
-      fresh = null;
-    }
+    fresh.removeIf(each -> each.expiresAt <= now && !active.contains(each));
     int oldest =
         Math.min(
             active.isEmpty() ? serials : active.getFirst().serial,
             dormant.isEmpty() ? serials : dormant.getFirst().serial);
-    visitedSince.forgetBelow(oldest);
+    visitedSince.forgetBelow(fresh.isEmpty() ? oldest : Math.min(oldest, fresh.getFirst().serial));
 
     refresh();
   }
@@ -227,7 +237,7 @@ public final class Outages {
   /// Forgets every outage, so that their backlogs can only be counted as late.
   public void forgetAll() {
     active.clear();
-    fresh = null;
+    fresh.clear();
     dormant.clear();
     visitedSince = new ZoneNotes(1);
 
@@ -275,8 +285,10 @@ public final class Outages {
   }
 
   public void takeUpRereading() {
-    if (!unread && !active.isEmpty() && active.getLast().hasUnread()) {
-      refresh();
+    for (int i = 0; !unread && i < active.size(); i++) {
+      if (active.get(i).hasUnread()) {
+        refresh();
+      }
     }
   }
 
@@ -290,9 +302,7 @@ public final class Outages {
         outage.inquiry.answers.renumber(zones, spill);
       }
     }
-    if (fresh != null && !active.contains(fresh)) {
-      rest.accept(fresh);
-    }
+    fresh.stream().filter(each -> !active.contains(each)).forEach(rest);
     dormant.replaceAll(
         each -> {
           Outage outage = each.wake();
@@ -322,14 +332,19 @@ public final class Outages {
     for (Outage outage : active) {
       bytes += outage.heapBytes();
     }
-    bytes += retrace == null ? 0 : retrace.heapBytes();
-    return bytes + (fresh == null ? 0 : fresh.heapBytes());
+    for (Outage outage : fresh) {
+      bytes += outage.heapBytes();
+    }
+    return bytes + (retrace == null ? 0 : retrace.heapBytes());
   }
 
   /// To be called after any change to an outage.
   public void refresh() {
     unread = false;
-    deadline = fresh == null ? Limits.NEVER : fresh.deadline();
+    deadline = Limits.NEVER;
+    for (Outage outage : fresh) {
+      deadline = Math.min(deadline, outage.deadline());
+    }
     for (Dormant each : dormant) {
       deadline = Math.min(deadline, each.expiresAt);
     }
@@ -349,9 +364,15 @@ public final class Outages {
     out.each(earlierExits, notes -> notes.writeTo(out, true));
     out.each(active, outage -> outage.writeTo(out));
     out.optional(retrace, each -> each.writeTo(out.bytes));
-    boolean freshIsActive = active.contains(fresh);
-    out.bytes.bool(freshIsActive);
-    out.optional(freshIsActive ? null : fresh, outage -> outage.writeTo(out));
+    out.each(
+        fresh,
+        outage -> {
+          int activeAt = active.indexOf(outage);
+          out.bytes.signed(activeAt);
+          if (activeAt < 0) {
+            outage.writeTo(out);
+          }
+        });
   }
 
   public static Outages readFrom(StateReader in) {
@@ -371,9 +392,11 @@ public final class Outages {
         });
     in.each(() -> outages.active.add(Outage.readFrom(in)));
     outages.retrace = in.optional(() -> Retrace.readFrom(bytes));
-    boolean freshIsActive = bytes.bool();
-    Outage fresh = in.optional(() -> Outage.readFrom(in));
-    outages.fresh = freshIsActive ? outages.active.getLast() : fresh;
+    in.each(
+        () -> {
+          int activeAt = (int) bytes.signed();
+          outages.fresh.add(activeAt < 0 ? Outage.readFrom(in) : outages.active.get(activeAt));
+        });
     return outages;
   }
 }
