@@ -11,7 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 
-/// Reads one version of a [Snapshot] from the journal, and makes it.
+/// Reads one version of a [CatalogSnapshot] from the journal, and makes it.
 final class CarriedVersion {
   private final Journal journal;
   private final CatalogWriter writer;
@@ -59,7 +59,7 @@ final class CarriedVersion {
   private void readItems(ByteReader in, long address, ListedZones zones) {
     while (in.hasMore()) {
       int number = in.count();
-      if (number == Snapshot.SETTINGS_ITEM) {
+      if (number == CatalogSnapshot.SETTINGS_ITEM) {
         settings.add(OperatorSettings.readFrom(in.text(), in));
       } else {
         numbers.add(number);

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 ///
 /// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2, 4 and 5
-/// are commits too, with other [EditRules]. Kinds 11 to 14 are those of a [Snapshot], and are never
+/// are commits too, with other [EditRules]. Kinds 11 to 14 are those of a [CatalogSnapshot], and are never
 /// logged.
 public final class CatalogRecords {
   static final byte STAGE = 1;

@@ -47,7 +47,7 @@ public final class Generations implements Closeable {
 
   private final Object surveying = new Object();
   private volatile @Nullable Survivors survivors;
-  private @Nullable Snapshot snapshot;
+  private @Nullable CatalogSnapshot snapshot;
   private LongSupplier clockMillis = System::currentTimeMillis;
   private boolean closed;
 
@@ -196,11 +196,11 @@ public final class Generations implements Closeable {
       return true;
     }
     // One that throws is of no more use, and its successor passes over what it has stored.
-    Snapshot going = snapshot;
+    CatalogSnapshot going = snapshot;
     snapshot = null;
     if (going == null || !going.horizon().equals(next)) {
       going =
-          new Snapshot(
+          new CatalogSnapshot(
               source,
               survivors(source.catalog(), next),
               (place, record) -> offer(next, place, record));

@@ -9,7 +9,7 @@ import dev.waypost.fleet.bench.EngineBench;
 import dev.waypost.fleet.bench.FileLoad;
 import dev.waypost.fleet.bench.OverlapBench;
 import dev.waypost.fleet.bench.OverloadBench;
-import dev.waypost.fleet.bench.Subject;
+import dev.waypost.fleet.bench.BenchSubject;
 import dev.waypost.fleet.drive.Bystander;
 import dev.waypost.fleet.drive.Disturbance;
 import dev.waypost.fleet.drive.HttpUplink;
@@ -252,7 +252,7 @@ final class BenchCommand implements Callable<Integer> {
                 : new ClusterBench.Trouble(disturbedBetween.getFirst(), disturbedBetween.getLast()),
             timelines);
     Duration event = Duration.ofMillis(Math.min(10_000, measured.toMillis() / 4));
-    Subject subject = subject(plan.timetableMillis(), plan.timetableInLastStage(event));
+    BenchSubject subject = subject(plan.timetableMillis(), plan.timetableInLastStage(event));
     if (local.clusterIsGiven()) {
       ClientOptions given = givenCluster();
       return measure(
@@ -313,7 +313,7 @@ final class BenchCommand implements Callable<Integer> {
             Objects.requireNonNullElse(duration, Duration.ofMinutes(2)),
             batchPeriod,
             timelines);
-    Subject subject = subject(OverloadBench.Plan.TIMETABLE.toMillis(), 0);
+    BenchSubject subject = subject(OverloadBench.Plan.TIMETABLE.toMillis(), 0);
     try (WaypostClient client = WaypostClient.connect(options);
         Bystander bystander = new Bystander(options, via)) {
       loadZones(subject, client);
@@ -324,7 +324,7 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private void loadZones(Subject subject, WaypostClient client) throws IOException {
+  private void loadZones(BenchSubject subject, WaypostClient client) throws IOException {
     if (!skipZones) {
       Zones.load(subject.load(), client.http(), System.err::println);
     }
@@ -339,7 +339,7 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private int measure(
-      Subject subject,
+      BenchSubject subject,
       ClusterBench.Plan plan,
       ClientOptions options,
       CpuMeter cpu,
@@ -366,7 +366,7 @@ final class BenchCommand implements Callable<Integer> {
     };
   }
 
-  private Subject subject(long durationMillis, long eventMillis) throws IOException {
+  private BenchSubject subject(long durationMillis, long eventMillis) throws IOException {
     String suffix = local.deviceSuffix(start);
     if (files != null) {
       var load =
@@ -376,7 +376,7 @@ final class BenchCommand implements Callable<Integer> {
               rates.isEmpty() ? FILES_RATE : rates.getFirst(),
               durationMillis,
               suffix);
-      return new Subject("files", load, null, FleetSlice.WHOLE);
+      return new BenchSubject("files", load, null, FleetSlice.WHOLE);
     }
     Scenario scenario =
         fleet.scenario(
@@ -385,7 +385,7 @@ final class BenchCommand implements Callable<Integer> {
             durationMillis,
             eventMillis,
             suffix);
-    return new Subject(
+    return new BenchSubject(
         workload.name().toLowerCase(Locale.ROOT),
         new Fleet(new Territory(scenario), fleet.slice(), fleet.gateways),
         scenario,

@@ -4,7 +4,7 @@ import dev.waypost.formats.FormatException;
 import dev.waypost.formats.position.PositionField;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.position.PositionReader;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Map;
@@ -36,7 +36,7 @@ final class PositionFlags {
   private boolean exactIds;
 
   /// @param options for the operator and the ids
-  PositionReader open(InputFile file, PositionOptions options, Times times) throws IOException {
+  PositionReader open(InputFile file, PositionOptions options, TimeReader times) throws IOException {
     var reader =
         PositionReader.open(
             file.stream(),

@@ -2,7 +2,7 @@ package dev.waypost.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -72,11 +72,11 @@ final class RecomputeCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      var times = new Times(timezone, null);
+      var times = new TimeReader(timezone, null);
       var wanted =
           new Wanted(
-              Times.format(times.boundMillis(from, "--from")),
-              Times.format(times.boundMillis(to, "--to")),
+              TimeReader.format(times.boundMillis(from, "--from")),
+              TimeReader.format(times.boundMillis(to, "--to")),
               zones,
               devices);
       try (var client = cluster.connect()) {

@@ -2,7 +2,7 @@ package dev.waypost.cli;
 
 import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.drive.Driver;
-import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.RunClocks;
 import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.fleet.drive.Webhooks;
 import dev.waypost.fleet.drive.Zones;
@@ -132,7 +132,7 @@ final class SimulateCommand implements Callable<Integer> {
 
   private void drive(Territory world, Fleet fleet, Driver driver)
       throws IOException, InterruptedException {
-    Pace pace = Pace.starting(start == null ? null : start.toEpochMilli(), 1, BATCH_PERIOD);
+    RunClocks pace = RunClocks.starting(start == null ? null : start.toEpochMilli(), 1, BATCH_PERIOD);
     driver.startEdits(pace, fleet.edits(null), 0);
     driver.startPositions(pace, pace.startEpochMillis(), _ -> {});
     if (truth != null) {

@@ -1,6 +1,6 @@
 package dev.waypost.cli;
 
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -36,6 +36,6 @@ class SpanFlags {
 
   /// Reads the value of another flag in the same way.
   @Nullable String resolve(@Nullable String text, String flag) {
-    return text == null ? null : Times.format(new Times(zone, null).boundMillis(text, flag));
+    return text == null ? null : TimeReader.format(new TimeReader(zone, null).boundMillis(text, flag));
   }
 }

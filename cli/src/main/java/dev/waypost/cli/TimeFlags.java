@@ -1,7 +1,7 @@
 package dev.waypost.cli;
 
 import dev.waypost.formats.value.DateOrder;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ final class TimeFlags {
     }
   }
 
-  Times times() {
-    return new Times(zone, dateOrder);
+  TimeReader times() {
+    return new TimeReader(zone, dateOrder);
   }
 }

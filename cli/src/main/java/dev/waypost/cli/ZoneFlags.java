@@ -1,6 +1,6 @@
 package dev.waypost.cli;
 
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.formats.zone.ZoneField;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.formats.zone.ZoneSpelling;
@@ -45,7 +45,7 @@ final class ZoneFlags {
         BigDecimal.valueOf(time.toMillis(), 3).stripTrailingZeros().toPlainString());
   }
 
-  ZoneOptions options(String operator, boolean onlyThatOperator, Times times) {
+  ZoneOptions options(String operator, boolean onlyThatOperator, TimeReader times) {
     return new ZoneOptions(
         operator,
         onlyThatOperator,

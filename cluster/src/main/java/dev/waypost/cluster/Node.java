@@ -1,12 +1,12 @@
 package dev.waypost.cluster;
 
-import dev.waypost.cluster.archive.Archive;
+import dev.waypost.cluster.archive.BucketArchive;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.catalog.Compactor;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.erasure.Erasures;
 import dev.waypost.cluster.erasure.Leftovers;
 import dev.waypost.cluster.feed.Feed;
@@ -19,7 +19,7 @@ import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.joining.NodeConfig;
 import dev.waypost.cluster.membership.joining.Parts;
 import dev.waypost.cluster.peer.Peers;
-import dev.waypost.cluster.query.Queries;
+import dev.waypost.cluster.query.ClusterQueries;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.recompute.HistoryImports;
 import dev.waypost.cluster.recompute.Recomputations;
@@ -43,12 +43,12 @@ public final class Node implements AutoCloseable {
   private final Catalog catalog;
   private final Shards shards;
   private final Feed feed;
-  private final Queries queries;
+  private final ClusterQueries queries;
   private final Recomputations recomputations;
   private final HistoryImports imports;
   private final UsageWatch usage;
   private final Exports exports;
-  private final Archive archive;
+  private final BucketArchive archive;
   private final Erasures erasures;
   private final Membership membership;
 
@@ -77,7 +77,7 @@ public final class Node implements AutoCloseable {
     var corrector =
         new Corrector(
             shards::local, shares.turns(), () -> System.nanoTime() / 1_000_000, registry());
-    queries = new Queries(shards, shares, control(), parts.add(corrector.start()));
+    queries = new ClusterQueries(shards, shares, control(), parts.add(corrector.start()));
     var recaller = new Recaller(shards::local, shares.turns(), () -> System.nanoTime() / 1_000_000);
     parts.add(new Chore("look up held positions", Recaller.PAUSE, recaller));
     usage = parts.add(new UsageWatch(shards, peers(), shares, registry()));
@@ -90,7 +90,7 @@ public final class Node implements AutoCloseable {
     String clusterId = Founding.of(control().view()).clusterId();
     archive =
         parts
-            .add(new Archive(clusterId, shards, raft(), exports, peers(), control()))
+            .add(new BucketArchive(clusterId, shards, raft(), exports, peers(), control()))
             .measuredIn(registry());
     erasures =
         new Erasures(
@@ -111,8 +111,8 @@ public final class Node implements AutoCloseable {
                 foothold,
                 group ->
                     switch (group) {
-                      case Placement.CONTROL -> foothold.control();
-                      case Placement.CATALOG -> catalog;
+                      case GroupPlacement.CONTROL -> foothold.control();
+                      case GroupPlacement.CATALOG -> catalog;
                       default -> shards;
                     },
                 shards,
@@ -169,7 +169,7 @@ public final class Node implements AutoCloseable {
     return feed;
   }
 
-  public Queries queries() {
+  public ClusterQueries queries() {
     return queries;
   }
 
@@ -181,7 +181,7 @@ public final class Node implements AutoCloseable {
     return erasures;
   }
 
-  public Archive archive() {
+  public BucketArchive archive() {
     return archive;
   }
 

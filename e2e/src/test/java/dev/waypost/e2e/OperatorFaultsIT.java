@@ -2,7 +2,7 @@ package dev.waypost.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.RunClocks;
 import dev.waypost.fleet.faults.FaultTest;
 import dev.waypost.fleet.faults.Saboteur;
 import dev.waypost.fleet.faults.TestBed;
@@ -58,7 +58,7 @@ class OperatorFaultsIT {
     }
   }
 
-  private static void work(Administrator administrator, TestBed bed, Pace pace)
+  private static void work(Administrator administrator, TestBed bed, RunClocks pace)
       throws IOException, InterruptedException {
     administrator.doEachJobAmong(new Saboteur(bed, SEED, pace, System.out::println));
   }

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
-import dev.waypost.engine.query.Questions;
+import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class LegacyEngine implements ShardEngine {
   private final dev.waypost.legacy.frozen.Engine frozen;
   private final Spill spill;
-  private final Questions questions;
+  private final EngineQuestions questions;
   private Rules rules;
 
   /// One with no devices, under the earliest rules.
@@ -105,7 +105,7 @@ public final class LegacyEngine implements ShardEngine {
   }
 
   @Override
-  public Questions queries() {
+  public EngineQuestions queries() {
     return questions;
   }
 

@@ -8,7 +8,7 @@ import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.EditStatus;
 import dev.waypost.engine.query.NearestScan;
 import dev.waypost.engine.query.OpenEpisode;
-import dev.waypost.engine.query.Questions;
+import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.legacy.frozen.query.DeviceScan.Range;
@@ -22,7 +22,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// The frozen engine's answers, in the current engine's types.
-final class LegacyQuestions implements Questions {
+final class LegacyQuestions implements EngineQuestions {
   private final Queries frozen;
 
   LegacyQuestions(Queries frozen) {

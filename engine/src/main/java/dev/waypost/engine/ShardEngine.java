@@ -1,6 +1,6 @@
 package dev.waypost.engine;
 
-import dev.waypost.engine.query.Questions;
+import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.AlertWriter;
@@ -110,5 +110,5 @@ public interface ShardEngine {
   /// All the operators that are behind.
   Set<String> operatorsBehind();
 
-  Questions queries();
+  EngineQuestions queries();
 }

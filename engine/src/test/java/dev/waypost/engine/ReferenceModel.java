@@ -3,7 +3,7 @@ package dev.waypost.engine;
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.track.Estimate;
 import dev.waypost.engine.track.TrackFilter;
-import dev.waypost.engine.track.Window;
+import dev.waypost.engine.track.Undecided;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Position;
@@ -429,7 +429,7 @@ final class ReferenceModel {
 
   /// Whether the filter finds a position stale, which ends no silence.
   private boolean isPassedOver(Position p) {
-    Window window = window();
+    Undecided window = window();
     window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());
     if (!suspects.isEmpty()) {
       return filter.screenNewest(track, 0, window) != TrackFilter.Verdict.WAIT;
@@ -437,12 +437,12 @@ final class ReferenceModel {
     return isStale(track.clone(), window) && isStale(track, window);
   }
 
-  private boolean isStale(long[] state, Window window) {
+  private boolean isStale(long[] state, Undecided window) {
     return filter.review(state, 0, window, false, new Estimate()) == TrackFilter.Verdict.STALE;
   }
 
-  private Window window() {
-    Window window = new Window();
+  private Undecided window() {
+    Undecided window = new Undecided();
     for (Heard each : suspects) {
       Position p = each.position();
       window.add(p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps());

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.position.PositionReader;
 import dev.waypost.formats.value.DateOrder;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// Inputs that have a tempting wrong reading. Each is read as its author meant it, or refused.
 class MisreadTest {
   private static final PositionOptions FILE =
-      PositionOptions.DEFAULT.asFile((_, _) -> false).withTimes(new Times(ZoneOffset.UTC, null));
+      PositionOptions.DEFAULT.asFile((_, _) -> false).withTimes(new TimeReader(ZoneOffset.UTC, null));
   private static final String FIX = "\"seq\": 1, \"lat\": 52, \"lon\": 21";
 
   private static List<Position> rows(String text, PositionOptions options) {
@@ -37,7 +37,7 @@ class MisreadTest {
   }
 
   private static List<String> times(String text, PositionOptions options) {
-    return rows(text, options).stream().map(row -> Times.format(row.timeMillis())).toList();
+    return rows(text, options).stream().map(row -> TimeReader.format(row.timeMillis())).toList();
   }
 
   private static List<String> names(String text, PositionOptions options) {
@@ -102,7 +102,7 @@ class MisreadTest {
   @ParameterizedTest
   @ValueSource(strings = {"20260302081000", "260302081000", "1772439000", "1772439000000"})
   void digitsThatSpellADateAreThatDate(String time) {
-    PositionOptions options = FILE.withTimes(new Times(ZoneOffset.UTC, DateOrder.YMD));
+    PositionOptions options = FILE.withTimes(new TimeReader(ZoneOffset.UTC, DateOrder.YMD));
 
     assertThat(times("device,time,lat,lon\nv," + time + ",52,21", options))
         .containsExactly("2026-03-02T08:10:00Z");
@@ -130,7 +130,7 @@ class MisreadTest {
     String gpx =
         "<gpx><trk><name>v</name><trkpt lat='52' lon='21'><time>2026-07-01T08:10:00</time><fix>none</fix></trkpt></trk></gpx>";
 
-    assertThat(times(gpx, FILE.withTimes(new Times(ZoneId.of("Europe/Warsaw"), null))))
+    assertThat(times(gpx, FILE.withTimes(new TimeReader(ZoneId.of("Europe/Warsaw"), null))))
         .containsExactly("2026-07-01T06:10:00Z");
     assertThat(rows(gpx, FILE).getFirst().accuracyDm()).isEqualTo(Position.NO_FIX_DM);
   }

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.value.DateOrder;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.formats.zone.ZoneReaderTest;
 import dev.waypost.geo.zone.Zone;
@@ -74,14 +74,14 @@ class PublicFilesTest {
     var read =
         Inputs.positions(
             open("columbus-logger.csv"),
-            named.withTimes(new Times(ZoneOffset.ofHours(-7), DateOrder.YMD)));
+            named.withTimes(new TimeReader(ZoneOffset.ofHours(-7), DateOrder.YMD)));
     assertThat(read.rows())
         .hasSize(742)
         .startsWith(at("p1", "2025-07-25T00:34:18Z", 49.0733336, -125.7648551));
   }
 
   private static Position at(String device, String time, double lat, double lon) {
-    return Position.of("default", device, Position.ABSENT, Times.parseMillis(time), lat, lon);
+    return Position.of("default", device, Position.ABSENT, TimeReader.parseMillis(time), lat, lon);
   }
 
   private static InputStream open(String name) throws IOException {

@@ -37,7 +37,7 @@ public final class Claims {
   }
 
   /// A verdict that was reached under the claim with this token.
-  public record Offer(long token, Verdict verdict) {}
+  public record Offer(long token, ReviewVerdict verdict) {}
 
   private final NavigableMap<String, byte[]> notes;
   private final List<Offer> offers = new ArrayList<>();
@@ -52,7 +52,7 @@ public final class Claims {
   }
 
   /// Given an entry's alerts and the verdicts of its reviews, returns all its verdicts that hold.
-  public List<Verdict> follow(AlertWriter alerts, List<Verdict> reviews, SlotRange slots) {
+  public List<ReviewVerdict> follow(AlertWriter alerts, List<ReviewVerdict> reviews, SlotRange slots) {
     byte[] note = notes.get(NOTE);
     if (note == null) {
       offers.clear();
@@ -66,12 +66,12 @@ public final class Claims {
         held.remove(group.device());
       }
     }
-    for (Verdict review : reviews) {
+    for (ReviewVerdict review : reviews) {
       if (review.dossier.operator().equals(claim.operator)) {
         held.remove(review.dossier.device());
       }
     }
-    List<Verdict> verdicts = new ArrayList<>(reviews);
+    List<ReviewVerdict> verdicts = new ArrayList<>(reviews);
     for (Offer offer : offers) {
       if (offer.token == claim.token && held.remove(offer.verdict.dossier.device())) {
         verdicts.add(offer.verdict);

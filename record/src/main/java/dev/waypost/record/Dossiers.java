@@ -67,7 +67,7 @@ public final class Dossiers {
       long stamp,
       ShardEngine engine,
       AlertWriter alerts,
-      List<Verdict> verdicts,
+      List<ReviewVerdict> verdicts,
       ShardHistory history) {
     if (engine.rules().isBeforeV4()) {
       engine.takeAmendments().forEach(amendment -> history.amend(stamp, amendment));
@@ -106,7 +106,7 @@ public final class Dossiers {
       AlertWriter alerts,
       List<Amendment> amendments,
       List<LateStretch> late,
-      List<Verdict> verdicts) {
+      List<ReviewVerdict> verdicts) {
     if (alerts.size() == 0 && late.isEmpty() && verdicts.isEmpty()) {
       return;
     }
@@ -124,7 +124,7 @@ public final class Dossiers {
     for (LateStretch stretch : late) {
       put(get(stretch.key()).late(stamp, stretch));
     }
-    for (Verdict verdict : verdicts) {
+    for (ReviewVerdict verdict : verdicts) {
       Dossier found = verdict.dossier;
       if (get(found.operator(), found.device()).stamp() == found.stamp()) {
         corrections.raw(verdict.groups);

@@ -4,7 +4,7 @@ import dev.waypost.engine.EditIndex;
 import dev.waypost.engine.Replay;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.query.DeviceScan;
-import dev.waypost.engine.query.Questions;
+import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
@@ -85,7 +85,7 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
     reclassified.add(event);
   }
 
-  private void append(long wallMicros, PositionBatch rows, List<Verdict> verdicts) {
+  private void append(long wallMicros, PositionBatch rows, List<ReviewVerdict> verdicts) {
     long stamp = Math.max(history.lastStamp() + 1, wallMicros);
     dossiers.follow(
         stamp, engine.get(), groups, claims.follow(groups, verdicts, SlotRange.ALL), history);
@@ -98,7 +98,7 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
     retired.clear();
   }
 
-  void log(Verdict verdict) {
+  void log(ReviewVerdict verdict) {
     append(0, noRows, List.of(verdict));
   }
 
@@ -121,7 +121,7 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
 
   /// Gives each operator's closed visits, and then its open ones.
   public void forEachVisit(VisitSink sink) throws IOException {
-    Questions questions = engine.get().queries();
+    EngineQuestions questions = engine.get().queries();
     for (String operator : questions.operators()) {
       Selection all = Selection.of(operator);
       for (AlertPlace at = AlertPlace.START; at != null; ) {

@@ -29,7 +29,7 @@ final class MendedVisits {
   private MendedVisits() {}
 
   /// Null if the record is not as the engine took it to be, so that only a [Review] will do.
-  static @Nullable Verdict of(Archive archive, Present present, Mending mending)
+  static @Nullable ReviewVerdict of(Archive archive, Present present, Mending mending)
       throws IOException {
     Dossier dossier = present.dossier();
     long fromMillis =
@@ -82,7 +82,7 @@ final class MendedVisits {
     }
     return versions.size() == Review.MOST_VISITS || Dossier.diverge(findings.stays())
         ? null
-        : Verdict.of(
+        : ReviewVerdict.of(
             dossier.withStays(dossier.stamp(), findings.stays()).done(), findings.corrections());
   }
 

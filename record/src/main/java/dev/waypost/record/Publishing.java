@@ -60,7 +60,7 @@ public final class Publishing {
     for (var claimed = unsettled.subList(0, claim.devices().size()).iterator();
         claimed.hasNext(); ) {
       TrueVisits truth = claimed.next();
-      Verdict verdict = verdictOn(truth);
+      ReviewVerdict verdict = verdictOn(truth);
       if (verdict == null) {
         claimed.remove();
         tries.remove(truth.device());
@@ -71,7 +71,7 @@ public final class Publishing {
     return offers;
   }
 
-  private @Nullable Verdict verdictOn(TrueVisits truth) throws IOException {
+  private @Nullable ReviewVerdict verdictOn(TrueVisits truth) throws IOException {
     Present present = Reviewer.presentOf(host, new Reviewer.Case(job.operator(), truth.device()));
     Findings findings = truth.compare(job, host.archive(), present).findings();
     if (findings.differences().isEmpty()) {
@@ -86,7 +86,7 @@ public final class Publishing {
     }
 
     Dossier dossier = present.dossier().withStays(present.dossier().stamp(), findings.stays());
-    return Verdict.of(dossier, findings.corrections());
+    return ReviewVerdict.of(dossier, findings.corrections());
   }
 
   private boolean lacksLatePositions(TrueVisits truth) throws IOException {

@@ -63,10 +63,10 @@ final class Review {
   /// one is first judged as if it were sound, which fails if the whole track says otherwise.
   ///
   /// @param defer puts the review off if it still may be. The verdict then changes nothing
-  static Verdict of(Archive archive, Present present, BooleanSupplier defer)
+  static ReviewVerdict of(Archive archive, Present present, BooleanSupplier defer)
       throws IOException, UnreviewableException {
     Mending mending = present.dossier().mending();
-    Verdict mended = mending == null ? null : MendedVisits.of(archive, present, mending);
+    ReviewVerdict mended = mending == null ? null : MendedVisits.of(archive, present, mending);
     if (mended != null) {
       return mended;
     }
@@ -76,17 +76,17 @@ final class Review {
     }
     try {
       Present sound = present.overruling(doubt);
-      Verdict verdict = widening(archive, sound, sound.dossier().toMillis(), defer);
+      ReviewVerdict verdict = widening(archive, sound, sound.dossier().toMillis(), defer);
       return verdict.changes(sound.dossier())
           ? verdict.overruling()
-          : Verdict.of(present.dossier(), List.of());
+          : ReviewVerdict.of(present.dossier(), List.of());
     } catch (UnreviewableException unsound) {
       return inParts(archive, present, defer);
     }
   }
 
   /// Judges as much of the stretch as fits in memory. The next review goes on from there.
-  private static Verdict inParts(Archive archive, Present present, BooleanSupplier defer)
+  private static ReviewVerdict inParts(Archive archive, Present present, BooleanSupplier defer)
       throws IOException, UnreviewableException {
     long fromMillis = present.dossier().fromMillis();
     for (long span = present.dossier().toMillis() - fromMillis; ; span /= 2) {
@@ -101,7 +101,7 @@ final class Review {
   }
 
   /// Widens the window until the stretch can be spliced in, up to `toMillis`.
-  private static Verdict widening(
+  private static ReviewVerdict widening(
       Archive archive, Present present, long toMillis, BooleanSupplier defer)
       throws IOException, UnreviewableException {
     Dossier dossier = present.dossier();
@@ -131,7 +131,7 @@ final class Review {
       try {
         window = Window.read(archive, period, present.leadMillis());
       } catch (UnreviewableException tooLong) {
-        Verdict best =
+        ReviewVerdict best =
             last == null ? null : new Review(archive, present, last.asLongest(), true).verdict();
         if (best != null) {
           return best;
@@ -143,11 +143,11 @@ final class Review {
         continue;
       }
       if (window.endsInQuestion() && defer.getAsBoolean()) {
-        return Verdict.of(dossier, List.of());
+        return ReviewVerdict.of(dossier, List.of());
       }
       last = mayGoBack ? window : window.asLongest();
       reachBack = back;
-      Verdict verdict = new Review(archive, present, last, reach >= WARM_UP_MILLIS).verdict();
+      ReviewVerdict verdict = new Review(archive, present, last, reach >= WARM_UP_MILLIS).verdict();
       if (verdict != null) {
         return verdict;
       }
@@ -201,7 +201,7 @@ final class Review {
   }
 
   /// Null if a wider window is needed.
-  private @Nullable Verdict verdict() throws IOException, UnreviewableException {
+  private @Nullable ReviewVerdict verdict() throws IOException, UnreviewableException {
     List<SavedRow> rows = track.rows();
     boolean isSound = track.soundFromMillis() == Long.MIN_VALUE;
     boolean canGoBack = isSound && !window.isLongest();
@@ -361,7 +361,7 @@ final class Review {
     return recomputed.over(run, track.timesNotIn(earlier));
   }
 
-  private Verdict conclude(Findings findings, int positionsSince, long until, long rightUntil)
+  private ReviewVerdict conclude(Findings findings, int positionsSince, long until, long rightUntil)
       throws UnreviewableException {
     long lastMillis = Math.min(liveMillis, track.rows().getLast().timeMillis());
     if (isPart()) {
@@ -369,7 +369,7 @@ final class Review {
       if (nextMillis <= dossier.fromMillis()) {
         throw new UnreviewableException("it has no part that can be judged by itself");
       }
-      return Verdict.of(dossier.restFrom(nextMillis, findings.stays()), findings.corrections());
+      return ReviewVerdict.of(dossier.restFrom(nextMillis, findings.stays()), findings.corrections());
     }
     DeviceStatus status = present.status();
     boolean inDoubt =
@@ -385,7 +385,7 @@ final class Review {
     } else {
       need = positionsSince < REMEMBERED_POSITIONS ? Need.WATCH : Need.NOTHING;
     }
-    return Verdict.of(
+    return ReviewVerdict.of(
         dossier.reviewed(
             need,
             Math.clamp(rightUntil, Math.min(dossier.fromMillis(), lastMillis), lastMillis),

@@ -1,6 +1,6 @@
 package dev.waypost.record;
 
-import dev.waypost.engine.query.Questions;
+import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.record.Dossier.Need;
 import java.io.IOException;
@@ -24,7 +24,7 @@ public final class Reviewer {
   /// A shard between two entries.
   ///
   /// @param isEnd whether it is a file that has ended
-  public record Moment(Questions engine, long stamp, long catalogVersion, boolean isEnd) {}
+  public record Moment(EngineQuestions engine, long stamp, long catalogVersion, boolean isEnd) {}
 
   /// The shard.
   public interface Host {
@@ -48,7 +48,7 @@ public final class Reviewer {
     GIVEN_UP
   }
 
-  public record Result(Outcome outcome, Verdict verdict) {}
+  public record Result(Outcome outcome, ReviewVerdict verdict) {}
 
   private final Host host;
   private final Agenda agenda = new Agenda();
@@ -135,7 +135,7 @@ public final class Reviewer {
     if (!dossier.hasNews(present.status())) {
       if (present.nowMillis() - dossier.stamp() / 1000 > Limits.DAY
           && !Dossier.diverge(dossier.stays())) {
-        return Optional.of(new Result(Outcome.DISMISSED, Verdict.of(dossier.done(), List.of())));
+        return Optional.of(new Result(Outcome.DISMISSED, ReviewVerdict.of(dossier.done(), List.of())));
       } else if (dossier.need() != Need.TIME && !present.isEnd()) {
         return Optional.empty();
       }
@@ -152,7 +152,7 @@ public final class Reviewer {
     var findings = new Findings(present, List.of());
     findings.closeAddedStays();
     Dossier left = dossier.withStays(dossier.stamp(), findings.stays()).done();
-    Verdict verdict = Verdict.of(left, findings.corrections());
+    ReviewVerdict verdict = ReviewVerdict.of(left, findings.corrections());
     return Optional.of(
         new Result(Outcome.GIVEN_UP, verdict.givenUp(Present.judgedMillis(present.status()))));
   }

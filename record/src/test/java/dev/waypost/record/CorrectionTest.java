@@ -330,7 +330,7 @@ class CorrectionTest {
     String first = AlertIds.episode(OPERATOR, "van", "depot", 0, -1, millis);
     var gone = new Visit("van", "depot", 1, first, millis, millis, 0, 0, 0, true, 1, 0);
     shard.record.log(
-        Verdict.of(
+        ReviewVerdict.of(
             shard.record.dossiers().get(OPERATOR, "van"),
             List.of(Correction.first(Correction.Kind.REMOVED, OPERATOR, gone))));
     shard.record.log(shard.reviewer.review(van, 0, false).orElseThrow().verdict());
@@ -343,12 +343,12 @@ class CorrectionTest {
     shard.reviewing = false;
     send(250, 600);
     var van = new Reviewer.Case(OPERATOR, "van");
-    Verdict stale = shard.reviewer.review(van, 0, false).orElseThrow().verdict();
+    ReviewVerdict stale = shard.reviewer.review(van, 0, false).orElseThrow().verdict();
     at(OUT, 900).send(800, 900);
     shard.record.log(stale);
     assertThat(changes()).containsExactly("v1 100-800");
 
-    Verdict fresh = new Reviewer(shard.record).review(van, 0, false).orElseThrow().verdict();
+    ReviewVerdict fresh = new Reviewer(shard.record).review(van, 0, false).orElseThrow().verdict();
     shard.record.log(fresh);
     shard.record.log(fresh);
     assertThat(changes()).containsExactly("v1 100-800", "v2 100-300", "v1 500-800");
@@ -374,7 +374,7 @@ class CorrectionTest {
     send(250, 600);
     // An idle shard logs nothing, so only its owner's clock moves.
     Dossier now = shard.record.dossiers().get(OPERATOR, "van");
-    shard.record.log(Verdict.of(now, List.of()));
+    shard.record.log(ReviewVerdict.of(now, List.of()));
     var owner = new Reviewer(shard.record);
     for (long millis = 0; millis <= 70_000; millis += 1_000) {
       for (Reviewer.Case device : owner.due(millis)) {

@@ -36,7 +36,7 @@ final class LoneShard {
   final CatalogWriter zones;
   final LocalRecord record;
   final Map<Reviewer.Outcome, Integer> reviews = new EnumMap<>(Reviewer.Outcome.class);
-  final List<Verdict> verdicts = new ArrayList<>();
+  final List<ReviewVerdict> verdicts = new ArrayList<>();
   Reviewer reviewer;
   boolean reviewing = true;
   boolean sparing;

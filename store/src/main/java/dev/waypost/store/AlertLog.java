@@ -333,7 +333,7 @@ public final class AlertLog {
       throws IOException {
     List<Segment<AlertHead>> segments = segmentsFrom(view, fromStamp);
     if (segments.isEmpty()
-        || new ReadAhead(reads.folder(), wanted::rehearse)
+        || new SegmentReadAhead(reads.folder(), wanted::rehearse)
             .forEach(
                 segments.stream().filter(each -> wanted.segments.test(each.id())).toList(),
                 segment -> forEachPart(segment, fromStamp, reading))) {

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// The file form of [AlertRecords]: the records, then each list, which the [Directory] finds.
+/// The file form of [AlertRecords]: the records, then each list, which the [SegmentDirectory] finds.
 ///
 /// ```
 /// list  = chunk*, of up to 32 records each
@@ -29,7 +29,7 @@ final class AlertSegment implements AlertRecords {
   AlertSegment(PageReader file, long afterStamp) throws IOException {
     this.file = file;
     this.afterStamp = afterStamp;
-    Directory.Extent sample = Directory.find(file, SAMPLE);
+    SegmentDirectory.Extent sample = SegmentDirectory.find(file, SAMPLE);
     size = sample == null ? 0 : (int) sample.offset();
   }
 
@@ -37,7 +37,7 @@ final class AlertSegment implements AlertRecords {
   static void write(byte[] records, int size, Map<String, Listed> lists, PageWriter out)
       throws IOException {
     out.write(records, 0, size);
-    var directory = new Directory();
+    var directory = new SegmentDirectory();
     var chunks = new ByteWriter();
     var rises = new ByteWriter();
     var filter = new VisitFilter.Builder();
@@ -91,7 +91,7 @@ final class AlertSegment implements AlertRecords {
   @Override
   public IntList list(String name, @Nullable Selection selection) throws IOException {
     var offsets = new IntArrayList();
-    Directory.Extent extent = Directory.find(file, name);
+    SegmentDirectory.Extent extent = SegmentDirectory.find(file, name);
     if (extent == null) {
       return offsets;
     }
@@ -110,7 +110,7 @@ final class AlertSegment implements AlertRecords {
 
   /// Adds the periods outside which [#list] gives nothing for a selection.
   void addVisitTimesTo(Hours.Builder times) throws IOException {
-    for (Directory.Extent list : Directory.readAll(file).values()) {
+    for (SegmentDirectory.Extent list : SegmentDirectory.readAll(file).values()) {
       for (ByteReader in = list.read(file); in.hasMore(); in.skip(in.count())) {
         VisitFilter.addPeriodTo(times, in);
       }
@@ -119,12 +119,12 @@ final class AlertSegment implements AlertRecords {
 
   @Override
   public Set<String> names() throws IOException {
-    return Directory.readAll(file).keySet();
+    return SegmentDirectory.readAll(file).keySet();
   }
 
   @Override
   public long weight(String name) throws IOException {
-    Directory.Extent extent = Directory.find(file, name);
+    SegmentDirectory.Extent extent = SegmentDirectory.find(file, name);
     return extent == null ? 0 : extent.weight();
   }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /// A node's way to the bytes of archived segments. It remembers the last ranges that it read, so a
-/// reader finds there what its [ReadAhead] has asked for. Safe for any thread.
+/// reader finds there what its [SegmentReadAhead] has asked for. Safe for any thread.
 public final class ArchiveReads {
   public static final ArchiveReads NONE = new ArchiveReads(Buckets.NONE, _ -> {});
 

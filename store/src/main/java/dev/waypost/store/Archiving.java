@@ -99,7 +99,7 @@ public final class Archiving {
     long[] bytes = {0};
     var sieve = new Sieve(reads, pending);
     for (SegmentId.Kind kind : SegmentId.Kind.values()) {
-      new ReadAhead(folder, part -> new Sieve(reads, pending).isClean(kind, part))
+      new SegmentReadAhead(folder, part -> new Sieve(reads, pending).isClean(kind, part))
           .forEach(
               unknown.stream().filter(each -> each.id().kind() == kind).toList(),
               segment -> {

@@ -127,7 +127,7 @@ public final class ExpiringTimes {
           return true;
         },
         part -> {
-          for (String operator : Directory.readAll(part.pages()).keySet()) {
+          for (String operator : SegmentDirectory.readAll(part.pages()).keySet()) {
             PositionSegment.forEach(
                 part.pages(), operator, from, to, dating(operator, part.afterStamp(), latest));
           }

@@ -181,7 +181,7 @@ public final class PositionArchive {
                       || !scan.enter(part.afterStamp())
                       || scan.file(part.pages()));
         };
-    if (!new ReadAhead(
+    if (!new SegmentReadAhead(
             reads.folder(), part -> part.lastStamp() < firstStamp || rehearse(period, part))
         .forEach(segments, reader)) {
       return scan.place(from.last());
@@ -192,7 +192,7 @@ public final class PositionArchive {
   /// Reads the block with the device's track, or else the directory.
   private static boolean rehearse(Selection selection, Pack.Part part) throws IOException {
     if (selection.device() == null) {
-      return Directory.find(part.pages(), selection.operator()) != null;
+      return SegmentDirectory.find(part.pages(), selection.operator()) != null;
     }
     long rank = CodedTrack.rankOf(DeviceKey.of(selection.operator(), selection.device()), 0);
     return PositionSegment.forEach(part.pages(), selection.operator(), rank, rank + 1, _ -> true);
@@ -250,7 +250,7 @@ public final class PositionArchive {
 
     boolean file(PageReader file) throws IOException {
       for (String name :
-          wantsAll() ? Directory.readAll(file).keySet() : List.of(selection.operator())) {
+          wantsAll() ? SegmentDirectory.readAll(file).keySet() : List.of(selection.operator())) {
         if (enter(name) && !PositionSegment.forEach(file, name, rank, endRank, this::visit)) {
           return false;
         }

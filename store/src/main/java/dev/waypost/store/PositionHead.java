@@ -186,7 +186,7 @@ final class PositionHead implements Head {
           }
           return true;
         };
-    for (String operator : Directory.readAll(file).keySet()) {
+    for (String operator : SegmentDirectory.readAll(file).keySet()) {
       PositionSegment.forEach(
           file, operator, 0, CodedTrack.RANKS, track -> codec.decode(track, decoded, drain));
     }

@@ -15,7 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// The file form of positions: each operator's tracks by rank, in blocks, and then an index of
-/// those blocks, which the [Directory] finds.
+/// those blocks, which the [SegmentDirectory] finds.
 ///
 /// ```
 /// block = (varint bytes shared with the device id before | blob rest of the id | blob bits)*
@@ -31,7 +31,7 @@ final class PositionSegment {
   static boolean forEach(
       PageReader file, String operator, long fromRank, long toRank, CodedTrack.Visitor visitor)
       throws IOException {
-    Directory.Extent extent = Directory.find(file, operator);
+    SegmentDirectory.Extent extent = SegmentDirectory.find(file, operator);
     if (extent == null) {
       return true;
     }
@@ -59,7 +59,7 @@ final class PositionSegment {
       PageWriter out)
       throws IOException {
     var copy = new Writer(out);
-    for (String operator : Directory.readAll(file).keySet()) {
+    for (String operator : SegmentDirectory.readAll(file).keySet()) {
       forEach(
           file,
           operator,
@@ -111,7 +111,7 @@ final class PositionSegment {
     }
 
     void finish() throws IOException {
-      var directory = new Directory();
+      var directory = new SegmentDirectory();
       for (Map.Entry<String, Blocks> operator : new TreeMap<>(operators).entrySet()) {
         operator.getValue().endBlock();
         directory.add(operator.getKey(), operator.getValue().index, 0, out);

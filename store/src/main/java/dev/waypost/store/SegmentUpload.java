@@ -48,7 +48,7 @@ final class SegmentUpload {
   private boolean addPositions(Pack.Part part) throws IOException {
     var codec = new TrackCodec(part.afterStamp());
     var rows = new PositionWriter(256);
-    for (String operator : Directory.readAll(part.pages()).keySet()) {
+    for (String operator : SegmentDirectory.readAll(part.pages()).keySet()) {
       PositionSegment.forEach(
           part.pages(),
           operator,

@@ -63,7 +63,7 @@ final class Archiver {
     try {
       if (policy.archive() != null) {
         long dueStamp = dueStamp(policy);
-        String place = Archive.placeOf(policy.archive(), clusterId);
+        String place = BucketArchive.placeOf(policy.archive(), clusterId);
         note(place);
         archiving.sendThrough(dueStamp, place, this::newUpload);
         cut = history.isChangedBy(new Retention(0, 0, dueStamp, Map.of()));
@@ -86,8 +86,8 @@ final class Archiver {
   }
 
   private void note(String place) {
-    if (control.view().get(Archive.PLACES, place).isEmpty()) {
-      control.put(Archive.PLACES, place, true);
+    if (control.view().get(BucketArchive.PLACES, place).isEmpty()) {
+      control.put(BucketArchive.PLACES, place, true);
     }
   }
 

@@ -2,7 +2,7 @@ package dev.waypost.cluster.archive;
 
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
@@ -66,7 +66,7 @@ final class NeededObjects {
 
   private Names here(LocalDate day) throws IOException {
     List<SegmentId> needed = new ArrayList<>();
-    for (String group : raft.stored().stream().filter(Placement::isShard).toList()) {
+    for (String group : raft.stored().stream().filter(GroupPlacement::isShard).toList()) {
       Shard shard = shards.local(group);
       if (shard == null) {
         throw new IOException(group + " is not open on every node");

@@ -16,7 +16,7 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -140,7 +140,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   public static void found(RaftHost host, List<Voter> founders, Voter self, long version)
       throws IOException {
     host.found(
-        Placement.CATALOG,
+        GroupPlacement.CATALOG,
         founders,
         self,
         _ -> out -> out.write(CatalogMachine.checkpointAt(version)));
@@ -148,7 +148,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// After an override the group goes on from one replica, and other nodes may hold more records.
   private CompletableFuture<Void> gathered() {
-    if (control.view().placement(Placement.CATALOG).replicas().size() > 1) {
+    if (control.view().placement(GroupPlacement.CATALOG).replicas().size() > 1) {
       gathering.set(null);
       return CompletableFuture.completedFuture(null);
     }
@@ -185,8 +185,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private void compareClocks() {
     control
         .view()
-        .get(Placement.TABLE, Placement.CATALOG)
-        .map(Placement::holders)
+        .get(GroupPlacement.TABLE, GroupPlacement.CATALOG)
+        .map(GroupPlacement::holders)
         .filter(holders -> !holders.isEmpty())
         .ifPresent(clock::agreedMillis);
     if (!clock.isSet()) {
@@ -237,7 +237,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   boolean leads() {
-    RaftGroup group = host.group(Placement.CATALOG);
+    RaftGroup group = host.group(GroupPlacement.CATALOG);
     return group != null && group.isLeader();
   }
 
@@ -315,7 +315,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   private long askNewest(Duration timeout) {
     return CatalogMachine.versionOf(
-        join(host.callLeader(Placement.CATALOG, replicas(), NEWEST, new byte[0], timeout)));
+        join(host.callLeader(GroupPlacement.CATALOG, replicas(), NEWEST, new byte[0], timeout)));
   }
 
   /// The newest version on this node's disk.
@@ -466,7 +466,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private long submit(byte[] entry) {
     long version =
         CatalogMachine.versionOf(
-            join(host.submit(Placement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
+            join(host.submit(GroupPlacement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
     if (version < 0) {
       throw new RefusedEditException((int) ~version);
     }
@@ -480,7 +480,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   private List<NodeId> replicas() {
-    return control.view().placement(Placement.CATALOG).holders();
+    return control.view().placement(GroupPlacement.CATALOG).holders();
   }
 
   private static <T> T join(CompletableFuture<T> call) {
@@ -493,7 +493,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   private void reopen() {
     try {
-      if (host.stored().contains(Placement.CATALOG)) {
+      if (host.stored().contains(GroupPlacement.CATALOG)) {
         openReplica(List.of());
       }
     } catch (IOException e) {
@@ -502,14 +502,14 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   private synchronized void openReplica(List<NodeId> founders) throws IOException {
-    if (host.group(Placement.CATALOG) == null) {
-      host.open(Placement.CATALOG, founders, sequencer);
+    if (host.group(GroupPlacement.CATALOG) == null) {
+      host.open(GroupPlacement.CATALOG, founders, sequencer);
     }
   }
 
   @Override
-  public void create(Placement placement, List<NodeId> founders) throws IOException {
-    if (!reopening.isAlive() || !host.stored().contains(Placement.CATALOG)) {
+  public void create(GroupPlacement placement, List<NodeId> founders) throws IOException {
+    if (!reopening.isAlive() || !host.stored().contains(GroupPlacement.CATALOG)) {
       openReplica(founders);
     }
   }

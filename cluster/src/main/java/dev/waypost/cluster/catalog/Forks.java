@@ -2,7 +2,7 @@ package dev.waypost.cluster.catalog;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -59,7 +59,7 @@ final class Forks {
     if (doubt.isDone() || found.isDone()) {
       return;
     }
-    RaftGroup replica = host.group(Placement.CATALOG);
+    RaftGroup replica = host.group(GroupPlacement.CATALOG);
     if (Level.isBeforeV4(control.view()) || (replica != null && replica.isElected())) {
       doubt.complete(null);
       return;
@@ -104,10 +104,10 @@ final class Forks {
   }
 
   private Mark leaders(long version) {
-    List<NodeId> holders = control.view().placement(Placement.CATALOG).holders();
+    List<NodeId> holders = control.view().placement(GroupPlacement.CATALOG).holders();
     return Json.read(
         Peers.await(
-            host.callLeader(Placement.CATALOG, holders, MARK, Json.write(version), TIMEOUT)),
+            host.callLeader(GroupPlacement.CATALOG, holders, MARK, Json.write(version), TIMEOUT)),
         Mark.class);
   }
 }

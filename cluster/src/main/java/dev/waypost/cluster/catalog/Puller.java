@@ -6,7 +6,7 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
@@ -95,7 +95,7 @@ final class Puller implements AutoCloseable {
 
   private void pullOnce(ControlView view, int round) throws IOException {
     List<NodeId> roots =
-        view.get(Placement.TABLE, Placement.CATALOG).map(Placement::replicas).orElse(List.of());
+        view.get(GroupPlacement.TABLE, GroupPlacement.CATALOG).map(GroupPlacement::replicas).orElse(List.of());
     List<NodeId> nodes =
         Stream.concat(roots.stream(), view.members().stream().map(Member::id)).distinct().toList();
     int place = nodes.indexOf(peers.self().id());
@@ -126,7 +126,7 @@ final class Puller implements AutoCloseable {
   /// as this node. With no answer it is unknown, unless the catalog's group is this node alone.
   private void survey(ControlView view, List<NodeId> nearRoot) {
     NodeId self = peers.self().id();
-    List<NodeId> roots = view.placement(Placement.CATALOG).replicas();
+    List<NodeId> roots = view.placement(GroupPlacement.CATALOG).replicas();
     Stream.concat(nearRoot.stream(), view.neighbours(self).stream())
         .distinct()
         .filter(node -> !node.equals(self) || roots.equals(List.of(self)))

@@ -8,7 +8,7 @@ import java.util.Map;
 /// back and one clock that jumped ahead would mark the shard for good.
 ///
 /// Where the clocks disagree, the earlier time wins and the shard goes on. The entry then carries
-/// the [Doubts] that this raises. For the owner's thread only. Times are by [System#nanoTime].
+/// the [DoubtfulStamps] that this raises. For the owner's thread only. Times are by [System#nanoTime].
 public final class LogClock {
   private static final Duration TOLERATED_SKEW = Duration.ofSeconds(2);
   private static final long TOLERATED_MICROS = TOLERATED_SKEW.toNanos() / 1000;
@@ -24,7 +24,7 @@ public final class LogClock {
 
   private final MajorityClock clock;
   private final ClockReading ownBefore;
-  private Doubts doubts;
+  private DoubtfulStamps doubts;
   private boolean logged = true;
   private long lastMicros;
 
@@ -35,7 +35,7 @@ public final class LogClock {
       long lastStamp, Map<String, byte[]> notes, ClockReading ownBefore, long nowNanos) {
     this.ownBefore = ownBefore;
     clock = new MajorityClock(TOLERATED_SKEW, SETTLING, lastStamp, nowNanos);
-    doubts = Doubts.in(notes);
+    doubts = DoubtfulStamps.in(notes);
     lastMicros = lastStamp;
   }
 
@@ -72,7 +72,7 @@ public final class LogClock {
     } else if (errorMicros == 0 && knownMicros > 0) {
       change(doubts.endedAt(lastMicros));
     }
-    Date date = new Date(lastMicros, logged ? Map.of() : Map.of(Doubts.NOTE, doubts.toBytes()));
+    Date date = new Date(lastMicros, logged ? Map.of() : Map.of(DoubtfulStamps.NOTE, doubts.toBytes()));
     logged = true;
     return date;
   }
@@ -82,7 +82,7 @@ public final class LogClock {
     logged = doubts.spans().isEmpty();
   }
 
-  private void change(Doubts changed) {
+  private void change(DoubtfulStamps changed) {
     doubts = changed;
     logged = false;
   }

@@ -65,7 +65,7 @@ final class Canvass {
       calls.values().removeIf(CompletableFuture::isDone);
       ControlView known = mirror.view();
       Set<NodeId> sources = new HashSet<>(known.neighbours(peers.self().id()));
-      sources.addAll(known.placement(Placement.CONTROL).holders());
+      sources.addAll(known.placement(GroupPlacement.CONTROL).holders());
       sources.removeAll(heard);
       for (NodeId source : sources) {
         var _ =
@@ -140,7 +140,7 @@ final class Canvass {
       if (!mirror.newerThan(known, ASK_AGAIN).join()) {
         // The one replica that this node follows may be paused.
         ControlView behind = mirror.view();
-        for (NodeId source : behind.placement(Placement.CONTROL).holders()) {
+        for (NodeId source : behind.placement(GroupPlacement.CONTROL).holders()) {
           var _ = ask(source, behind, STRAGGLERS, ConcurrentHashMap.newKeySet());
         }
       }
@@ -153,7 +153,7 @@ final class Canvass {
     Predicate<NodeId> silent = node -> !keepers.contains(node);
     return view.placements().stream()
         .filter(group -> isMajority(silent, group.replicas()) || isMajority(silent, group.target()))
-        .map(Placement::group)
+        .map(GroupPlacement::group)
         .toList();
   }
 

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.control;
 
-import static dev.waypost.cluster.control.Placement.CONTROL;
+import static dev.waypost.cluster.control.GroupPlacement.CONTROL;
 
 import dev.waypost.cluster.control.ControlMachine.Entry;
 import dev.waypost.cluster.control.ControlMachine.Proposal;
@@ -10,7 +10,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
-import dev.waypost.cluster.raft.Replay;
+import dev.waypost.cluster.raft.LogViewer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -111,7 +111,7 @@ public final class ControlGroup implements Control, ReplicaKind {
     var copy = new ControlMachine(_ -> {}, mirror.lost());
     Objects.requireNonNull(raft.group(CONTROL), "the replica is gone")
         .replay(
-            new Replay() {
+            new LogViewer() {
               @Override
               public void restore(InputStream checkpoint) throws IOException {
                 copy.restore(checkpoint);
@@ -138,7 +138,7 @@ public final class ControlGroup implements Control, ReplicaKind {
   }
 
   @Override
-  public void create(Placement placement, List<NodeId> founders) throws IOException {
+  public void create(GroupPlacement placement, List<NodeId> founders) throws IOException {
     if (raft.group(CONTROL) == null) {
       raft.open(CONTROL, founders, machine);
     }
@@ -153,7 +153,7 @@ public final class ControlGroup implements Control, ReplicaKind {
   /// logs its term, which is how the other nodes find theirs. To be called every second or so.
   public void restoreLostChanges() throws IOException {
     RaftGroup group = raft.group(CONTROL);
-    if (group != null && group.isLeader() && termToLog(group) > Gaps.in(view()).term()) {
+    if (group != null && group.isLeader() && termToLog(group) > VersionGaps.in(view()).term()) {
       commit(new Change());
     }
     mirror.lost().restoreTo(this);

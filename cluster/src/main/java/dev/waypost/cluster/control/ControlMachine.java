@@ -39,7 +39,7 @@ final class ControlMachine implements Machine {
 
   /// A log entry: a proposal, or a whole view that replaces the tables if it is newer.
   ///
-  /// @param term see [Gaps]; 0 while a member may run release 0.3.0
+  /// @param term see [VersionGaps]; 0 while a member may run release 0.3.0
   record Entry(int format, @Nullable Proposal proposal, @Nullable ControlView seed, long term) {
     static byte[] of(Proposal proposal, long term) {
       return Json.write(new Entry(FORMAT, proposal, null, term));
@@ -135,7 +135,7 @@ final class ControlMachine implements Machine {
     if (entry.seed() != null && entry.seed().version() > view.version()) {
       show(entry.seed());
     }
-    show(Gaps.enter(entry.term(), view));
+    show(VersionGaps.enter(entry.term(), view));
     return Json.write(entry.proposal() == null || decide(entry.proposal()));
   }
 

@@ -115,8 +115,8 @@ public final class ControlView {
   }
 
   /// Every group's placement, the control and catalog groups' included.
-  public Collection<Placement> placements() {
-    return list(Placement.TABLE).values();
+  public Collection<GroupPlacement> placements() {
+    return list(GroupPlacement.TABLE).values();
   }
 
   /// The other nodes that hold, or are to hold, a replica of one of `node`'s groups.
@@ -128,13 +128,13 @@ public final class ControlView {
         .collect(Collectors.toSet());
   }
 
-  public Placement placement(String group) {
-    return get(Placement.TABLE, group)
+  public GroupPlacement placement(String group) {
+    return get(GroupPlacement.TABLE, group)
         .orElseThrow(() -> new IllegalArgumentException("there is no group " + group));
   }
 
   public ShardMap shardMap() {
-    Rows rows = rows(Placement.TABLE.name());
+    Rows rows = rows(GroupPlacement.TABLE.name());
     ShardMap map = rows.shardMap;
     if (map == null) {
       map = new ShardMap(rows.version, placements());
@@ -183,7 +183,7 @@ public final class ControlView {
   }
 
   Delta since(long known) {
-    long since = known < version - HORIZON || Gaps.in(this).around(known).isPresent() ? 0 : known;
+    long since = known < version - HORIZON || VersionGaps.in(this).around(known).isPresent() ? 0 : known;
     return new Delta(
         since,
         version,

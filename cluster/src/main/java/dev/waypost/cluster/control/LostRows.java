@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Rows of the control tables that this node had, and that the group went on without: see [Gaps].
+/// Rows of the control tables that this node had, and that the group went on without: see [VersionGaps].
 /// They wait in files until they have been written again. Safe for any thread.
 final class LostRows {
   private static final Logger LOG = LoggerFactory.getLogger(LostRows.class);
@@ -29,7 +29,7 @@ final class LostRows {
 
   /// What the cluster works out for itself.
   private static final Set<String> DERIVED =
-      Set.of(Gaps.TABLE.name(), RESTORED.name(), "counted-sets", "slowness", "source-trouble");
+      Set.of(VersionGaps.TABLE.name(), RESTORED.name(), "counted-sets", "slowness", "source-trouble");
 
   /// @param shared the last version that both sides had
   private record Lot(long shared, List<Row> rows) {}
@@ -45,7 +45,7 @@ final class LostRows {
 
   /// Notes what `old` has that `next` went on without. Does not block.
   void compare(ControlView old, ControlView next) {
-    Gaps.in(next)
+    VersionGaps.in(next)
         .around(old.version())
         .ifPresent(gap -> unsaved.add(new Lot(gap.after(), changes(gap.after(), old, next))));
   }
@@ -105,7 +105,7 @@ final class LostRows {
           || (restored && view.get(RESTORED, name).orElseThrow() >= lost.version())) {
         return true;
       }
-      if (lost.table().equals(Placement.TABLE.name())) {
+      if (lost.table().equals(GroupPlacement.TABLE.name())) {
         return isPlacedAlike(lost, view);
       }
       if (version > shared && !restored) {
@@ -122,11 +122,11 @@ final class LostRows {
 
   /// A placement is never written again, as its shard may have lost the same move or split.
   private static boolean isPlacedAlike(Row lost, ControlView view) {
-    Placement now = view.get(Placement.TABLE, lost.key()).orElse(null);
+    GroupPlacement now = view.get(GroupPlacement.TABLE, lost.key()).orElse(null);
     if (now == null || lost.value() == null) {
       return false;
     }
-    Placement was = Json.fromTree(lost.value(), Placement.class);
+    GroupPlacement was = Json.fromTree(lost.value(), GroupPlacement.class);
     return now.slots().equals(was.slots()) && now.holders().containsAll(was.replicas());
   }
 }

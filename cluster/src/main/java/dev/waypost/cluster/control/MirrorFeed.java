@@ -80,7 +80,7 @@ public final class MirrorFeed implements AutoCloseable {
       return;
     }
     ControlView known = mirror.view();
-    List<NodeId> replicas = known.placement(Placement.CONTROL).replicas();
+    List<NodeId> replicas = known.placement(GroupPlacement.CONTROL).replicas();
     boolean anyNode = misses >= replicas.size();
     List<Address> sources =
         anyNode

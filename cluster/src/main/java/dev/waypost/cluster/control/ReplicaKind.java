@@ -12,7 +12,7 @@ public interface ReplicaKind {
   ///
   /// @param founders the voters of a new cluster's group, or empty for a blank replica that waits
   ///   for the group's owner to add it
-  void create(Placement placement, List<NodeId> founders) throws IOException;
+  void create(GroupPlacement placement, List<NodeId> founders) throws IOException;
 
   /// Closes a replica that its group no longer counts, and deletes its files.
   void delete(String group) throws IOException;

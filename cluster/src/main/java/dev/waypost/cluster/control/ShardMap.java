@@ -11,15 +11,15 @@ import java.util.List;
 /// It may be behind: a shard that has just split or moved refuses what is no longer its own.
 public final class ShardMap {
   private final long version;
-  private final List<Placement> shards;
+  private final List<GroupPlacement> shards;
   private final int[] firstSlots;
 
-  public ShardMap(long version, Collection<Placement> placements) {
+  public ShardMap(long version, Collection<GroupPlacement> placements) {
     this.version = version;
     shards =
         placements.stream()
-            .filter(Placement::isShard)
-            .sorted(Comparator.comparing(Placement::slots))
+            .filter(GroupPlacement::isShard)
+            .sorted(Comparator.comparing(GroupPlacement::slots))
             .toList();
     firstSlots = shards.stream().mapToInt(shard -> shard.slots().from()).toArray();
   }
@@ -29,7 +29,7 @@ public final class ShardMap {
     return version;
   }
 
-  public List<Placement> all() {
+  public List<GroupPlacement> all() {
     return shards;
   }
 
@@ -39,11 +39,11 @@ public final class ShardMap {
     return found >= 0 ? found : -found - 2;
   }
 
-  public Placement at(int slot) {
+  public GroupPlacement at(int slot) {
     return shards.get(indexOf(slot));
   }
 
-  public List<Placement> overlapping(SlotRange range) {
+  public List<GroupPlacement> overlapping(SlotRange range) {
     return shards.subList(indexOf(range.from()), indexOf(range.to() - 1) + 1);
   }
 }

@@ -4,7 +4,7 @@ import static dev.waypost.cluster.delay.Holdup.PROMPT;
 import static dev.waypost.engine.tick.Tick.EVERYONE;
 
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
@@ -103,7 +103,7 @@ public final class Gossip {
   ///
   /// Its waits stand for this node's silence only for [Holdup#LONGEST_ABSENCE]. So by then this
   /// node must hold nothing for it, and turn senders away at once.
-  public boolean isCutOffFrom(Placement shard) {
+  public boolean isCutOffFrom(GroupPlacement shard) {
     return reach.isCutOffFrom(shard, self);
   }
 
@@ -155,13 +155,13 @@ public final class Gossip {
   /// It works from the clock alone, so it is true even if every other thread is starved.
   private List<Holdup> doubts(long nowNanos) {
     Reach.Doubt doubt = reach.doubt(nowNanos);
-    long unseenNanos = nowNanos - requestsSeenNanos.orElse(nowNanos) - Outages.FROZEN.toNanos();
+    long unseenNanos = nowNanos - requestsSeenNanos.orElse(nowNanos) - OutageWatch.FROZEN.toNanos();
     long overdueNanos =
         Math.max(
             doubt.overdueNanos(), unseenNanos < Holdup.LONGEST_ABSENCE.toNanos() ? unseenNanos : 0);
     List<Holdup> doubts = new ArrayList<>();
     if (overdueNanos > 0) {
-      doubts.add(Holdup.outage(Outages.recoveryAfter(overdueNanos), nowNanos));
+      doubts.add(Holdup.outage(OutageWatch.recoveryAfter(overdueNanos), nowNanos));
     }
     if (doubt.latenessNanos() > PROMPT.toNanos()) {
       long untilNanos = nowNanos + Holdup.BRIEF.toNanos();

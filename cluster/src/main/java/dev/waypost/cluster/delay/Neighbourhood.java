@@ -2,7 +2,7 @@ package dev.waypost.cluster.delay;
 
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
 import java.util.Comparator;
@@ -34,7 +34,7 @@ final class Neighbourhood {
     return nodes.stream().sorted(Comparator.comparing(NodeId::text)).toList();
   }
 
-  private static Placement shardOf(NodeId node, ControlView view) {
+  private static GroupPlacement shardOf(NodeId node, ControlView view) {
     return view.shardMap().at(Math.floorMod(node.text().hashCode(), SlotRange.SLOTS));
   }
 }

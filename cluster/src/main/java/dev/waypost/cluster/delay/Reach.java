@@ -1,6 +1,6 @@
 package dev.waypost.cluster.delay;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,7 +29,7 @@ final class Reach {
   /// Returns the questions that are due. To be called many times a second.
   synchronized Map<NodeId, Contact.Question> look(
       Collection<NodeId> watched, boolean quick, long nowNanos) {
-    long stepNanos = Math.min(nowNanos - lookedNanos, Outages.FROZEN.toNanos());
+    long stepNanos = Math.min(nowNanos - lookedNanos, OutageWatch.FROZEN.toNanos());
     lookedNanos = nowNanos;
     contacts.keySet().retainAll(watched);
     Map<NodeId, Contact.Question> questions = new LinkedHashMap<>();
@@ -68,7 +68,7 @@ final class Reach {
   }
 
   /// Of a shard whose voters are not our neighbours, it is known only when none of those answers.
-  synchronized boolean isCutOffFrom(Placement shard, NodeId self) {
+  synchronized boolean isCutOffFrom(GroupPlacement shard, NodeId self) {
     return (mostAreCutOff(shard.replicas()) && mostAreCutOff(shard.wanted()))
         || (!shard.holders().contains(self)
             && !contacts.isEmpty()

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /// Counts the time that a shard's waits run on, which leaves out our own delay.
 ///
-/// Each operator's clock keeps a [Trail] behind the age of its oldest unsaved row. Where that age
+/// Each operator's clock keeps a [DelayTrail] behind the age of its oldest unsaved row. Where that age
 /// cannot be known, because a sender is refused or out of reach, the clock stands. The operators of
 /// wide gateways share one more clock, and each follows the slower of that and its own.
 ///
@@ -36,8 +36,8 @@ public final class WaitClock {
 
   private final Senders senders;
   private final LongFunction<List<Holdup>> holdupsAt;
-  private final Trail common;
-  private final Map<String, Trail> trails = new HashMap<>();
+  private final DelayTrail common;
+  private final Map<String, DelayTrail> trails = new HashMap<>();
 
   // What no entry has carried yet.
   private final Map<String, Long> stoodNanos = new HashMap<>();
@@ -51,7 +51,7 @@ public final class WaitClock {
   public WaitClock(Senders senders, LongFunction<List<Holdup>> holdupsAt, long nowNanos) {
     this.senders = senders;
     this.holdupsAt = holdupsAt;
-    common = new Trail(nowNanos);
+    common = new DelayTrail(nowNanos);
     lookedNanos = nowNanos;
     outageEndNanos = nowNanos + Holdup.BRIEF.toNanos();
   }
@@ -72,7 +72,7 @@ public final class WaitClock {
     Set<String> stopped = new HashSet<>();
     Map<String, Long> delays = new HashMap<>();
     long unsureNanos = 0;
-    boolean frozen = stepNanos > Outages.FROZEN.toNanos();
+    boolean frozen = stepNanos > OutageWatch.FROZEN.toNanos();
     List<Holdup> reports = holdupsAt.apply(nowNanos);
     outage |= reports.stream().anyMatch(report -> report.kind() == Holdup.Kind.OUTAGE);
     for (Holdup holdup : senders.holdups(reports, outage || frozen, nowNanos)) {
@@ -92,7 +92,7 @@ public final class WaitClock {
       delays.merge(operator, unsureNanos, Math::max);
     }
     if (frozen) {
-      onOutage(Outages.recoveryAfter(stepNanos), nowNanos);
+      onOutage(OutageWatch.recoveryAfter(stepNanos), nowNanos);
     }
     boolean all = frozen || stopped.contains(EVERYONE) || stopped.size() > Holdup.MOST_NAMED;
     count(all ? Set.of(EVERYONE) : stopped, delays, stepNanos, nowNanos);
@@ -106,7 +106,7 @@ public final class WaitClock {
           && !operator.equals(EVERYONE)
           && !trails.containsKey(operator)) {
         if (trails.size() < Holdup.MOST_NAMED || operator.equals(CROWD)) {
-          trails.put(operator, new Trail(nowNanos));
+          trails.put(operator, new DelayTrail(nowNanos));
         } else {
           everyones = delay.getValue();
         }
@@ -143,7 +143,7 @@ public final class WaitClock {
     delays.put(EVERYONE, delay(EVERYONE, 0, common.lagNanos(), nowNanos));
     for (String operator :
         Stream.concat(trails.keySet().stream(), stoodNanos.keySet().stream()).toList()) {
-      Trail trail = trails.get(operator);
+      DelayTrail trail = trails.get(operator);
       long stoodMillis = Math.ceilDiv(stoodNanos.getOrDefault(operator, 0L), 1_000_000);
       long lagNanos = trail == null ? 0 : trail.lagNanos();
       delays.putIfAbsent(

@@ -1,13 +1,13 @@
 package dev.waypost.cluster.erasure;
 
-import dev.waypost.cluster.archive.Archive;
+import dev.waypost.cluster.archive.BucketArchive;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.CheckedFile;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
-import dev.waypost.cluster.membership.joining.Neighbours;
+import dev.waypost.cluster.membership.joining.NeighbourCalls;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedRows;
@@ -28,13 +28,13 @@ public record Leftovers(
     Shards shards,
     Exports exports,
     Control control,
-    Archive archive) {
+    BucketArchive archive) {
 
   /// Deletes what was set aside as damaged or stale, and says what is left, if anything is. Call it
   /// only while every replica in the cluster runs, so that no such copy can be needed.
   Optional<String> sweep(List<String> erasures) throws IOException {
     List<Path> unique = new ArrayList<>();
-    for (Map.Entry<Path, String> copy : raft.setAsideCopies(Placement::isShard).entrySet()) {
+    for (Map.Entry<Path, String> copy : raft.setAsideCopies(GroupPlacement::isShard).entrySet()) {
       discard(copy.getKey(), copy.getValue().equals(RaftHost.OVERRIDDEN), unique);
     }
     for (Path state : DataFolder.keptBeside(stateFolder)) {
@@ -71,7 +71,7 @@ public record Leftovers(
   }
 
   private boolean wasOverridden(Path state) throws IOException {
-    Set<String> barred = control.view().list(Neighbours.BARRED).keySet();
+    Set<String> barred = control.view().list(NeighbourCalls.BARRED).keySet();
     try {
       return Identity.read(state)
           .map(identity -> barred.contains(identity.id().text()))

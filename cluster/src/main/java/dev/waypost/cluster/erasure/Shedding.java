@@ -1,6 +1,6 @@
 package dev.waypost.cluster.erasure;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.route.Shards;
@@ -69,7 +69,7 @@ final class Shedding {
   /// For each of these erasures that a replica here may still hold something of, that replica.
   Map<String, String> held(List<String> ids) throws IOException {
     Map<String, String> groups = new HashMap<>();
-    for (String group : raft.stored().stream().filter(Placement::isShard).toList()) {
+    for (String group : raft.stored().stream().filter(GroupPlacement::isShard).toList()) {
       heldBy(group, ids).forEach(id -> groups.putIfAbsent(id, group));
     }
     return groups;

@@ -1,11 +1,11 @@
 package dev.waypost.cluster.limit;
 
-import dev.waypost.cluster.limit.Verdict.Action;
+import dev.waypost.cluster.limit.LimitVerdict.Action;
 import dev.waypost.engine.state.Usage;
 import java.util.EnumMap;
 import java.util.Map;
 
-/// The rules that lead from what an operator has to the [Verdict] on it.
+/// The rules that lead from what an operator has to the [LimitVerdict] on it.
 public final class Fills {
   /// An operator with this many times its open episodes is refused positions. Until then they are
   /// taken, since they are what closes episodes.
@@ -26,8 +26,8 @@ public final class Fills {
             Limit.OPEN_GAPS, usage.openGaps()));
   }
 
-  public static Verdict ofLimits(String operator, Usage usage, OperatorLimits limits) {
-    Verdict verdict = Verdict.GO_ON;
+  public static LimitVerdict ofLimits(String operator, Usage usage, OperatorLimits limits) {
+    LimitVerdict verdict = LimitVerdict.GO_ON;
     for (Map.Entry<Limit, Long> each : counted(usage).entrySet()) {
       Limit limit = each.getKey();
       long value = limits.of(operator, limit);
@@ -42,18 +42,18 @@ public final class Fills {
   }
 
   /// @param fill see [MemoryBudget#fill]
-  public static Verdict ofMemory(String operator, double fill) {
+  public static LimitVerdict ofMemory(String operator, double fill) {
     return fill < 1
-        ? Verdict.GO_ON
+        ? LimitVerdict.GO_ON
         : refusing(
             fill < OVERFULL_MEMORY,
             MemoryBudget.KEY,
             MemoryBudget.refusal(operator, MemoryBudget.Use.DEVICES));
   }
 
-  private static Verdict refusing(boolean onlyNew, String limit, String reason) {
+  private static LimitVerdict refusing(boolean onlyNew, String limit, String reason) {
     return onlyNew
-        ? new Verdict(Action.REFUSE_NEW_DEVICES, limit, reason + ", so new devices are refused")
-        : new Verdict(Action.REFUSE_POSITIONS, limit, reason + ", so its positions are refused");
+        ? new LimitVerdict(Action.REFUSE_NEW_DEVICES, limit, reason + ", so new devices are refused")
+        : new LimitVerdict(Action.REFUSE_POSITIONS, limit, reason + ", so its positions are refused");
   }
 }

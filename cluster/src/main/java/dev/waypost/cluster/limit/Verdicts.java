@@ -10,14 +10,14 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// A node's present [Verdict] on each operator. Safe for any thread. It never waits, and costs
+/// A node's present [LimitVerdict] on each operator. Safe for any thread. It never waits, and costs
 /// nothing while no operator is at a limit.
 public final class Verdicts {
-  private volatile Map<String, Verdict> byOperator = Map.of();
+  private volatile Map<String, LimitVerdict> byOperator = Map.of();
   private volatile int sharePercent = 100;
 
   /// Replaces the verdicts. Operators that are left out go on.
-  public void set(Map<String, Verdict> verdicts) {
+  public void set(Map<String, LimitVerdict> verdicts) {
     byOperator = Map.copyOf(verdicts);
   }
 
@@ -26,7 +26,7 @@ public final class Verdicts {
     Set<String> overfull = new HashSet<>();
     byOperator.forEach(
         (operator, verdict) -> {
-          if (verdict.action() == Verdict.Action.REFUSE_POSITIONS
+          if (verdict.action() == LimitVerdict.Action.REFUSE_POSITIONS
               && List.of(Limit.OPEN_PAIRS.key(), MemoryBudget.KEY).contains(verdict.limit())) {
             overfull.add(operator);
           }
@@ -43,7 +43,7 @@ public final class Verdicts {
     return sharePercent;
   }
 
-  public Map<String, Verdict> all() {
+  public Map<String, LimitVerdict> all() {
     return byOperator;
   }
 
@@ -54,23 +54,23 @@ public final class Verdicts {
   }
 
   /// A verdict, and the offsets of the rows that it refuses.
-  public record Refusal(Verdict verdict, BitSet rows) {}
+  public record Refusal(LimitVerdict verdict, BitSet rows) {}
 
   /// The first verdict that refuses a batch of valid rows, of any operators, or null if none does.
   public @Nullable Refusal refusal(byte[] rows, ShardEngine engine) {
-    Map<String, Verdict> verdicts = byOperator;
+    Map<String, LimitVerdict> verdicts = byOperator;
     if (verdicts.isEmpty()) {
       return null;
     }
     Refusal refusal = null;
-    Verdict verdict = Verdict.GO_ON;
+    LimitVerdict verdict = LimitVerdict.GO_ON;
     int previous = -1;
     for (PositionCursor row = PositionCursor.over(rows); row.next(); previous = row.offset()) {
       if (previous < 0 || !DeviceKey.sameOperator(rows, previous, row.offset())) {
-        verdict = verdicts.getOrDefault(row.operator(), Verdict.GO_ON);
+        verdict = verdicts.getOrDefault(row.operator(), LimitVerdict.GO_ON);
       }
-      if (verdict.action() == Verdict.Action.REFUSE_POSITIONS
-          || (verdict.action() == Verdict.Action.REFUSE_NEW_DEVICES
+      if (verdict.action() == LimitVerdict.Action.REFUSE_POSITIONS
+          || (verdict.action() == LimitVerdict.Action.REFUSE_NEW_DEVICES
               && !engine.knows(rows, row.offset()))) {
         refusal = refusal == null ? new Refusal(verdict, new BitSet()) : refusal;
         refusal.rows().set(row.offset(), verdict.equals(refusal.verdict()));

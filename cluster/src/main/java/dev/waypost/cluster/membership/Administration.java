@@ -7,7 +7,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.Enrolment;
 import dev.waypost.cluster.membership.override.Overrides;
 import dev.waypost.cluster.membership.placement.Census;
@@ -58,9 +58,9 @@ public final class Administration {
     if (view.members().size() <= MAX_NODES_ASKED) {
       return survey().status();
     }
-    List<NodeId> holders = view.placement(Placement.CONTROL).holders();
+    List<NodeId> holders = view.placement(GroupPlacement.CONTROL).holders();
     return Peers.await(
-        raft.callLeader(Placement.CONTROL, holders, STATUS, new byte[0], TIMEOUT)
+        raft.callLeader(GroupPlacement.CONTROL, holders, STATUS, new byte[0], TIMEOUT)
             .thenApply(reply -> Json.read(reply, ClusterStatus.class))
             .exceptionallyAsync(_ -> survey().status(), Thread::startVirtualThread));
   }
@@ -84,12 +84,12 @@ public final class Administration {
     List<Member> others =
         view.members().stream()
             .filter(other -> other.state() == Member.State.ACTIVE && !other.equals(member))
-            .limit(Placement.SHARD_REPLICAS)
+            .limit(GroupPlacement.SHARD_REPLICAS)
             .toList();
-    if (state != Member.State.ACTIVE && others.size() < Placement.SHARD_REPLICAS) {
+    if (state != Member.State.ACTIVE && others.size() < GroupPlacement.SHARD_REPLICAS) {
       throw new IllegalStateException(
           "that would leave %d active node(s) for %d replicas; add a node first"
-              .formatted(others.size(), Placement.SHARD_REPLICAS));
+              .formatted(others.size(), GroupPlacement.SHARD_REPLICAS));
     }
     String key = member.id().text();
     Change change = new Change().ifUnchanged(view, Member.TABLE, key);

@@ -5,7 +5,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.Enrolment;
 import dev.waypost.cluster.membership.placement.Census;
 import dev.waypost.cluster.membership.placement.Health;
@@ -56,7 +56,7 @@ final class Coordinator {
   }
 
   void runOnce() {
-    RaftGroup group = raft.group(Placement.CONTROL);
+    RaftGroup group = raft.group(GroupPlacement.CONTROL);
     if (group == null || !group.isLeader()) {
       census.forget();
       balancedNanos = System.nanoTime();
@@ -90,12 +90,12 @@ final class Coordinator {
             || nowNanos - balancedNanos > LONGEST_WAIT_FOR_CALM_NANOS;
     balancedNanos = balance ? nowNanos : balancedNanos;
     Scope scope = !balance ? Scope.REPAIR : overloaded ? Scope.DRAIN : Scope.BALANCE;
-    List<Placement> plan = Planner.plan(view, health, scope);
+    List<GroupPlacement> plan = Planner.plan(view, health, scope);
     Change change = new Change();
-    for (Placement placement : plan) {
+    for (GroupPlacement placement : plan) {
       change
-          .ifUnchanged(view, Placement.TABLE, placement.group())
-          .put(Placement.TABLE, placement.group(), placement);
+          .ifUnchanged(view, GroupPlacement.TABLE, placement.group())
+          .put(GroupPlacement.TABLE, placement.group(), placement);
     }
     for (Member member : view.members()) {
       if (member.state() == Member.State.LEAVING && !holders.contains(member.id())) {
@@ -141,7 +141,7 @@ final class Coordinator {
     loggedBytes = reports.values().stream().mapToLong(NodeReport::loggedBytes).sum();
     if (!overloaded
         && loggedBytes - before > Slowness.TELLING_BYTES_A_NODE * reports.size()
-        && view.placements().stream().allMatch(Placement::isSettled)) {
+        && view.placements().stream().allMatch(GroupPlacement::isSettled)) {
       Slowness.revise(view, reports, change);
     }
     if (!change.isEmpty()) {
@@ -149,7 +149,7 @@ final class Coordinator {
     }
   }
 
-  private static void announce(Placement placement) {
+  private static void announce(GroupPlacement placement) {
     if (placement.splitAt() != 0) {
       LOG.info("Splitting {} at slot {}", placement.group(), placement.splitAt());
     } else if (!placement.isSettled()) {

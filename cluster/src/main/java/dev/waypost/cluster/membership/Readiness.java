@@ -8,7 +8,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.placement.Census;
@@ -67,10 +67,10 @@ final class Readiness {
     if (before != null && view.placements().stream().noneMatch(p -> countsOnAny(p, before))) {
       return;
     }
-    List<NodeId> holders = view.placement(Placement.CONTROL).holders();
+    List<NodeId> holders = view.placement(GroupPlacement.CONTROL).holders();
     byte[] uptimeNanos = Json.write(System.nanoTime() - startNanos);
     absent =
-        raft.callLeader(Placement.CONTROL, holders, SILENT, uptimeNanos, TIMEOUT)
+        raft.callLeader(GroupPlacement.CONTROL, holders, SILENT, uptimeNanos, TIMEOUT)
             .thenApply(
                 reply ->
                     Set.of(Json.read(reply, NodeId[].class)).stream()
@@ -94,18 +94,18 @@ final class Readiness {
         .filter(other -> other.address().equals(self.address()) && !other.id().equals(self.id()))
         .map(Member::id)
         .forEach(replaced::add);
-    List<Placement> owed =
+    List<GroupPlacement> owed =
         view.placements().stream().filter(p -> countsOnAny(p, replaced) || isBehindIn(p)).toList();
-    return owed.stream().noneMatch(Placement::isShard)
+    return owed.stream().noneMatch(GroupPlacement::isShard)
         && owed.stream().map(p -> raft.leaders().isLed(p.group(), p.holders())).toList().stream()
             .noneMatch(CompletableFuture::join);
   }
 
-  private static boolean countsOnAny(Placement placement, Set<NodeId> nodes) {
+  private static boolean countsOnAny(GroupPlacement placement, Set<NodeId> nodes) {
     return placement.replicas().stream().anyMatch(nodes::contains);
   }
 
-  private boolean isBehindIn(Placement placement) {
+  private boolean isBehindIn(GroupPlacement placement) {
     RaftGroup group = raft.group(placement.group());
     return placement.replicas().contains(self.id())
         && placement.wanted().contains(self.id())

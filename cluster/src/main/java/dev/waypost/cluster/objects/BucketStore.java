@@ -130,7 +130,7 @@ public final class BucketStore implements ObjectStore {
     ask(
         name,
         s3 -> {
-          try (var upload = new Upload(s3, bucket, prefix + name)) {
+          try (var upload = new ObjectUpload(s3, bucket, prefix + name)) {
             content.writeTo(upload);
             upload.finish();
             return true;
@@ -143,7 +143,7 @@ public final class BucketStore implements ObjectStore {
     return ask(
         name,
         s3 -> {
-          try (var upload = new Upload(s3, bucket, prefix + name)) {
+          try (var upload = new ObjectUpload(s3, bucket, prefix + name)) {
             upload.putWhole(
                 content,
                 put -> expected == null ? put.ifNoneMatch("*") : put.ifMatch(expected.tag()));
@@ -194,7 +194,7 @@ public final class BucketStore implements ObjectStore {
     return client;
   }
 
-  /// Many stores lack the SDK's chunks with trailing checksums, so [Upload] sends its own.
+  /// Many stores lack the SDK's chunks with trailing checksums, so [ObjectUpload] sends its own.
   private static S3ClientBuilder builder() {
     return S3Client.builder()
         .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))

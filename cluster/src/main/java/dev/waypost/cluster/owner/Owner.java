@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.clock.LogClock;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Senders;
 import dev.waypost.cluster.limit.Allowances;
@@ -17,7 +17,7 @@ import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.Entry;
 import dev.waypost.cluster.shard.Followers;
-import dev.waypost.cluster.shard.Ledger;
+import dev.waypost.cluster.shard.LogTally;
 import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
@@ -97,7 +97,7 @@ public final class Owner implements Ownership {
     this.machine = machine;
     this.shard = shard;
     this.node = node;
-    Ledger ledger = shard.ledger();
+    LogTally ledger = shard.ledger();
     slots = ledger.slots();
     catalogVersion = ledger.isEmpty() ? node.catalog().leastVersion() : ledger.catalogVersion();
     rules = shard.withEngine(ShardEngine::rules);
@@ -367,7 +367,7 @@ public final class Owner implements Ownership {
 
   private double coresPerShard() {
     long shards =
-        node.raft().groups().stream().map(RaftGroup::name).filter(Placement::isShard).count();
+        node.raft().groups().stream().map(RaftGroup::name).filter(GroupPlacement::isShard).count();
     return (double) CORES / Math.max(1, shards);
   }
 

@@ -5,7 +5,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.delay.Gossip;
 import dev.waypost.cluster.delay.Holdup;
-import dev.waypost.cluster.delay.Outages;
+import dev.waypost.cluster.delay.OutageWatch;
 import dev.waypost.cluster.delay.WordCalls;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.owner.RefusedException.Reason;
@@ -32,7 +32,7 @@ public final class Owners implements Ownership.Factory {
   private final ClockReading clockAtStart = ClockReading.ofOwn();
   private final Control control;
   private final Gossip gossip;
-  private final Outages outages;
+  private final OutageWatch outages;
   private final Verdicts verdicts;
   private final Set<Owner> loaded = ConcurrentHashMap.newKeySet();
   private final AtomicInteger running = new AtomicInteger();
@@ -43,7 +43,7 @@ public final class Owners implements Ownership.Factory {
   public Owners(Peers peers, Control control, Verdicts verdicts, MeterRegistry registry) {
     this.control = control;
     gossip = WordCalls.connect(peers, control);
-    outages = new Outages(peers.self().id(), gossip);
+    outages = new OutageWatch(peers.self().id(), gossip);
     this.verdicts = verdicts;
     for (Reason reason : Reason.values()) {
       refusals.put(
@@ -68,7 +68,7 @@ public final class Owners implements Ownership.Factory {
     return gossip;
   }
 
-  public Outages outages() {
+  public OutageWatch outages() {
     return outages;
   }
 

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.owner;
 
-import dev.waypost.cluster.limit.Verdict;
+import dev.waypost.cluster.limit.LimitVerdict;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.PositionCursor;
@@ -50,7 +50,7 @@ public final class RefusedException extends RuntimeException {
     return new RefusedException(Reason.NOT_OWNER, "shard " + shard + " is changing its owner");
   }
 
-  static RefusedException limited(Verdict verdict) {
+  static RefusedException limited(LimitVerdict verdict) {
     return new RefusedException(Reason.LIMITED, verdict.reason(), verdict.limit(), new BitSet(0));
   }
 

@@ -87,7 +87,7 @@ public final class Peers implements AutoCloseable {
   private record Route(Address address, Lane lane) {}
 
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
-  private final Map<Route, Link> links = new ConcurrentHashMap<>();
+  private final Map<Route, PeerLink> links = new ConcurrentHashMap<>();
   private final Peer self;
   private final Function<NodeId, Optional<Address>> directory;
   private final SslContext clientTls;
@@ -354,17 +354,17 @@ public final class Peers implements AutoCloseable {
 
   /// A node that does not answer even heartbeats is frozen or cut off. Its other connections are
   /// given up too, as they may wait much longer for their answers.
-  private Link newLink(Route route) {
+  private PeerLink newLink(Route route) {
     Runnable onSilence =
         () -> {
           for (Lane other : List.of(Lane.LOG, Lane.ORDINARY, Lane.WORD)) {
-            Link link = links.get(new Route(route.address(), other));
+            PeerLink link = links.get(new Route(route.address(), other));
             if (route.lane() == Lane.CONTROL && link != null) {
               link.hangUp();
             }
           }
         };
-    return new Link(
+    return new PeerLink(
         route.address(), route.lane(), loopFor(route.lane()), clientTls, Names.SYSTEM, onSilence);
   }
 }

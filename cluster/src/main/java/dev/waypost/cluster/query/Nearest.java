@@ -29,7 +29,7 @@ public final class Nearest {
 
   /// What [#find] may take on this node's heap.
   public long heapBytes(int limit) {
-    return Queries.BYTES_PER_VISIT * limit * scatter.shards().ranges().size();
+    return ClusterQueries.BYTES_PER_VISIT * limit * scatter.shards().ranges().size();
   }
 
   /// The nearest first, and by id among equals.

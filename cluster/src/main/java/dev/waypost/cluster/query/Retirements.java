@@ -36,13 +36,13 @@ final class Retirements {
 
   private Retirements() {}
 
-  static Queries.Retiring retire(Shard shard, Question q) {
+  static ClusterQueries.Retiring retire(Shard shard, Question q) {
     BooleanSupplier known =
         () -> shard.withEngine(engine -> engine.queries().has(q.operator(), q.device()));
     boolean wasKnown = known.getAsBoolean();
     byte[] earlier = q.request() == null ? null : shard.notes().get(PREFIX + q.request());
     if (!wasKnown) {
-      return earlier == null ? Queries.Retiring.UNKNOWN : Queries.Retiring.DONE;
+      return earlier == null ? ClusterQueries.Retiring.UNKNOWN : ClusterQueries.Retiring.DONE;
     }
     if (earlier == null || !Note.of(earlier).ordered()) {
       order(shard, q);
@@ -51,11 +51,11 @@ final class Retirements {
     do {
       Peers.await(shard.tick());
       if (!known.getAsBoolean()) {
-        return Queries.Retiring.DONE;
+        return ClusterQueries.Retiring.DONE;
       }
     } while (System.nanoTime() < deadline
         && shard.withEngine(engine -> engine.isBehind(q.operator())));
-    return Queries.Retiring.ORDERED;
+    return ClusterQueries.Retiring.ORDERED;
   }
 
   private static void order(Shard shard, Question q) {

@@ -183,7 +183,7 @@ record VisitSteps(MemoryBudget memory) {
   /// Refuses to list one device's episodes if they alone would not fit in the operator's memory.
   /// Nothing stays reserved, since its turns bound how many such lists there are.
   void requireRoom(String operator, long episodes) {
-    long bytes = episodes > MAX_VISITS ? episodes * Queries.BYTES_PER_VISIT : 0;
+    long bytes = episodes > MAX_VISITS ? episodes * ClusterQueries.BYTES_PER_VISIT : 0;
     memory.reserve(operator, MemoryBudget.Use.ANSWERS, bytes);
     memory.release(operator, MemoryBudget.Use.ANSWERS, bytes);
   }

@@ -173,7 +173,7 @@ final class ApplyLoop {
             RaftHost.BACKGROUND);
   }
 
-  void replay(Replay replay) throws IOException, InterruptedException {
+  void replay(LogViewer replay) throws IOException, InterruptedException {
     // The machine may hold the lock for as long as it lacks something.
     if (!applying.tryLock(REPLAY_PATIENCE.toNanos(), TimeUnit.NANOSECONDS)) {
       throw new IOException(replica.name() + " is applying its log; try again");

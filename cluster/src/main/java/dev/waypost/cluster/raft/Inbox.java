@@ -242,7 +242,7 @@ final class Inbox implements AutoCloseable {
   private static byte[] heartbeat(Replica replica, ByteReader in) {
     long term = in.varint();
     long leaderCommit = in.signed();
-    Standing own = replica.standing();
+    ReplicaStanding own = replica.standing();
     boolean follows = own.term() == term && own.leader() != null;
     if (follows) {
       ElectionTimer.restart(replica.division());

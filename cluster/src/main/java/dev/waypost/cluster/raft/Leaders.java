@@ -46,12 +46,12 @@ public final class Leaders {
   private record Search(@Nullable Hint doubted, long beganNanos, long askedNanos) {}
 
   private final Peers peers;
-  private final Inquiries inquiries;
+  private final LeaderInquiries inquiries;
   private final Function<String, @Nullable RaftGroup> local;
   private final Map<String, Hint> hints = new ConcurrentHashMap<>();
   private final Map<String, Search> searches = new ConcurrentHashMap<>();
 
-  Leaders(Peers peers, Inquiries inquiries, Function<String, @Nullable RaftGroup> local) {
+  Leaders(Peers peers, LeaderInquiries inquiries, Function<String, @Nullable RaftGroup> local) {
     this.peers = peers;
     this.inquiries = inquiries;
     this.local = local;
@@ -62,7 +62,7 @@ public final class Leaders {
     RaftGroup held = local.apply(group);
     Replica replica = held == null ? null : held.running();
     if (replica != null) {
-      Standing own = replica.standing();
+      ReplicaStanding own = replica.standing();
       Hint known = hints.get(group);
       // Asked on every call, so it must not outvote what the other replicas answer.
       if (known == null || known.term() < own.term()) {
@@ -122,7 +122,7 @@ public final class Leaders {
 
   /// Within a term the latest word counts, since a replica can name the wrong node for a moment:
   /// the old leader while its term rises, or a candidate that it is about to vote for.
-  private void learn(String group, Standing standing) {
+  private void learn(String group, ReplicaStanding standing) {
     if (standing.leader() != null) {
       Hint heard = new Hint(standing.leader(), standing.term());
       if (!heard.equals(hints.get(group))) {

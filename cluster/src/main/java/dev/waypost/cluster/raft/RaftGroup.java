@@ -183,7 +183,7 @@ public final class RaftGroup {
   }
 
   /// Reads this replica's checkpoint and log, with or without a leader, and changes neither.
-  public void replay(Replay replay) throws IOException, InterruptedException {
+  public void replay(LogViewer replay) throws IOException, InterruptedException {
     Replica replica = running;
     if (replica == null) {
       throw new IOException(name + " is not running on " + node);

@@ -55,7 +55,7 @@ public final class RaftHost implements AutoCloseable {
   private final Peers peers;
   private final Shunned shunned;
   private final Strain strain = new Strain(RatisSettings.PULSE, System.nanoTime());
-  private final Inquiries inquiries;
+  private final LeaderInquiries inquiries;
   private final Leaders leaders;
   private final Map<String, RaftGroup> groups = new ConcurrentHashMap<>();
   private final Heartbeats heartbeats;
@@ -74,7 +74,7 @@ public final class RaftHost implements AutoCloseable {
     this.peers = peers;
     DurableFiles.createDirectories(this.directory.resolve("groups"));
     DurableFiles.deleteTree(this.directory.resolve("passing"));
-    inquiries = new Inquiries(peers, strain);
+    inquiries = new LeaderInquiries(peers, strain);
     leaders = new Leaders(peers, inquiries, groups::get);
     peers.register(Wire.METHOD, this::receive);
     leaders.serve(SUBMIT, RaftGroup::submit);

@@ -259,14 +259,14 @@ final class Replica {
     return division.getInfo().getCurrentTerm();
   }
 
-  Standing standing() {
+  ReplicaStanding standing() {
     // The term first, so that an election in between does not lend its term to the old leader.
     long term = term();
     RaftPeerId leader = division.getInfo().getLeaderId();
     boolean led =
         division.getInfo().isLeader()
             || heardLeaderSince(System.nanoTime() - timeouts.most().toNanos());
-    return new Standing(
+    return new ReplicaStanding(
         self.incarnation(), term, leader == null ? null : Voter.of(leader).node(), led);
   }
 

@@ -288,7 +288,7 @@ final class VoterChanges {
   /// The replica that the node runs now or, if it does not say, the voter it has been.
   private Voter resolve(NodeId node, List<RaftPeer> current) throws IOException {
     try {
-      Standing standing = Wire.await(replica.wire().standingOf(Wire.anyOn(node)));
+      ReplicaStanding standing = Wire.await(replica.wire().standingOf(Wire.anyOn(node)));
       return new Voter(node, standing.incarnation());
     } catch (IOException e) {
       return voterOn(node, current).orElseThrow(() -> e);

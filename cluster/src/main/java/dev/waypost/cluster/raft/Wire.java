@@ -36,7 +36,7 @@ final class Wire {
     VOTE(Lane.ELECTION),
     START_ELECTION(Lane.ELECTION),
     CHECKPOINT(Lane.BULK),
-    /// Asks for the incarnation, term and leader. Travels in a bundle: see [Inquiries].
+    /// Asks for the incarnation, term and leader. Travels in a bundle: see [LeaderInquiries].
     STANDING(Lane.ELECTION),
     READ_INDEX(Lane.ORDINARY),
     SET_ASIDE(Lane.CONTROL),
@@ -67,11 +67,11 @@ final class Wire {
   }
 
   private final Peers peers;
-  private final Inquiries inquiries;
+  private final LeaderInquiries inquiries;
   private final String group;
   private final Shunned shunned;
 
-  Wire(Peers peers, Inquiries inquiries, String group, Shunned shunned) {
+  Wire(Peers peers, LeaderInquiries inquiries, String group, Shunned shunned) {
     this.peers = peers;
     this.inquiries = inquiries;
     this.group = group;
@@ -141,10 +141,10 @@ final class Wire {
     return call(to, request(kind, to).toByteArray(), timeout);
   }
 
-  CompletableFuture<Standing> standingOf(Voter replica) {
+  CompletableFuture<ReplicaStanding> standingOf(Voter replica) {
     return inquiries
         .ask(replica.node(), request(Kind.STANDING, replica).toByteArray())
-        .thenApply(reply -> Standing.readFrom(bodyOf(reply, replica)));
+        .thenApply(reply -> ReplicaStanding.readFrom(bodyOf(reply, replica)));
   }
 
   private CompletableFuture<ByteReader> call(Voter to, int kind, Body request, Duration timeout) {

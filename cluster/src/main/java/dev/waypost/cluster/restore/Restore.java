@@ -4,11 +4,11 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 
 import dev.waypost.catalog.CatalogStream;
 import dev.waypost.catalog.ZoneStore;
-import dev.waypost.cluster.archive.Archive;
+import dev.waypost.cluster.archive.BucketArchive;
 import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.catalog.Catalog;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.objects.BucketStore;
@@ -94,16 +94,16 @@ public final class Restore {
     Path passing = node.stateFolder().resolve("restoring");
     DurableFiles.deleteTree(passing);
     long catalogVersion = seedCatalog(backup, store, passing, catalogFolder);
-    for (Placement placement : founding.placements()) {
-      if (placement.group().equals(Placement.CATALOG) && placement.replicas().contains(self)) {
+    for (GroupPlacement placement : founding.placements()) {
+      if (placement.group().equals(GroupPlacement.CATALOG) && placement.replicas().contains(self)) {
         Catalog.found(node.raft(), founders(placement), Voter.founder(self), catalogVersion);
       }
     }
     String url = node.config().restoreArchive();
     ObjectStore archive =
-        url == null ? null : new BucketStore(Archive.placeOf(url, founding.clusterId()));
+        url == null ? null : new BucketStore(BucketArchive.placeOf(url, founding.clusterId()));
     for (Backup.ShardFiles shard : backup.shards()) {
-      Placement placement =
+      GroupPlacement placement =
           founding.placements().stream()
               .filter(each -> each.isShard() && each.slots().equals(shard.slots()))
               .findAny()
@@ -116,7 +116,7 @@ public final class Restore {
     DurableFiles.deleteTree(passing);
   }
 
-  private static List<Voter> founders(Placement placement) {
+  private static List<Voter> founders(GroupPlacement placement) {
     return placement.replicas().stream().map(Voter::founder).toList();
   }
 

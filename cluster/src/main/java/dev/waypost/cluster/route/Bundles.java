@@ -2,7 +2,7 @@ package dev.waypost.cluster.route;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
@@ -45,11 +45,11 @@ final class Bundles implements AutoCloseable {
   private static final Shards.Saved RELAYED = new Shards.Saved(true);
 
   private static final class Sent extends CompletableFuture<Shards.Saved> {
-    final Placement shard;
+    final GroupPlacement shard;
     final Parcel parcel;
     final long atNanos = System.nanoTime();
 
-    Sent(Placement shard, Parcel parcel) {
+    Sent(GroupPlacement shard, Parcel parcel) {
       this.shard = shard;
       this.parcel = parcel;
     }
@@ -97,7 +97,7 @@ final class Bundles implements AutoCloseable {
   }
 
   /// Fails with [RefusedException].
-  synchronized CompletableFuture<Shards.Saved> send(NodeId to, Placement shard, Parcel parcel) {
+  synchronized CompletableFuture<Shards.Saved> send(NodeId to, GroupPlacement shard, Parcel parcel) {
     if (!planRound()) {
       return CompletableFuture.failedFuture(RefusedException.notOwner(shard.slots()));
     }

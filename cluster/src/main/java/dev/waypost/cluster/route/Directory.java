@@ -1,7 +1,7 @@
 package dev.waypost.cluster.route;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.ShardMap;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Leaders;
@@ -38,12 +38,12 @@ final class Directory {
   }
 
   /// The last known owner or, failing that, the preferred one.
-  NodeId owner(Placement shard) {
+  NodeId owner(GroupPlacement shard) {
     Leaders.Hint hint = leaders.hint(shard.group());
     return hint != null ? hint.node() : shard.holders().getFirst();
   }
 
-  void doubtOwner(Placement shard) {
+  void doubtOwner(GroupPlacement shard) {
     leaders.refresh(shard.group(), shard.holders());
   }
 
@@ -67,20 +67,20 @@ final class Directory {
 
   private synchronized View rebuild() {
     ShardMap recorded = control.view().shardMap();
-    List<Placement> shards = new ArrayList<>();
-    for (Placement shard : recorded.all()) {
+    List<GroupPlacement> shards = new ArrayList<>();
+    for (GroupPlacement shard : recorded.all()) {
       int from = shard.slots().from();
       cuts.remove(from);
       for (int cut : cuts.subSet(from, shard.slots().to())) {
-        shards.add(Placement.ofShard(new SlotRange(from, cut), shard.holders()));
+        shards.add(GroupPlacement.ofShard(new SlotRange(from, cut), shard.holders()));
         from = cut;
       }
       shards.add(
           from == shard.slots().from()
               ? shard
-              : Placement.ofShard(new SlotRange(from, shard.slots().to()), shard.holders()));
+              : GroupPlacement.ofShard(new SlotRange(from, shard.slots().to()), shard.holders()));
     }
-    List<SlotRange> ranges = shards.stream().map(Placement::slots).toList();
+    List<SlotRange> ranges = shards.stream().map(GroupPlacement::slots).toList();
     View next =
         new View(
             recorded.version(),

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.route;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.model.Causes;
 import dev.waypost.model.Origin;
@@ -51,7 +51,7 @@ final class Parking {
   }
 
   /// The shard has refused a batch for lack of an owner.
-  void onOwnerless(Placement shard, long nowNanos) {
+  void onOwnerless(GroupPlacement shard, long nowNanos) {
     lots.computeIfAbsent(shard.group(), _ -> new Lot(shard.slots(), nowNanos));
   }
 

@@ -3,7 +3,7 @@ package dev.waypost.cluster.route;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
@@ -67,7 +67,7 @@ final class Questions {
     if (directory.ranges().isEmpty()) {
       return failedFuture(new NotLeaderException("this node has not learned of the shards yet"));
     }
-    Placement shard = directory.map().at(slot);
+    GroupPlacement shard = directory.map().at(slot);
     byte[] request =
         new ByteWriter(body.length + 32).text(name).varint(slot).raw(body).toByteArray();
 
@@ -89,7 +89,7 @@ final class Questions {
         directory.ranges().isEmpty()
             ? List.of(range)
             : directory.map().overlapping(range).stream()
-                .map(Placement::slots)
+                .map(GroupPlacement::slots)
                 .map(range::shared)
                 .toList();
     List<CompletableFuture<List<Answer>>> asked =
@@ -105,7 +105,7 @@ final class Questions {
   }
 
   private CompletableFuture<byte[]> sendToOwner(
-      Placement shard, byte[] request, long deadlineNanos) {
+      GroupPlacement shard, byte[] request, long deadlineNanos) {
     Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
     return raft.callLeader(shard.group(), shard.holders(), METHOD, request, left);
   }

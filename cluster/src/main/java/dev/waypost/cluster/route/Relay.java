@@ -3,7 +3,7 @@ package dev.waypost.cluster.route;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.owner.Owner;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.peer.NodeId;
@@ -75,7 +75,7 @@ final class Relay implements AutoCloseable {
             failure -> {
               if (Causes.unwrap(failure) instanceof RefusedException refusal
                   && refusal.reason() == RefusedException.Reason.NOT_OWNER) {
-                Placement shard = directory.map().at(slots.from());
+                GroupPlacement shard = directory.map().at(slots.from());
                 if (shard.slots().contains(slots)) { // Else it has split.
                   parking.onOwnerless(shard, System.nanoTime());
                 }
@@ -89,7 +89,7 @@ final class Relay implements AutoCloseable {
     if (directory.ranges().isEmpty()) {
       return failedFuture(RefusedException.notOwner(parcel.slots()));
     }
-    Placement shard = directory.map().at(parcel.slots().from());
+    GroupPlacement shard = directory.map().at(parcel.slots().from());
     Owner here = owner(shard.group());
     if (here != null) {
       return here.append(

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.limit.Verdicts;
@@ -168,7 +168,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     housekeeping.add(new Chore("ask after delays", HOUSEKEEPING, owners.gossip()::look));
     housekeeping.add(new Chore("free spilled files", Duration.ofMinutes(1), node.disk()::reclaim));
     missedSplits.deleteUnfinished();
-    List<String> stored = raft.stored().stream().filter(Placement::isShard).toList();
+    List<String> stored = raft.stored().stream().filter(GroupPlacement::isShard).toList();
     owners.outages().onRestart(stored);
     stored.stream()
         .map(group -> CompletableFuture.runAsync(() -> open(group), opening))
@@ -234,7 +234,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   /// The least catalog version of any state of a shard on this node's disk.
   public long oldestCatalogVersion() throws IOException {
     long oldest = Long.MAX_VALUE;
-    for (String group : raft.stored().stream().filter(Placement::isShard).toList()) {
+    for (String group : raft.stored().stream().filter(GroupPlacement::isShard).toList()) {
       ShardMachine machine = machines.get(group);
       oldest = Math.min(oldest, machine == null ? 0 : machine.checkpoints().savedCatalogVersion());
     }
@@ -346,7 +346,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   @Override
   public void salvage(SlotRange part) throws IOException, InterruptedException {
     missedSplits.found(part, local());
-    open(Placement.shardGroup(part.from()));
+    open(GroupPlacement.shardGroup(part.from()));
   }
 
   private CompletableFuture<Void> cut(String name, int at, Function<Crew, List<Voter>> founders) {
@@ -366,7 +366,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   }
 
   @Override
-  public void create(Placement placement, List<NodeId> founders) throws IOException {
+  public void create(GroupPlacement placement, List<NodeId> founders) throws IOException {
     if (machines.containsKey(placement.group())) {
       return;
     }

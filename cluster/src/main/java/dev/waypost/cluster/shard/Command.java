@@ -10,7 +10,7 @@ import dev.waypost.model.Erasure;
 import dev.waypost.model.MalformedException;
 import dev.waypost.record.Claims;
 import dev.waypost.record.Recomputed;
-import dev.waypost.record.Verdict;
+import dev.waypost.record.ReviewVerdict;
 import dev.waypost.store.ErasedVisits;
 import dev.waypost.store.Retention;
 import java.util.List;
@@ -31,7 +31,7 @@ public sealed interface Command {
   record Retire(String operator, String device) implements Command {}
 
   /// What reviews of saved tracks have found. Only rules 4 and later have it.
-  record Correct(List<Verdict> verdicts) implements Command {}
+  record Correct(List<ReviewVerdict> verdicts) implements Command {}
 
   /// What look-ups of held positions have found. Only rules 4 and later have it.
   record Answer(List<Recall> recalls) implements Command {}
@@ -125,7 +125,7 @@ public sealed interface Command {
       case 6 -> new Checkpoint(in.bool(), in.bool());
       case 7 -> new Retire(in.text(), in.text());
       case 8 -> new Meter(Allowance.readFrom(in));
-      case 9 -> new Correct(Stream.generate(() -> Verdict.readFrom(in)).limit(in.count()).toList());
+      case 9 -> new Correct(Stream.generate(() -> ReviewVerdict.readFrom(in)).limit(in.count()).toList());
       case 20 -> new Answer(Stream.generate(() -> Recall.readFrom(in)).limit(in.count()).toList());
       case 21 -> new RuleOut(PossibleExits.readFrom(in));
       case 30 -> new Erase(Erasure.readFrom(in));
@@ -138,7 +138,7 @@ public sealed interface Command {
               in.bool());
       case 40 -> new Piece(in.text(), in.count(), in.count(), in.blob());
       case 50 -> new Import(in.blob());
-      case 51 -> new Recompute(new Claims.Offer(in.i64(), Verdict.readFrom(in)));
+      case 51 -> new Recompute(new Claims.Offer(in.i64(), ReviewVerdict.readFrom(in)));
       case 52 -> new Apply(Recomputed.Note.fromBytes(in.blob()));
       default -> throw new MalformedException("a shard's log holds a command of a later release");
     };

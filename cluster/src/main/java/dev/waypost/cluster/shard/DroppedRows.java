@@ -4,7 +4,7 @@ import dev.waypost.cluster.raft.DamageException;
 import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
-import dev.waypost.cluster.raft.Replay;
+import dev.waypost.cluster.raft.LogViewer;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
@@ -91,7 +91,7 @@ public final class DroppedRows {
     return new Lot(in.varint(), in.blob());
   }
 
-  private final class Keeper implements Replay {
+  private final class Keeper implements LogViewer {
     private final String group;
     private final Lineage others;
     private final ByteWriter rows = new ByteWriter();
@@ -106,7 +106,7 @@ public final class DroppedRows {
     @Override
     public void restore(InputStream checkpoint) throws IOException {
       Preamble preamble = Preamble.readFrom(checkpoint);
-      Ledger last = preamble.ledger();
+      LogTally last = preamble.ledger();
       if (!others.holds(last.session(), last.number(), last.stamp())) {
         String kept = nameOf(last.stamp(), last.session(), last.number()) + DroppedHistory.SUFFIX;
         DroppedHistory.keep(preamble, raft.folder(group), folder.resolve(kept));

@@ -25,14 +25,14 @@ public final class Lineage {
     this.ends = ends;
   }
 
-  public static Lineage of(Ledger ledger, Map<String, byte[]> notes) {
+  public static Lineage of(LogTally ledger, Map<String, byte[]> notes) {
     List<End> ends = new ArrayList<>(fromBytes(notes.getOrDefault(NOTE, new byte[0])).ends);
     ends.add(new End(ledger.session(), ledger.number(), ledger.stamp()));
     return new Lineage(ends.subList(Math.max(0, ends.size() - MOST_SESSIONS), ends.size()));
   }
 
   /// Notes that the session of `last` has ended with it.
-  static void noteEnd(Ledger last, Map<String, byte[]> notes) {
+  static void noteEnd(LogTally last, Map<String, byte[]> notes) {
     notes.put(NOTE, of(last, notes).toBytes());
   }
 

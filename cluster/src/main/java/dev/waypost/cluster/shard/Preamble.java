@@ -14,7 +14,7 @@ import java.util.TreeMap;
 
 /// The start of a shard's checkpoint. The engine's state follows it, and may cover more slots than
 /// the ledger's if the shard has just split off.
-record Preamble(Ledger ledger, Map<String, byte[]> notes, Manifest manifest) {
+record Preamble(LogTally ledger, Map<String, byte[]> notes, Manifest manifest) {
   private static final int FORMAT = 1;
 
   Preamble narrowedTo(SlotRange part) {
@@ -35,7 +35,7 @@ record Preamble(Ledger ledger, Map<String, byte[]> notes, Manifest manifest) {
     if (in.u8() != FORMAT) {
       throw new IOException("the shard's checkpoint has a format that this release does not read");
     }
-    Ledger ledger = Ledger.readFrom(in);
+    LogTally ledger = LogTally.readFrom(in);
     Manifest manifest = Manifest.fromBytes(in.blob());
     Map<String, byte[]> notes = new TreeMap<>();
     while (in.hasMore()) {

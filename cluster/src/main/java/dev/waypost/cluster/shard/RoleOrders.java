@@ -3,7 +3,7 @@ package dev.waypost.cluster.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
@@ -53,7 +53,7 @@ public final class RoleOrders {
   /// The order in which nodes should own a shard, and stand by for it.
   Comparator<NodeId> preference(String group) {
     List<NodeId> placed =
-        control.view().get(Placement.TABLE, group).map(Placement::wanted).orElse(List.of());
+        control.view().get(GroupPlacement.TABLE, group).map(GroupPlacement::wanted).orElse(List.of());
     return Comparator.comparingInt(
             (NodeId node) -> placed.contains(node) ? placed.indexOf(node) : placed.size())
         .thenComparing(NodeId::text);

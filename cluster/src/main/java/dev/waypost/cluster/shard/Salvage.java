@@ -3,7 +3,7 @@ package dev.waypost.cluster.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.cluster.raft.RaftGroup;
-import dev.waypost.cluster.raft.Replay;
+import dev.waypost.cluster.raft.LogViewer;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentFolder;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Copies all that a replica holds of slots whose split it has missed. It judges that replica's log
 /// on the side, so the replica needs no quorum, and stays as it is.
-final class Salvage implements Replay {
+final class Salvage implements LogViewer {
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(10);
 
   private final Surroundings node;

@@ -3,7 +3,7 @@ package dev.waypost.cluster.shard;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
@@ -66,7 +66,7 @@ public final class SegmentTransfer {
     SegmentFolder folder = ShardState.segments(replica);
     folder.expect(manifest);
     List<NodeId> holders =
-        control.view().get(Placement.TABLE, group).map(Placement::holders).orElse(List.of());
+        control.view().get(GroupPlacement.TABLE, group).map(GroupPlacement::holders).orElse(List.of());
     List<NodeId> sources =
         Stream.concat(Stream.of(sender), holders.stream())
             .distinct()

@@ -172,7 +172,7 @@ public final class Shard {
     return state.engine();
   }
 
-  public Ledger ledger() {
+  public LogTally ledger() {
     return state.ledger();
   }
 

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.model.DurableFiles;
@@ -69,7 +69,7 @@ public final class ShardCopy {
   public void found(RaftHost raft, SlotRange part, List<Voter> founders, Voter self)
       throws IOException {
     raft.found(
-        Placement.shardGroup(part.from()),
+        GroupPlacement.shardGroup(part.from()),
         founders,
         self,
         replica -> {

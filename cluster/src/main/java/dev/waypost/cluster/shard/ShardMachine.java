@@ -3,7 +3,7 @@ package dev.waypost.cluster.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.DamageException;
 import dev.waypost.cluster.raft.Follower;
@@ -484,7 +484,7 @@ public final class ShardMachine implements Machine {
     Voter self = node.raft().storedVoter(name);
     if (split.founders().contains(self)) {
       copy.found(node.raft(), new SlotRange(split.at(), whole.to()), split.founders(), self);
-      node.onFounded().accept(Placement.shardGroup(split.at()));
+      node.onFounded().accept(GroupPlacement.shardGroup(split.at()));
     }
     try (InputStream engine = copy.openEngineState()) {
       state.narrow(new SlotRange(whole.from(), split.at()), engine);

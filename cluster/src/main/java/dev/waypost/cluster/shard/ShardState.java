@@ -20,7 +20,7 @@ import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.Claims;
 import dev.waypost.record.Dossiers;
-import dev.waypost.record.Verdict;
+import dev.waypost.record.ReviewVerdict;
 import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
@@ -48,7 +48,7 @@ public final class ShardState {
 
   /// The state after one entry, to be written out on any thread.
   public record Image(
-      Ledger ledger,
+      LogTally ledger,
       Map<String, byte[]> notes,
       CompletableFuture<Manifest> manifest,
       ShardEngine.Saved engine) {
@@ -93,7 +93,7 @@ public final class ShardState {
   private final AlertWriter alerts = new AlertWriter();
   private volatile @Nullable ShardEngine engine;
   private volatile ZoneCatalog zones;
-  private volatile Ledger ledger;
+  private volatile LogTally ledger;
   private volatile long devices;
   private volatile Dossiers dossiers;
 
@@ -140,7 +140,7 @@ public final class ShardState {
   /// was founded.
   public static Image empty(SlotRange slots, ZoneCatalog zones) {
     return new Image(
-        Ledger.empty(slots),
+        LogTally.empty(slots),
         Map.of(),
         CompletableFuture.completedFuture(Manifest.empty(slots)),
         new LegacyEngine(zones, Spill.HEAP).capture());
@@ -163,7 +163,7 @@ public final class ShardState {
     var left = erasures.follow(stamp, entry, rows, engine, dossiers, alerts);
     positions.decode(left.rows().array(), left.rows().position(), left.rows().remaining());
     Tick tick = left.entry().tick();
-    List<Verdict> verdicts = new ArrayList<>(0);
+    List<ReviewVerdict> verdicts = new ArrayList<>(0);
     long imported = takeRecomputing(stamp, left.entry());
     for (Command command : entry.commands()) {
       if (command instanceof Command.Correct correct) {
@@ -212,12 +212,12 @@ public final class ShardState {
       Lineage.noteEnd(ledger, notes);
     }
     ledger =
-        new Ledger(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
+        new LogTally(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
     return new Effects(positions.size() + imported, needsCheckpoint);
   }
 
   private void keepResults(
-      long stamp, List<Verdict> verdicts, ShardHistory.@Nullable Context context) {
+      long stamp, List<ReviewVerdict> verdicts, ShardHistory.@Nullable Context context) {
     for (RuntimeException fault : engine().takeFaults()) {
       LOG.error("Shard {} failed to judge a position", ledger.slots(), fault);
     }
@@ -321,7 +321,7 @@ public final class ShardState {
     return devices;
   }
 
-  Ledger ledger() {
+  LogTally ledger() {
     return ledger;
   }
 

@@ -12,7 +12,7 @@ import dev.waypost.engine.EditIndex;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.record.Reviewer;
 import dev.waypost.record.Rota;
-import dev.waypost.record.Verdict;
+import dev.waypost.record.ReviewVerdict;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -180,8 +180,8 @@ public final class Corrector implements AutoCloseable {
     rota.refill(jobs, job -> job.device.operator());
   }
 
-  private Map<Shard, List<Verdict>> slice() {
-    Map<Shard, List<Verdict>> verdicts = new HashMap<>();
+  private Map<Shard, List<ReviewVerdict>> slice() {
+    Map<Shard, List<ReviewVerdict>> verdicts = new HashMap<>();
     long began = steadyMillis.getAsLong();
     long now = began;
     for (int found = 0;
@@ -216,7 +216,7 @@ public final class Corrector implements AutoCloseable {
   }
 
   /// Does not wait. A verdict that is lost leaves its dossier as it was, to be reviewed again.
-  private void log(Shard shard, List<Verdict> verdicts) {
+  private void log(Shard shard, List<ReviewVerdict> verdicts) {
     for (Command piece : Pieces.of(new Command.Correct(verdicts))) {
       var _ = shard.log(piece);
     }

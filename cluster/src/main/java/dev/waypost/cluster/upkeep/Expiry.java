@@ -3,7 +3,7 @@ package dev.waypost.cluster.upkeep;
 import static dev.waypost.store.SegmentId.Kind.ALERTS;
 import static dev.waypost.store.SegmentId.Kind.POSITIONS;
 
-import dev.waypost.cluster.clock.Doubts;
+import dev.waypost.cluster.clock.DoubtfulStamps;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedAlerts;
@@ -157,7 +157,7 @@ public final class Expiry {
     long positions =
         Math.max(bySize.positionsThroughStamp(), ago(nowStamp, policy.positionsS(), 1));
     long alerts = Math.max(bySize.alertsThroughStamp(), ago(nowStamp, policy.alertsS(), 1));
-    Doubts doubts = Doubts.in(shard.notes());
+    DoubtfulStamps doubts = DoubtfulStamps.in(shard.notes());
     return new Retention(
         through(history, POSITIONS, doubts.surelyBy(positions)),
         through(history, ALERTS, doubts.surelyBy(alerts)),

@@ -6,7 +6,7 @@ import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.limit.Shares;
-import dev.waypost.cluster.limit.Verdict;
+import dev.waypost.cluster.limit.LimitVerdict;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
@@ -43,7 +43,7 @@ public final class UsageWatch implements AutoCloseable {
 
   record Usages(Map<String, Usage> byOperator) {}
 
-  record Refusals(Map<String, Verdict> byOperator) {}
+  record Refusals(Map<String, LimitVerdict> byOperator) {}
 
   private static final Method<Names, Usages> USAGE =
       new Method<>("usage/1", Names.class, Usages.class);
@@ -67,9 +67,9 @@ public final class UsageWatch implements AutoCloseable {
   private volatile Map<String, Usage> everywhere = Map.of();
 
   /// Whom this node's memory refuses, and whom that of the nodes that share shards with it.
-  private volatile Map<String, Verdict> ownMemory = Map.of();
+  private volatile Map<String, LimitVerdict> ownMemory = Map.of();
 
-  private volatile Map<String, Verdict> othersMemory = Map.of();
+  private volatile Map<String, LimitVerdict> othersMemory = Map.of();
 
   public UsageWatch(Shards shards, Peers peers, Shares shares, MeterRegistry registry) {
     this.shards = shards;
@@ -131,7 +131,7 @@ public final class UsageWatch implements AutoCloseable {
 
   private void askNeighbours() {
     var view = limits.control().view();
-    Map<String, Verdict> refused = new HashMap<>();
+    Map<String, LimitVerdict> refused = new HashMap<>();
     view.neighbours(peers.self().id()).stream()
         .map(
             node ->
@@ -142,7 +142,7 @@ public final class UsageWatch implements AutoCloseable {
                 answer
                     .join()
                     .byOperator()
-                    .forEach((name, v) -> refused.merge(name, v, Verdict::or)));
+                    .forEach((name, v) -> refused.merge(name, v, LimitVerdict::or)));
     othersMemory = refused;
   }
 
@@ -171,8 +171,8 @@ public final class UsageWatch implements AutoCloseable {
 
   /// @param scale from the engines here to all of them
   private void judge(Map<String, Usage> here, double scale) {
-    Map<String, Verdict> memory = new HashMap<>();
-    Map<String, Verdict> verdicts = new HashMap<>(othersMemory);
+    Map<String, LimitVerdict> memory = new HashMap<>();
+    Map<String, LimitVerdict> verdicts = new HashMap<>(othersMemory);
     Set<String> near = new HashSet<>();
     List<Fill> rows = new ArrayList<>();
     here.forEach(
@@ -209,9 +209,9 @@ public final class UsageWatch implements AutoCloseable {
                     >= FillGauges.NEAR * limits.of(operator, each.getKey()));
   }
 
-  private static void keep(Map<String, Verdict> verdicts, String operator, Verdict verdict) {
-    if (!verdict.equals(Verdict.GO_ON)) {
-      verdicts.merge(operator, verdict, Verdict::or);
+  private static void keep(Map<String, LimitVerdict> verdicts, String operator, LimitVerdict verdict) {
+    if (!verdict.equals(LimitVerdict.GO_ON)) {
+      verdicts.merge(operator, verdict, LimitVerdict::or);
     }
   }
 

@@ -17,7 +17,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -84,8 +84,8 @@ class CatalogTest {
 
   @Test
   void editsReachEveryNodeThroughTheLossOfAParentAndOfACopy() throws Exception {
-    Placement placement = Placement.of(Placement.CATALOG, SlotRange.ALL, REPLICAS);
-    control.put(Placement.TABLE, Placement.CATALOG, placement);
+    GroupPlacement placement = GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, REPLICAS);
+    control.put(GroupPlacement.TABLE, GroupPlacement.CATALOG, placement);
     for (int node = 0; node < NODES.size(); node++) {
       start(node);
     }
@@ -98,7 +98,7 @@ class CatalogTest {
     assertThat(large.changed()).isEqualTo(400);
     assertThat(large.version()).as("staged in several records").isGreaterThan(2);
 
-    running.get(0).host().group(Placement.CATALOG).checkpoint().get(30, SECONDS);
+    running.get(0).host().group(GroupPlacement.CATALOG).checkpoint().get(30, SECONDS);
     stop(0);
     EditOutcome later = edit(3, List.of(zone("z0", "{}")), 1);
     assertThat(later.applied()).isTrue();
@@ -117,9 +117,9 @@ class CatalogTest {
   void aNewNodeIsCurrentOnlyWithEveryRecordAndNeedsNoQuorumForIt() throws Exception {
     fill(0, 20_000);
     control.put(
-        Placement.TABLE,
-        Placement.CATALOG,
-        Placement.of(Placement.CATALOG, SlotRange.ALL, REPLICAS));
+        GroupPlacement.TABLE,
+        GroupPlacement.CATALOG,
+        GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, REPLICAS));
     start(3);
     assertThat(catalog(3).isCurrent()).isFalse();
     start(0);
@@ -233,8 +233,8 @@ class CatalogTest {
 
   @Test
   void aRestoredGroupIsNeverBehindItsBackup() throws Exception {
-    Placement placement = Placement.of(Placement.CATALOG, SlotRange.ALL, NODES.subList(0, 1));
-    control.put(Placement.TABLE, Placement.CATALOG, placement);
+    GroupPlacement placement = GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, NODES.subList(0, 1));
+    control.put(GroupPlacement.TABLE, GroupPlacement.CATALOG, placement);
     start(0);
     Voter founder = Voter.founder(NODES.get(0));
     Catalog.found(running.get(0).host(), List.of(founder), founder, 7);
@@ -385,12 +385,12 @@ class CatalogTest {
   @ValueSource(ints = {2, 3})
   void norAPositionUntilAReplicaOrANeighbourBreaksTheTie(int third) throws IOException {
     control.put(
-        Placement.TABLE,
-        Placement.CATALOG,
-        Placement.of(Placement.CATALOG, SlotRange.ALL, REPLICAS));
-    Placement shard =
-        Placement.ofShard(SlotRange.ALL, List.of(NODES.get(0), NODES.get(1), NODES.get(3)));
-    control.put(Placement.TABLE, shard.group(), shard);
+        GroupPlacement.TABLE,
+        GroupPlacement.CATALOG,
+        GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, REPLICAS));
+    GroupPlacement shard =
+        GroupPlacement.ofShard(SlotRange.ALL, List.of(NODES.get(0), NODES.get(1), NODES.get(3)));
+    control.put(GroupPlacement.TABLE, shard.group(), shard);
     Duration ahead = Duration.ofHours(2);
     startClock(1, ahead);
     start(0);
@@ -405,9 +405,9 @@ class CatalogTest {
   @Test
   void aNodeWithAWrongClockShowsZonesAsOfTheOthersTime() throws IOException {
     control.put(
-        Placement.TABLE,
-        Placement.CATALOG,
-        Placement.of(Placement.CATALOG, SlotRange.ALL, REPLICAS));
+        GroupPlacement.TABLE,
+        GroupPlacement.CATALOG,
+        GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, REPLICAS));
     Duration behind = Duration.ofHours(2);
     startClock(1, behind.negated());
     startClock(2, behind.negated());
@@ -478,8 +478,8 @@ class CatalogTest {
     long tomorrow = System.currentTimeMillis() + 86_400_000;
     byte[] ahead = CatalogRecords.settings(tomorrow, new OperatorSettings("acme", false));
     ZoneStore.fill(folder.resolve("n0/catalog"), List.of(ahead).iterator());
-    Placement placement = Placement.of(Placement.CATALOG, SlotRange.ALL, NODES.subList(0, 2));
-    control.put(Placement.TABLE, Placement.CATALOG, placement);
+    GroupPlacement placement = GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, NODES.subList(0, 2));
+    control.put(GroupPlacement.TABLE, GroupPlacement.CATALOG, placement);
     startClock(1, Duration.ofDays(1));
     start(0);
     catalog(0).create(placement, NODES.subList(0, 1));
@@ -581,8 +581,8 @@ class CatalogTest {
   }
 
   private void found(List<NodeId> replicas, int nodes) throws IOException {
-    Placement placement = Placement.of(Placement.CATALOG, SlotRange.ALL, replicas);
-    control.put(Placement.TABLE, Placement.CATALOG, placement);
+    GroupPlacement placement = GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, replicas);
+    control.put(GroupPlacement.TABLE, GroupPlacement.CATALOG, placement);
     for (int node = 0; node < nodes; node++) {
       start(node);
     }

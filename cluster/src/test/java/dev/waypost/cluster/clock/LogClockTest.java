@@ -87,7 +87,7 @@ class LogClockTest {
     notes.clear();
     clock.onEntryLost();
     run(1, 0, 0, 0);
-    assertThat(Doubts.in(notes).spans()).hasSize(16);
+    assertThat(DoubtfulStamps.in(notes).spans()).hasSize(16);
     assertThat(surelyBy(first + 3 * SECOND)).isLessThan(first + SECOND);
   }
 
@@ -109,7 +109,7 @@ class LogClockTest {
   }
 
   private long surelyBy(long micros) {
-    return Doubts.in(notes).surelyBy(micros);
+    return DoubtfulStamps.in(notes).surelyBy(micros);
   }
 
   private long nanos() {

@@ -51,8 +51,8 @@ class ControlViewTest {
   void findsShardsBySlot() {
     Change change = new Change();
     for (SlotRange slots : SlotRange.ALL.split(12)) {
-      Placement shard = Placement.ofShard(slots, List.of(NodeId.random()));
-      change.put(Placement.TABLE, shard.group(), shard);
+      GroupPlacement shard = GroupPlacement.ofShard(slots, List.of(NodeId.random()));
+      change.put(GroupPlacement.TABLE, shard.group(), shard);
     }
     ShardMap map = ControlView.EMPTY.with(change).orElseThrow().shardMap();
 

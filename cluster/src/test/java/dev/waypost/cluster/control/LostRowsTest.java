@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostRowsTest {
   private static final Table<String> KEYS = new Table<>("keys", String.class);
   private static final ControlView SHARED =
-      with(Gaps.enter(1, ControlView.EMPTY), put("old", "live").put(KEYS, "spare", "live"));
+      with(VersionGaps.enter(1, ControlView.EMPTY), put("old", "live").put(KEYS, "spare", "live"));
 
   @TempDir Path folder;
 
@@ -26,8 +26,8 @@ class LostRowsTest {
   @ValueSource(longs = {2, 300_000_000})
   void whatTheGroupHasNotTouchedIsRestoredAndTheRestIsKept(long term) throws IOException {
     Change changes = put("old", "revoked").put(KEYS, "both", "first").delete(KEYS, "spare");
-    ControlView lost = with(Gaps.enter(term - 1, with(SHARED, changes)), put("new", "live"));
-    var group = new MemoryControl(with(Gaps.enter(term, SHARED), put("both", "later")));
+    ControlView lost = with(VersionGaps.enter(term - 1, with(SHARED, changes)), put("new", "live"));
+    var group = new MemoryControl(with(VersionGaps.enter(term, SHARED), put("both", "later")));
 
     Path state = comeBack(lost, group);
 
@@ -44,7 +44,7 @@ class LostRowsTest {
   void ofTwoNodesTheOneThatSawMoreWins(boolean comesFirst) throws IOException {
     ControlView less = with(SHARED, put("new", "live"));
     ControlView more = with(less, put("new", "revoked"));
-    var group = new MemoryControl(Gaps.enter(50, SHARED));
+    var group = new MemoryControl(VersionGaps.enter(50, SHARED));
 
     for (ControlView lost : comesFirst ? List.of(more, less) : List.of(less, more)) {
       assertThat(new NotRestored(comeBack(lost, group)).hasAny()).isFalse();
@@ -55,7 +55,7 @@ class LostRowsTest {
 
   @Test
   void aNodeThatIsOnlyBehindRestoresNothing() throws IOException {
-    ControlView ahead = with(Gaps.enter(50, SHARED), new Change().delete(KEYS, "old"));
+    ControlView ahead = with(VersionGaps.enter(50, SHARED), new Change().delete(KEYS, "old"));
     var group = new MemoryControl(ahead);
 
     comeBack(SHARED, group);

@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.TestPeers;
@@ -32,8 +32,8 @@ class GossipTest {
   private final Gossip b = WordCalls.connect(network.start(B), control);
 
   GossipTest() throws IOException {
-    Placement shard = Placement.ofShard(SlotRange.ALL, List.of(A, B));
-    control.put(Placement.TABLE, shard.group(), shard);
+    GroupPlacement shard = GroupPlacement.ofShard(SlotRange.ALL, List.of(A, B));
+    control.put(GroupPlacement.TABLE, shard.group(), shard);
   }
 
   @ParameterizedTest

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
@@ -25,7 +25,7 @@ class SilenceTest {
   private static final NodeId B = new NodeId("b");
   private static final NodeId C = new NodeId("c");
   private static final NodeId DRAINED = new NodeId("drained");
-  private static final Placement SHARD = Placement.ofShard(SlotRange.ALL, List.of(A, B, C));
+  private static final GroupPlacement SHARD = GroupPlacement.ofShard(SlotRange.ALL, List.of(A, B, C));
 
   private final Set<NodeId> dead = new HashSet<>();
   private final Set<NodeId> frozen = new HashSet<>();
@@ -128,7 +128,7 @@ class SilenceTest {
   }
 
   private static ControlView view() {
-    Change change = new Change().put(Placement.TABLE, SHARD.group(), SHARD);
+    Change change = new Change().put(GroupPlacement.TABLE, SHARD.group(), SHARD);
     for (NodeId node : List.of(A, B, C, DRAINED)) {
       change.put(
           Member.TABLE,

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
-import dev.waypost.cluster.limit.Verdict.Action;
+import dev.waypost.cluster.limit.LimitVerdict.Action;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.tick.Tick;
@@ -67,7 +67,7 @@ class SharesTest {
   @Test
   void aLimitIsSetForOneOperatorAndTakenBack() {
     limits.change("acme", Map.of("devices", 10L, "open_pairs", 100L));
-    assertThat(on(new Usage(9, 99, 0, 0, 0))).isEqualTo(Verdict.GO_ON);
+    assertThat(on(new Usage(9, 99, 0, 0, 0))).isEqualTo(LimitVerdict.GO_ON);
     assertThat(on(new Usage(10, 0, 0, 0, 0)).reason()).contains("limit 'devices' of 10");
     assertThat(on(new Usage(9, 100, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_NEW_DEVICES);
     assertThat(on(new Usage(9, 200, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_POSITIONS);
@@ -79,7 +79,7 @@ class SharesTest {
         .isInstanceOf(MalformedException.class);
   }
 
-  private Verdict on(Usage usage) {
+  private LimitVerdict on(Usage usage) {
     return Fills.ofLimits("acme", usage, limits);
   }
 

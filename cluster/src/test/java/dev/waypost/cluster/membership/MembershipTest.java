@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
@@ -136,7 +136,7 @@ class MembershipTest {
   void aNodeIsReadyWhileTheCatalogGroupHasNoQuorum() throws IOException {
     cluster.start(0, 1, 2).awaitHealthy();
     for (int node : new int[] {0, 1}) {
-      cluster.node(node).foothold().raft().remove(Placement.CATALOG);
+      cluster.node(node).foothold().raft().remove(GroupPlacement.CATALOG);
     }
     cluster.awaitStatus(status -> status.catalog().owner() == null);
 
@@ -226,10 +226,10 @@ class MembershipTest {
       cluster.logSplit("shard-0", 1);
       cluster.splits = ToyShards.Splits.REFUSED;
     }
-    Placement whole = cluster.control(0).refresh().placement("shard-0");
+    GroupPlacement whole = cluster.control(0).refresh().placement("shard-0");
     Change change = new Change();
     (recorded ? Mover.halves(whole, 1) : List.of(whole.splittingAt(1)))
-        .forEach(shard -> change.put(Placement.TABLE, shard.group(), shard));
+        .forEach(shard -> change.put(GroupPlacement.TABLE, shard.group(), shard));
     cluster.control(0).commit(change);
     await().until(() -> !cluster.control(2).view().placement("shard-0").equals(whole));
     cluster.stop(0, 1, 2);
@@ -313,8 +313,8 @@ class MembershipTest {
   @Test
   void aSplitIsCalledOffWhenOneOfItsNodesIsDrained() {
     cluster.start(0, 1, 2, 3).awaitStatus(s -> s.settled() && s.nodes().size() == 4);
-    Placement shard = cluster.control(0).refresh().placement("shard-0");
-    cluster.control(0).put(Placement.TABLE, shard.group(), shard.splittingAt(1));
+    GroupPlacement shard = cluster.control(0).refresh().placement("shard-0");
+    cluster.control(0).put(GroupPlacement.TABLE, shard.group(), shard.splittingAt(1));
 
     cluster.admin(0).setState(shard.replicas().getLast().text(), Member.State.DRAINING);
 

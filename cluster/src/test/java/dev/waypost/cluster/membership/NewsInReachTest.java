@@ -10,7 +10,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Mirror;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.NodeId;
 import java.io.IOException;
@@ -78,7 +78,7 @@ class NewsInReachTest {
           .atMost(PATIENCE)
           .ignoreExceptionsInstanceOf(ControlUnavailableException.class)
           .until(() -> control.commit(new Change().put(REVOKED, "key", true)));
-      assertThat(control.spread()).isNotEmpty().doesNotContain(Placement.CONTROL);
+      assertThat(control.spread()).isNotEmpty().doesNotContain(GroupPlacement.CONTROL);
 
       cluster.start(pair[0]);
       await().atMost(PATIENCE).until(control::spread, List::isEmpty);
@@ -122,13 +122,13 @@ class NewsInReachTest {
   /// Two nodes that are a majority of some shard, and not of the control group.
   private static int[] pairWithoutControl(ToyCluster cluster) {
     ControlView view = cluster.control(0).refresh();
-    if (!view.placements().stream().allMatch(Placement::isSettled)) {
+    if (!view.placements().stream().allMatch(GroupPlacement::isSettled)) {
       return null;
     }
     for (int one = 0; one < 4; one++) {
       for (int other = 0; other < one; other++) {
         List<NodeId> pair = List.of(cluster.id(one), cluster.id(other));
-        if (!view.placement(Placement.CONTROL).holders().containsAll(pair)
+        if (!view.placement(GroupPlacement.CONTROL).holders().containsAll(pair)
             && view.placements().stream().anyMatch(group -> group.replicas().containsAll(pair))) {
           return new int[] {one, other};
         }

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Mirror;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.NodeId;
 import java.io.IOException;
@@ -46,9 +46,9 @@ class OverriddenControlTest {
               .atMost(Duration.ofSeconds(90))
               .until(
                   () -> cluster.control(0).refresh().placements(),
-                  all -> all.stream().allMatch(Placement::isSettled))
+                  all -> all.stream().allMatch(GroupPlacement::isSettled))
               .stream()
-              .filter(each -> each.group().equals(Placement.CONTROL))
+              .filter(each -> each.group().equals(GroupPlacement.CONTROL))
               .findAny()
               .orElseThrow()
               .replicas();

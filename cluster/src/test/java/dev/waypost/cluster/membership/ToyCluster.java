@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.NodeConfig;
@@ -132,7 +132,7 @@ final class ToyCluster implements AutoCloseable {
                 parts.add(
                     new Membership(
                         foothold,
-                        group -> group.equals(Placement.CONTROL) ? foothold.control() : shards,
+                        group -> group.equals(GroupPlacement.CONTROL) ? foothold.control() : shards,
                         shards,
                         () -> false));
             running.put(node, new Running(parts, folder, foothold, membership, shards));
@@ -239,7 +239,7 @@ final class ToyCluster implements AutoCloseable {
 
   /// Every shard must hold every number that was acknowledged.
   void assertNothingLost() {
-    for (Placement shard : any().foothold().control().view().shardMap().all()) {
+    for (GroupPlacement shard : any().foothold().control().view().shardMap().all()) {
       byte[] entry = ByteBuffer.allocate(4).putInt(written.getLast()).array();
       byte[] reply =
           Peers.await(

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.membership;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.peer.Json;
@@ -8,7 +8,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
-import dev.waypost.cluster.raft.Replay;
+import dev.waypost.cluster.raft.LogViewer;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.model.SlotRange;
@@ -55,7 +55,7 @@ final class ToyShards implements ReplicaKind, Splitter {
   }
 
   @Override
-  public void create(Placement placement, List<NodeId> founders) throws IOException {
+  public void create(GroupPlacement placement, List<NodeId> founders) throws IOException {
     open(placement.group(), founders);
   }
 
@@ -80,7 +80,7 @@ final class ToyShards implements ReplicaKind, Splitter {
   @Override
   public Optional<SlotRange> slotsOf(String group) {
     return Optional.ofNullable(machines.get(group))
-        .filter(_ -> splits.get() != Splits.REFUSED && Placement.isShard(group))
+        .filter(_ -> splits.get() != Splits.REFUSED && GroupPlacement.isShard(group))
         .map(machine -> machine.slots);
   }
 
@@ -114,7 +114,7 @@ final class ToyShards implements ReplicaKind, Splitter {
     Set<Integer> numbers = new TreeSet<>();
     raft.group(source)
         .replay(
-            new Replay() {
+            new LogViewer() {
               @Override
               public void restore(InputStream checkpoint) throws IOException {
                 numbers.addAll(Json.read(checkpoint.readAllBytes(), State.class).numbers());
@@ -132,7 +132,7 @@ final class ToyShards implements ReplicaKind, Splitter {
   }
 
   private void found(State state, List<Voter> founders, Voter self) throws IOException {
-    String name = Placement.shardGroup(state.slots().from());
+    String name = GroupPlacement.shardGroup(state.slots().from());
     raft.found(name, founders, self, _ -> out -> out.write(Json.write(state)));
     open(name, List.of());
   }
@@ -164,7 +164,7 @@ final class ToyShards implements ReplicaKind, Splitter {
       numbers.clear();
       slots =
           SlotRange.ALL.split(ToyCluster.SHARDS).stream()
-              .filter(first -> Placement.shardGroup(first.from()).equals(name))
+              .filter(first -> GroupPlacement.shardGroup(first.from()).equals(name))
               .findAny()
               .orElse(null);
       if (checkpoint != null) {

@@ -254,7 +254,7 @@ final class FaultyGroup implements AutoCloseable {
   void checkLeaders() {
     for (Node node : nodes) {
       Replica replica = node.group().map(RaftGroup::running).orElse(null);
-      Standing standing = replica == null ? null : replica.standing();
+      ReplicaStanding standing = replica == null ? null : replica.standing();
       if (standing != null
           && node.id().equals(standing.leader())
           && standing.equals(replica.standing())) {

@@ -29,7 +29,7 @@ class LeadersTest {
   private final AtomicInteger questions = new AtomicInteger();
   private Peers replica;
   private Leaders leaders;
-  private volatile Standing standing;
+  private volatile ReplicaStanding standing;
 
   @BeforeEach
   void start() throws IOException {
@@ -45,7 +45,7 @@ class LeadersTest {
               return standing.writeTo(Wire.reply(Wire.Status.OK)).toByteArray();
             });
     Peers seeker = network.start(C);
-    leaders = new Leaders(seeker, new Inquiries(seeker, strain), _ -> null);
+    leaders = new Leaders(seeker, new LeaderInquiries(seeker, strain), _ -> null);
   }
 
   @AfterEach
@@ -57,22 +57,22 @@ class LeadersTest {
   @Test
   void aDeadLeaderNamedWithItsSuccessorsTermIsNotBelievedForEver() {
     replica.register("ask", _ -> completedFuture(ANSWER_OF_SEVEN));
-    standing = new Standing(0, 2, A, true);
+    standing = new ReplicaStanding(0, 2, A, true);
     CompletableFuture<byte[]> call = ask();
     await().until(() -> new Leaders.Hint(A, 2).equals(leaders.hint("list")));
 
-    standing = new Standing(0, 2, B, true);
+    standing = new ReplicaStanding(0, 2, B, true);
     assertThat(call.join()).containsExactly(7);
   }
 
   @Test
   void anUnansweredCallIsRepeatedWhenTheSameNodeLeadsALaterTerm() {
-    standing = new Standing(0, 2, B, true);
+    standing = new ReplicaStanding(0, 2, B, true);
     replica.register(
         "ask",
         _ -> {
           boolean lost = standing.term() == 2;
-          standing = new Standing(0, 3, B, true);
+          standing = new ReplicaStanding(0, 3, B, true);
           return lost ? new CompletableFuture<>() : completedFuture(ANSWER_OF_SEVEN);
         });
     assertThat(ask().join()).containsExactly(7);
@@ -80,7 +80,7 @@ class LeadersTest {
 
   @Test
   void aSearchThatFindsNobodySlowsDownAndKeepsOffTheThreadOfHeartbeats() {
-    standing = new Standing(0, 2, null, false);
+    standing = new ReplicaStanding(0, 2, null, false);
 
     var call = leaders.call("list", List.of(B), "ask", new byte[0], Duration.ofSeconds(6));
 

@@ -150,7 +150,7 @@ final class TestGroup implements AutoCloseable {
   /// A node that says that it has a blank replica, and then never answers again.
   void startAndFallSilent(NodeId id) throws IOException {
     byte[] standing =
-        new Standing(7, 0, null, false).writeTo(Wire.reply(Wire.Status.OK)).toByteArray();
+        new ReplicaStanding(7, 0, null, false).writeTo(Wire.reply(Wire.Status.OK)).toByteArray();
     AtomicBoolean asked = new AtomicBoolean();
     Peers peers = network.start(id);
     peers.register(Wire.METHOD, _ -> new CompletableFuture<>());

@@ -5,7 +5,7 @@ import static dev.waypost.cluster.route.TestShards.IDS;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Rest;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class OverflowsTest {
   private static final SlotRange LOWER = SlotRange.ALL.split(2).getFirst();
   private static final SlotRange UPPER = SlotRange.ALL.split(2).getLast();
-  private static final String SECOND = Placement.shardGroup(UPPER.from());
+  private static final String SECOND = GroupPlacement.shardGroup(UPPER.from());
 
   @TempDir Path folder;
   @AutoClose private TestShards cluster;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
@@ -61,7 +61,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShardsTest {
   private static final int TRUCKS = 40;
   private static final int MIDDLE = SlotRange.SLOTS / 2;
-  private static final String SECOND = Placement.shardGroup(MIDDLE);
+  private static final String SECOND = GroupPlacement.shardGroup(MIDDLE);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   @Parameter Rest rest;

@@ -7,7 +7,7 @@ import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.Parts;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Rest;
@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StaleSpoolTest {
   private static final SlotRange LOWER = SlotRange.ALL.split(2).getFirst();
   private static final SlotRange UPPER = SlotRange.ALL.split(2).getLast();
-  private static final String SECOND = Placement.shardGroup(UPPER.from());
+  private static final String SECOND = GroupPlacement.shardGroup(UPPER.from());
   private static final Map<String, Long> UNDELIVERED = Map.of(OPERATOR, 0L);
 
   @TempDir Path folder;

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -47,7 +47,7 @@ import org.awaitility.core.ConditionFactory;
 /// Three nodes in this JVM with one shard, real logs and real connections. Each has its own copy of
 /// the zones. The control tables are in memory, and nobody acts on them.
 final class TestShards implements AutoCloseable {
-  static final String FIRST = Placement.shardGroup(0);
+  static final String FIRST = GroupPlacement.shardGroup(0);
   static final List<NodeId> IDS = List.of(new NodeId("a"), new NodeId("b"), new NodeId("c"));
   static final String OPERATOR = "acme";
 
@@ -129,8 +129,8 @@ final class TestShards implements AutoCloseable {
     Change founding = new Change();
     Level.found(founding);
     control.commit(founding);
-    Placement placement = Placement.ofShard(SlotRange.ALL, IDS);
-    control.put(Placement.TABLE, FIRST, placement);
+    GroupPlacement placement = GroupPlacement.ofShard(SlotRange.ALL, IDS);
+    control.put(GroupPlacement.TABLE, FIRST, placement);
     for (NodeId id : IDS) {
       start(id).shards().create(placement, IDS);
     }

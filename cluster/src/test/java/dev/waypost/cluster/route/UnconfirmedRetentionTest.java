@@ -3,7 +3,7 @@ package dev.waypost.cluster.route;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.cluster.clock.Doubts;
+import dev.waypost.cluster.clock.DoubtfulStamps;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlUnavailableException;
@@ -93,8 +93,8 @@ class UnconfirmedRetentionTest {
       TestShards.Node node = cluster.nodes.get(id);
       Shard shard = cluster.replica(id, TestShards.FIRST);
       long sureMillis = System.currentTimeMillis() + 3_000;
-      var doubts = new Doubts(List.of(new Doubts.Span(1, 60_000_000, sureMillis * 1000)));
-      shard.log(new Command.Note(Doubts.NOTE, doubts.toBytes())).join();
+      var doubts = new DoubtfulStamps(List.of(new DoubtfulStamps.Span(1, 60_000_000, sureMillis * 1000)));
+      shard.log(new Command.Note(DoubtfulStamps.NOTE, doubts.toBytes())).join();
       shard.log(new Command.Checkpoint(true, false)).join();
       await().until(() -> !isEmpty(cluster, id));
       try (var _ = new Upkeep(node.shards(), control, id, _ -> Map.of(), node.metrics())) {

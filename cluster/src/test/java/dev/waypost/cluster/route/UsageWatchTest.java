@@ -5,7 +5,7 @@ import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
 
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.shard.Rest;
@@ -57,7 +57,7 @@ class UsageWatchTest {
               () ->
                   cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, MIDDLE).join()
                       == null);
-      String second = Placement.shardGroup(MIDDLE);
+      String second = GroupPlacement.shardGroup(MIDDLE);
       for (TestShards.Node node : cluster.nodes.values()) {
         await().until(() -> node.shards().local(second) != null);
         shares.add(Shares.of(control));

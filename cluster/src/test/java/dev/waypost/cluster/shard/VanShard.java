@@ -18,7 +18,7 @@ import dev.waypost.record.Archive;
 import dev.waypost.record.Dossiers;
 import dev.waypost.record.Recomputed;
 import dev.waypost.record.Reviewer;
-import dev.waypost.record.Verdict;
+import dev.waypost.record.ReviewVerdict;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.ShardHistory;
 import java.io.ByteArrayInputStream;
@@ -67,7 +67,7 @@ final class VanShard {
     open(shard.capture());
   }
 
-  Verdict review() throws IOException {
+  ReviewVerdict review() throws IOException {
     var host =
         new Reviewer.Host() {
           @Override

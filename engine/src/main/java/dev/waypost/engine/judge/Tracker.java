@@ -9,7 +9,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.track.Leaps;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.TrackFilter.Verdict;
-import dev.waypost.engine.track.Window;
+import dev.waypost.engine.track.Undecided;
 import dev.waypost.geo.grid.Clearance;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.Alert;
@@ -42,13 +42,13 @@ public final class Tracker {
   private final World world;
   private final Judge judge;
   private final TrackFilter filter = new TrackFilter();
-  private final Window window = new Window();
+  private final Undecided window = new Undecided();
   private final Place place = new Place();
   private final Leaps leaps = new Leaps();
   private final Fix newest = new Fix();
 
   /// The suspects of the device under review.
-  private Fix[] suspects = Stream.generate(Fix::new).limit(Window.CAPACITY).toArray(Fix[]::new);
+  private Fix[] suspects = Stream.generate(Fix::new).limit(Undecided.CAPACITY).toArray(Fix[]::new);
 
   public Tracker(World world, Judge judge) {
     this.world = world;
@@ -122,14 +122,14 @@ public final class Tracker {
       world.count(Counter.UNUSABLE);
       return;
     }
-    int count = loadSuspects(device, Window.CAPACITY);
+    int count = loadSuspects(device, Undecided.CAPACITY);
     boolean strict = device.operator().strict;
     int leap = findLeap(device, count);
     if (leap != NO_LEAP) {
       followLeap(device, leap, fix);
       return;
     }
-    if (count >= Window.CAPACITY) {
+    if (count >= Undecided.CAPACITY) {
       // They follow a leap that is no longer one, as under a new clock.
       review(device, loadSuspects(device), strict, 0);
       offer(device, fix);
@@ -285,7 +285,7 @@ public final class Tracker {
 
   /// How long after its newest suspect a device's leap is still doubted, if it has made one.
   private long doubtLeftMillis(Device device) {
-    int leap = findLeap(device, loadSuspects(device, Window.CAPACITY));
+    int leap = findLeap(device, loadSuspects(device, Undecided.CAPACITY));
     return leap == NO_LEAP
         ? 0
         : suspects[leap].timeMillis
@@ -334,7 +334,7 @@ public final class Tracker {
     window.clear();
     for (int i = 0; i < count; i++) {
       device.suspect(i, suspects[i]);
-      if (i < Window.CAPACITY) {
+      if (i < Undecided.CAPACITY) {
         addToWindow(device, suspects[i]);
       }
     }
@@ -363,8 +363,8 @@ public final class Tracker {
         return;
       }
       window.removeFirst();
-      if (first + Window.CAPACITY < count) {
-        addToWindow(device, suspects[first + Window.CAPACITY]);
+      if (first + Undecided.CAPACITY < count) {
+        addToWindow(device, suspects[first + Undecided.CAPACITY]);
       }
       if (note(verdict, device, suspects[first], place) == Verdict.BELIEVE) {
         judge.believe(device, suspects[first], place, newestSeq, flags);

@@ -15,7 +15,7 @@ import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.track.TrackFilter;
-import dev.waypost.engine.track.Window;
+import dev.waypost.engine.track.Undecided;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
@@ -90,7 +90,7 @@ final class Outset {
     }
     device.rows.tentatives.write(device.index(), out);
     int held = device.has(Device.SUSPECTS) ? device.suspectCount() : 0;
-    int suspects = held <= Window.CAPACITY ? held : 0;
+    int suspects = held <= Undecided.CAPACITY ? held : 0;
     out.varint(suspects);
     for (int i = 0; i < suspects; i++) {
       device.suspect(i, new Fix()).writeTo(out);

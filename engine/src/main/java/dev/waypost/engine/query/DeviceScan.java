@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// Finds an operator's first devices that have something to list, in the unsigned order of their
 /// hashes. It reads a slice of rows at a time, so that entries can be applied in between, and so it
 /// may miss what only became true of a device after it started.
-public final class DeviceScan implements Questions.Sliced<List<DeviceScan.Found>> {
+public final class DeviceScan implements EngineQuestions.Sliced<List<DeviceScan.Found>> {
   private static final int SLICE_ROWS = 8_192;
 
   /// A device, and how many items it has to list.

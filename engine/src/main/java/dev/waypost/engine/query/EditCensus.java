@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Works out an edit's status a slice of devices at a time, so that entries can be applied in
 /// between. Right after a large redraw, a whole shard would take a fifth of a second.
-public final class EditCensus implements Questions.Sliced<EditStatus> {
+public final class EditCensus implements EngineQuestions.Sliced<EditStatus> {
   private static final int SLICE_ROWS = 4_096;
   private static final int MOST_SHAPES = 32;
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds an operator's devices that were last believed to be nearest to a point, a slice of rows at
 /// a time.
-public final class NearestScan implements Questions.Sliced<List<NearestScan.Found>> {
+public final class NearestScan implements EngineQuestions.Sliced<List<NearestScan.Found>> {
   private static final int SLICE_ROWS = 8_192;
 
   /// What it costs, in rows, to keep a device or to work out where its silence leaves it.

@@ -26,7 +26,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Answers from the state of a [Pipeline].
-public final class Queries implements Questions {
+public final class Queries implements EngineQuestions {
   private static final int PAIRS_PER_ITEM = 256;
 
   private final Pipeline pipeline;

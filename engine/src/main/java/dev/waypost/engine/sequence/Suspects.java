@@ -1,6 +1,6 @@
 package dev.waypost.engine.sequence;
 
-import dev.waypost.engine.track.Window;
+import dev.waypost.engine.track.Undecided;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,7 +14,7 @@ import java.util.List;
 /// One position in fourteen is held here. So they lie in one array, in places that are lent out:
 /// objects cost several cache misses each, and made the collector rescan what pointed to them.
 public final class Suspects {
-  private static final int PLACE_WORDS = Window.CAPACITY * Fix.WORDS;
+  private static final int PLACE_WORDS = Undecided.CAPACITY * Fix.WORDS;
   private static final int COUNT_BITS = 3;
 
   private final IntArrayList freePlaces = new IntArrayList();
@@ -33,12 +33,12 @@ public final class Suspects {
 
   public int count(int device) {
     int count = countInPlace(device);
-    return count < Window.CAPACITY ? count : count + overflow(device);
+    return count < Undecided.CAPACITY ? count : count + overflow(device);
   }
 
   /// How many of them take memory beyond the device's place.
   public int overflow(int device) {
-    return countInPlace(device) < Window.CAPACITY
+    return countInPlace(device) < Undecided.CAPACITY
         ? 0
         : overflows.getOrDefault(device, List.of()).size();
   }
@@ -49,16 +49,16 @@ public final class Suspects {
 
   /// Fills in and returns `into`.
   public Fix read(int device, int index, Fix into) {
-    if (index < Window.CAPACITY) {
+    if (index < Undecided.CAPACITY) {
       into.load(words, offset(device, index));
     } else {
-      into.set(overflows.get(device).get(index - Window.CAPACITY));
+      into.set(overflows.get(device).get(index - Undecided.CAPACITY));
     }
     return into;
   }
 
   public void add(int device, Fix fix) {
-    if (countInPlace(device) == Window.CAPACITY) {
+    if (countInPlace(device) == Undecided.CAPACITY) {
       overflows.computeIfAbsent(device, _ -> new ArrayList<>()).add(fix.copy());
       return;
     }
@@ -71,7 +71,7 @@ public final class Suspects {
   }
 
   public void drop(int device) {
-    if (countInPlace(device) == Window.CAPACITY) {
+    if (countInPlace(device) == Undecided.CAPACITY) {
       overflows.remove(device);
     }
     if (held[device] != 0) {

@@ -3,7 +3,7 @@ package dev.waypost.engine.state;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Retrace;
-import dev.waypost.engine.track.Window;
+import dev.waypost.engine.track.Undecided;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps a device's [Retrace], from a small gap on and for as long as its positions are plain.
@@ -25,7 +25,7 @@ public final class Retraces {
   public static boolean isPlain(Device device) {
     return (device.flags() & (UNUSUAL | Device.PLACED)) == Device.PLACED
         && !Habits.skips(device)
-        && device.suspectCount() <= Window.CAPACITY
+        && device.suspectCount() <= Undecided.CAPACITY
         && device.episodeCount() <= MOST_EPISODES;
   }
 

@@ -3,14 +3,14 @@ package dev.waypost.engine.track;
 import static dev.waypost.engine.track.Floats.length;
 import static dev.waypost.engine.track.Floats.square;
 
-/// A [Window] in metres and seconds from the last believed position.
+/// A [Undecided] in metres and seconds from the last believed position.
 final class Ahead {
-  final float[] east = new float[Window.CAPACITY];
-  final float[] north = new float[Window.CAPACITY];
-  final float[] seconds = new float[Window.CAPACITY];
+  final float[] east = new float[Undecided.CAPACITY];
+  final float[] north = new float[Undecided.CAPACITY];
+  final float[] seconds = new float[Undecided.CAPACITY];
 
   /// As the receiver reports it, or negative if it does not.
-  final float[] speedMps = new float[Window.CAPACITY];
+  final float[] speedMps = new float[Undecided.CAPACITY];
 
   /// The same at the last believed position, as far as the track remembers it.
   float lastMps;
@@ -19,7 +19,7 @@ final class Ahead {
   float velocityEast;
   float velocityNorth;
 
-  void project(Track track, Plane plane, Window window) {
+  void project(Track track, Plane plane, Undecided window) {
     size = window.size();
     velocityEast = track.velocityEast();
     velocityNorth = track.velocityNorth();

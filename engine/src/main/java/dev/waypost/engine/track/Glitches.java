@@ -55,7 +55,7 @@ final class Glitches {
 
   /// The length of the glitch that starts the window, 0 for none, or [#UNDECIDED]. The window's
   /// first position missed the track by more than `gateMeters`.
-  int review(Track track, Plane plane, Step step, Window window, float gateMeters, boolean last) {
+  int review(Track track, Plane plane, Step step, Undecided window, float gateMeters, boolean last) {
     long elapsedMillis = step.elapsedMillis;
     if (!mayStart(track, step)) {
       return 0;
@@ -84,7 +84,7 @@ final class Glitches {
   }
 
   /// How far a surprise that was held, and is no glitch, juts out if the next position turns back.
-  float jutMeters(Track track, Plane plane, Step step, Window window) {
+  float jutMeters(Track track, Plane plane, Step step, Undecided window) {
     if (window.size() == 1
         || !track.isLive()
         || !mayStart(track, step)
@@ -196,7 +196,7 @@ final class Glitches {
   }
 
   /// How many positions a glitch that starts the window may have, counting those still to come.
-  private static int longestGlitch(Window window) {
+  private static int longestGlitch(Undecided window) {
     for (int i = 1; i < MAX_POSITIONS && i < window.size(); i++) {
       if (window.timeMillis[i] - window.timeMillis[0] > MAX_SPAN_MILLIS) {
         return i;
@@ -226,7 +226,7 @@ final class Glitches {
   }
 
   /// Whether the receiver itself says that the track is no longer steady.
-  private boolean reportsNewSpeed(Window window) {
+  private boolean reportsNewSpeed(Undecided window) {
     float wasMps = length(ahead.velocityEast, ahead.velocityNorth);
     return window.speedDmps[0] >= 0 && Math.abs(window.speedDmps[0] / 10f - wasMps) > NEW_SPEED_MPS;
   }

@@ -39,7 +39,7 @@ public final class Leaps {
   /// How long the position at an index is to be doubted, from its own time, or 0 if it is no leap.
   ///
   /// @param dated whether that time is the device's own, and trusted
-  public long doubtMillis(long[] row, int at, Window window, int index, boolean dated) {
+  public long doubtMillis(long[] row, int at, Undecided window, int index, boolean dated) {
     int fromLat = index == 0 ? Track.latE7(row, at) : window.latE7[index - 1];
     int fromLon = index == 0 ? Track.lonE7(row, at) : window.lonE7[index - 1];
     long north = (long) window.latE7[index] - fromLat;
@@ -60,7 +60,7 @@ public final class Leaps {
   }
 
   /// The first of the run of equal places that ends just before an index.
-  private static int freshBefore(Window window, int index) {
+  private static int freshBefore(Undecided window, int index) {
     int fresh = index - 1;
     while (fresh > 0
         && window.latE7[fresh - 1] == window.latE7[fresh]
@@ -88,7 +88,7 @@ public final class Leaps {
 
   /// Whether the second of two positions has come back from a leap, of which the first was the
   /// latest: it is within reach of the track, and belongs to that rather than to the leap.
-  public boolean isBack(long[] row, int at, Window two) {
+  public boolean isBack(long[] row, int at, Undecided two) {
     track.load(row, at);
     float fromTrack = meters(track.latE7, track.lonE7, two, 1);
     float fromLeap = meters(two.latE7[0], two.lonE7[0], two, 1);
@@ -103,7 +103,7 @@ public final class Leaps {
     return meters <= NEAR_METERS + Math.max(ROAD_MPS, SPEED_GAIN * lastMps) * elapsedMillis / 1000;
   }
 
-  private float meters(int latE7, int lonE7, Window window, int index) {
+  private float meters(int latE7, int lonE7, Undecided window, int index) {
     plane.centerOn(latE7, lonE7);
     return length(plane.east(window.lonE7[index]), plane.north(window.latE7[index]));
   }

@@ -89,7 +89,7 @@ final class StaleFixes {
 
   /// Whether the position after the one at `index` goes on from it. After an old fix, it would be
   /// the same again or nearer to the track.
-  static boolean isGoneOnFrom(Plane plane, Window window, int index) {
+  static boolean isGoneOnFrom(Plane plane, Undecided window, int index) {
     float east = plane.east(window.lonE7[index + 1]);
     float north = plane.north(window.latE7[index + 1]);
     float onward =

@@ -6,7 +6,7 @@ import static dev.waypost.engine.track.Floats.square;
 
 /// Decides which of a device's positions to believe, and where the device then is.
 ///
-/// The caller adds each usable position to the device's [Window] and calls [#review] until the
+/// The caller adds each usable position to the device's [Undecided] and calls [#review] until the
 /// window is empty or the verdict is [Verdict#WAIT], removing the first position after each other
 /// verdict. The outcome is a pure function of the positions in order. One instance serves one
 /// thread.
@@ -54,7 +54,7 @@ public final class TrackFilter {
   private boolean dragged;
 
   /// Rules on the window's first position. With `last`, no more are expected and it never waits.
-  public Verdict review(long[] row, int at, Window window, boolean last, Estimate into) {
+  public Verdict review(long[] row, int at, Undecided window, boolean last, Estimate into) {
     int lat = window.latE7[0];
     int lon = window.lonE7[0];
     measure(row, at, window.timeMillis[0], lat, lon, window.accuracyDm[0], window.speedDmps[0]);
@@ -110,7 +110,7 @@ public final class TrackFilter {
 
   /// Rules on the newest position of a window if it is plainly false, so that it neither settles
   /// those before it nor takes their room. Otherwise the verdict is [Verdict#WAIT].
-  public Verdict screenNewest(long[] row, int at, Window window) {
+  public Verdict screenNewest(long[] row, int at, Undecided window) {
     int newest = window.size() - 1;
     int lat = window.latE7[newest];
     int lon = window.lonE7[newest];

@@ -7,7 +7,7 @@ import dev.waypost.fleet.check.Evidence;
 import dev.waypost.fleet.drive.Disturbance;
 import dev.waypost.fleet.drive.Latencies;
 import dev.waypost.fleet.drive.Latencies.Kind;
-import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.RunClocks;
 import dev.waypost.fleet.drive.Trial;
 import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.fleet.drive.Webhooks;
@@ -95,12 +95,12 @@ public final class ClusterBench {
 
   private record Reading(long realMillis, long acknowledged, long alerts, double cpuSeconds) {}
 
-  private final Subject subject;
+  private final BenchSubject subject;
   private final Plan plan;
   private final CpuMeter cpu;
   private final Consumer<String> progress;
 
-  public ClusterBench(Subject subject, Plan plan, CpuMeter cpu, Consumer<String> progress) {
+  public ClusterBench(BenchSubject subject, Plan plan, CpuMeter cpu, Consumer<String> progress) {
     this.subject = subject;
     this.plan = plan;
     this.cpu = cpu;
@@ -134,8 +134,8 @@ public final class ClusterBench {
                         Evidence.Role.SEEN, new ByteArrayInputStream(alert), "a webhook"));
         Workers crew = new Workers()) {
       webhooks.open(subject.load().webhookOperators(), webhookHost);
-      Pace pace =
-          Pace.starting(plan.startEpochMillis(), plan.speeds().getFirst(), plan.batchPeriod());
+      RunClocks pace =
+          RunClocks.starting(plan.startEpochMillis(), plan.speeds().getFirst(), plan.batchPeriod());
       for (int stage = 1; stage < plan.speeds().size(); stage++) {
         pace.changeSpeed(plan.stageMillis(stage), plan.speeds().get(stage));
       }
@@ -166,7 +166,7 @@ public final class ClusterBench {
         : Math.max(2, subject.load().devices() / subject.slice().count() / plan.devicesAudited());
   }
 
-  private List<Stage> climb(Trial trial, Pace pace) throws InterruptedException {
+  private List<Stage> climb(Trial trial, RunClocks pace) throws InterruptedException {
     List<Stage> stages = new ArrayList<>();
     for (int i = 0; i < plan.speeds().size(); i++) {
       stages.add(measure(trial, pace, plan.stageMillis(i), plan.measured().toMillis(), true));
@@ -174,7 +174,7 @@ public final class ClusterBench {
     return stages;
   }
 
-  private List<Stage> search(Trial trial, Pace pace) throws InterruptedException {
+  private List<Stage> search(Trial trial, RunClocks pace) throws InterruptedException {
     List<Stage> stages = new ArrayList<>();
     long fromMillis = plan.warmUp().toMillis();
     boolean retried = false;
@@ -193,7 +193,7 @@ public final class ClusterBench {
     }
   }
 
-  private Stage measure(Trial trial, Pace pace, long fromMillis, long lengthMillis, boolean tell)
+  private Stage measure(Trial trial, RunClocks pace, long fromMillis, long lengthMillis, boolean tell)
       throws InterruptedException {
     Reading first = readAt(trial, pace, fromMillis);
     Reading last = first;
@@ -212,12 +212,12 @@ public final class ClusterBench {
     return stage(first, last, pace);
   }
 
-  private Reading readAt(Trial trial, Pace pace, long realMillis) throws InterruptedException {
+  private Reading readAt(Trial trial, RunClocks pace, long realMillis) throws InterruptedException {
     trial.runUntil(pace, realMillis);
     return new Reading(realMillis, trial.driver().acknowledged(), trial.alerts(), cpu.seconds());
   }
 
-  private Stage stage(Reading from, Reading to, Pace pace) {
+  private Stage stage(Reading from, Reading to, RunClocks pace) {
     return new Stage(
         from.realMillis(),
         to.realMillis(),
@@ -232,7 +232,7 @@ public final class ClusterBench {
   private void report(
       List<Stage> stages,
       Latencies latencies,
-      Pace pace,
+      RunClocks pace,
       Verdict verdict,
       long undelivered,
       PrintStream out)
@@ -300,7 +300,7 @@ public final class ClusterBench {
     return outside;
   }
 
-  private void writeTimelines(Latencies latencies, Pace pace, long endMillis) throws IOException {
+  private void writeTimelines(Latencies latencies, RunClocks pace, long endMillis) throws IOException {
     pace.note(plan.warmUp().toMillis(), "warm");
     Trouble trouble = plan.trouble();
     if (trouble != null) {
@@ -322,7 +322,7 @@ public final class ClusterBench {
     }
   }
 
-  private void addDisasters(Figures figures, Latencies latencies, Pace pace) {
+  private void addDisasters(Figures figures, Latencies latencies, RunClocks pace) {
     if (subject.has(Workload.REDRAW)) {
       figures
           .whole(

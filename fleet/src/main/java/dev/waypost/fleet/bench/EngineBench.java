@@ -19,11 +19,11 @@ public final class EngineBench {
   private static final int PASSES = 3;
   static final long START_MILLIS = 1_767_225_600_000L;
 
-  private final Subject subject;
+  private final BenchSubject subject;
   private final Duration warmUp;
   private final Consumer<String> progress;
 
-  public EngineBench(Subject subject, Duration warmUp, Consumer<String> progress) {
+  public EngineBench(BenchSubject subject, Duration warmUp, Consumer<String> progress) {
     this.subject = subject;
     this.warmUp = warmUp;
     this.progress = progress;

@@ -8,7 +8,7 @@ import dev.waypost.fleet.check.Evidence;
 import dev.waypost.fleet.check.Promise;
 import dev.waypost.fleet.drive.Bystander;
 import dev.waypost.fleet.drive.Latencies.Kind;
-import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.RunClocks;
 import dev.waypost.fleet.drive.Trial;
 import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.model.SlotRange;
@@ -88,14 +88,14 @@ public final class OverloadBench {
 
   private record Span(long fromMillis, long toMillis, double goodput, double worstGoodput) {}
 
-  private final Subject subject;
+  private final BenchSubject subject;
   private final Plan plan;
   private final WaypostClient client;
   private final Bystander bystander;
   private final Consumer<String> progress;
 
   public OverloadBench(
-      Subject subject,
+      BenchSubject subject,
       Plan plan,
       WaypostClient client,
       Bystander bystander,
@@ -116,7 +116,7 @@ public final class OverloadBench {
             0, Math.max(2, subject.load().devices() / 32), client.shards(SlotRange.ALL));
     try (Evidence evidence = new Evidence(_ -> true);
         Trial trial = new Trial(client, uplinks, subject.load(), rules, evidence)) {
-      Pace pace = Pace.starting(null, 1, plan.batchPeriod());
+      RunClocks pace = RunClocks.starting(null, 1, plan.batchPeriod());
       trial.start(pace, pace.startEpochMillis(), _ -> {});
       bystander.start(pace);
       offer(trial, pace, subject.load().positionsPerSecond(), plan.warmUp().toMillis());
@@ -142,7 +142,7 @@ public final class OverloadBench {
     }
   }
 
-  private double findCapacity(Trial trial, Pace pace) throws InterruptedException {
+  private double findCapacity(Trial trial, RunClocks pace) throws InterruptedException {
     double rate = subject.load().positionsPerSecond();
     for (int doubling = 0; doubling < MOST_DOUBLINGS; doubling++) {
       rate *= 2;
@@ -156,7 +156,7 @@ public final class OverloadBench {
     throw new IllegalArgumentException("this fleet cannot overload the cluster; raise --scale");
   }
 
-  private Point measure(Trial trial, Pace pace, double capacity, double multiple)
+  private Point measure(Trial trial, RunClocks pace, double capacity, double multiple)
       throws IOException, InterruptedException {
     long terms = terms();
     Span span = offer(trial, pace, multiple * capacity, plan.measured().toMillis());
@@ -179,7 +179,7 @@ public final class OverloadBench {
         terms() - terms);
   }
 
-  private Span offer(Trial trial, Pace pace, double rate, long lengthMillis)
+  private Span offer(Trial trial, RunClocks pace, double rate, long lengthMillis)
       throws InterruptedException {
     long fromMillis = pace.nowMillis() + NOTICE_MILLIS;
     long toMillis = fromMillis + lengthMillis;
@@ -210,7 +210,7 @@ public final class OverloadBench {
   }
 
   /// Ends the excess, and waits until what the senders hold of it is saved.
-  private static void drain(Trial trial, Pace pace) throws InterruptedException {
+  private static void drain(Trial trial, RunClocks pace) throws InterruptedException {
     long endMillis = pace.nowMillis() + NOTICE_MILLIS;
     pace.changeSpeed(endMillis, HALTED);
     trial.driver().shedUntil(endMillis);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /// Tests every promise that the evidence bears on, and scores the log if the run was simulated.
 public final class Checker {
   /// The outcome. There is a score only if the truth was given.
-  public record Verdict(Findings findings, @Nullable Score score) {
+  public record Verdict(PromiseFindings findings, @Nullable Score score) {
     public String report() {
       return score == null ? findings.report() : findings.report() + "\n" + score.report();
     }
@@ -41,7 +41,7 @@ public final class Checker {
   private final Evidence evidence;
   private final @Nullable Territory world;
   private final long startMillis;
-  private final Findings findings = new Findings();
+  private final PromiseFindings findings = new PromiseFindings();
   private final Score score = new Score();
   private final Histogram latencyMillis = new SynchronizedHistogram(3);
 
@@ -66,16 +66,16 @@ public final class Checker {
     return new Verdict(checker.findings, truth == null ? null : checker.score);
   }
 
-  private void check(Dossier dossier) {
+  private void check(DeviceEvidence dossier) {
     Vehicle device = world == null ? null : world.device(dossier.operator, dossier.device);
     if (world != null && device == null) {
       return; // Another run's, whose episodes may have begun before this log.
     }
-    List<Sighting> sightings = dossier.alerts(Role.LOG);
+    List<AlertSighting> sightings = dossier.alerts(Role.LOG);
     LogRules.check(sightings, findings);
-    List<Alert> log = sightings.stream().map(Sighting::alert).toList();
+    List<Alert> log = sightings.stream().map(AlertSighting::alert).toList();
     List<Position> acknowledged = dossier.positions(Role.ACKNOWLEDGED);
-    List<Sighting> seen = dossier.alerts(Role.SEEN);
+    List<AlertSighting> seen = dossier.alerts(Role.SEEN);
     if (evidence.has(Role.SAVED)) {
       checkSaved(dossier, acknowledged);
     }
@@ -89,14 +89,14 @@ public final class Checker {
           dossier,
           device,
           log,
-          dossier.alerts(Role.REFERENCE).stream().map(Sighting::alert).toList());
+          dossier.alerts(Role.REFERENCE).stream().map(AlertSighting::alert).toList());
     }
     if (world != null && device != null) {
       new Scorer(device, startMillis, score).score(Truth.visits(world, device), log);
     }
   }
 
-  private void checkSaved(Dossier dossier, List<Position> acknowledged) {
+  private void checkSaved(DeviceEvidence dossier, List<Position> acknowledged) {
     Map<Saved, Set<Long>> savedTimes =
         dossier.positions(Role.SAVED).stream()
             .collect(
@@ -114,8 +114,8 @@ public final class Checker {
     }
   }
 
-  private void checkReread(Dossier dossier, List<Alert> log) {
-    List<Alert> again = dossier.alerts(Role.REREAD).stream().map(Sighting::alert).toList();
+  private void checkReread(DeviceEvidence dossier, List<Alert> log) {
+    List<Alert> again = dossier.alerts(Role.REREAD).stream().map(AlertSighting::alert).toList();
     findings.tested(Promise.ONCE, again.size());
     int index = firstDifference(log, again);
     if (index >= 0) {
@@ -132,13 +132,13 @@ public final class Checker {
     }
   }
 
-  private void checkSeen(List<Sighting> seen, List<Alert> log) {
+  private void checkSeen(List<AlertSighting> seen, List<Alert> log) {
     if (seen.isEmpty()) {
       return;
     }
     Set<Alert> logged = new HashSet<>(log);
     findings.tested(Promise.ONCE, seen.size());
-    for (Sighting sighting : seen) {
+    for (AlertSighting sighting : seen) {
       Alert alert = sighting.alert();
       if (!logged.contains(alert)
           || (sighting.claimedId() != null && !sighting.claimedId().equals(alert.id()))) {
@@ -153,7 +153,7 @@ public final class Checker {
 
   /// Times the alerts that have a `read_at` from the first `received_at` of their deciding
   /// position.
-  private void time(Stream<Sighting> sightings, List<Position> acknowledged) {
+  private void time(Stream<AlertSighting> sightings, List<Position> acknowledged) {
     Map<Long, Long> receivedAt = new HashMap<>();
     for (Position position : acknowledged) {
       if (position.receivedAtMillis() != Position.ABSENT) {
@@ -177,7 +177,7 @@ public final class Checker {
   /// may a failure be the cause of a presumption, which shows if the device is known to have kept
   /// reporting.
   private void checkSame(
-      Dossier dossier, @Nullable Vehicle device, List<Alert> log, List<Alert> reference) {
+      DeviceEvidence dossier, @Nullable Vehicle device, List<Alert> log, List<Alert> reference) {
     findings.tested(Promise.SAME, Math.max(log.size(), reference.size()));
     int index = firstDifference(log, reference);
     if (index < 0) {

@@ -89,7 +89,7 @@ public final class Evidence implements Closeable {
       String line = raw.replace("\uFEFF", "");
       try {
         if (!line.isBlank()) {
-          Alert alert = Sighting.parse(line).alert();
+          Alert alert = AlertSighting.parse(line).alert();
           byte[] bytes = line.getBytes(UTF_8);
           add(
               role,
@@ -136,7 +136,7 @@ public final class Evidence implements Closeable {
   }
 
   /// Each device's records, in the order they were added.
-  Stream<Dossier> dossiers() {
+  Stream<DeviceEvidence> dossiers() {
     return buckets.stream().flatMap(bucket -> bucket.dossiers().values().stream());
   }
 
@@ -187,7 +187,7 @@ public final class Evidence implements Closeable {
       buffer.clear();
     }
 
-    synchronized Map<String, Dossier> dossiers() {
+    synchronized Map<String, DeviceEvidence> dossiers() {
       spill();
       ByteReader in;
       try {
@@ -195,13 +195,13 @@ public final class Evidence implements Closeable {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      Map<String, Dossier> dossiers = new HashMap<>();
+      Map<String, DeviceEvidence> dossiers = new HashMap<>();
       while (in.hasMore()) {
         int keyOffset = in.skip(in.count());
         String operator = DeviceKey.operator(in.array(), keyOffset);
         String device = DeviceKey.device(in.array(), keyOffset);
         dossiers
-            .computeIfAbsent(operator + '\n' + device, _ -> new Dossier(operator, device))
+            .computeIfAbsent(operator + '\n' + device, _ -> new DeviceEvidence(operator, device))
             .add(ROLES.get(in.u8()), in.bool(), in.blob());
       }
       return dossiers;

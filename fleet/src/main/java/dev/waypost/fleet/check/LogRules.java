@@ -22,15 +22,15 @@ final class LogRules {
     @Nullable Alert last;
   }
 
-  private final Findings findings;
+  private final PromiseFindings findings;
   private final Map<String, Pair> pairs = new HashMap<>();
   private final Set<Transition> logged = new HashSet<>();
 
-  private LogRules(Findings findings) {
+  private LogRules(PromiseFindings findings) {
     this.findings = findings;
   }
 
-  static void check(List<Sighting> log, Findings findings) {
+  static void check(List<AlertSighting> log, PromiseFindings findings) {
     LogRules rules = new LogRules(findings);
     log.forEach(rules::accept);
     long lingers =
@@ -53,7 +53,7 @@ final class LogRules {
         + alert.seq();
   }
 
-  private void accept(Sighting sighting) {
+  private void accept(AlertSighting sighting) {
     Alert alert = sighting.alert();
     boolean linger = alert.type() == Alert.Type.LINGER;
     if (sighting.claimedId() != null && !sighting.claimedId().equals(alert.id())) {

@@ -27,7 +27,7 @@ public final class RecordFiles {
     try (OutputStream out = Files.newOutputStream(file);
         JsonGenerator json = AlertJson.generator(out)) {
       for (var dossiers = evidence.dossiers().iterator(); dossiers.hasNext(); ) {
-        for (Sighting sighting : dossiers.next().alerts(role)) {
+        for (AlertSighting sighting : dossiers.next().alerts(role)) {
           AlertJson.writeLine(sighting.alert(), json);
         }
       }

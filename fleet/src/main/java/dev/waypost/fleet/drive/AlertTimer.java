@@ -15,11 +15,11 @@ final class AlertTimer {
   private static final long GAP_WAIT_MILLIS = 3_000;
 
   private final Load load;
-  private final Pace pace;
+  private final RunClocks pace;
   private final Latencies latencies;
   private final OptionalLong redrawMillis;
 
-  AlertTimer(Load load, Pace pace, Latencies latencies, OptionalLong redrawMillis) {
+  AlertTimer(Load load, RunClocks pace, Latencies latencies, OptionalLong redrawMillis) {
     this.load = load;
     this.pace = pace;
     this.latencies = latencies;

@@ -55,7 +55,7 @@ public final class Bystander implements AutoCloseable {
     feed = client.alerts(null, null);
   }
 
-  public void start(Pace pace) {
+  public void start(RunClocks pace) {
     reader =
         new Reader(
             List.of(feed),
@@ -96,7 +96,7 @@ public final class Bystander implements AutoCloseable {
     client.close();
   }
 
-  private void send(Pace pace) throws InterruptedException {
+  private void send(RunClocks pace) throws InterruptedException {
     for (long turn = 0; !stopping; turn++) {
       long dueMillis = turn * PERIOD_MILLIS / DEVICES;
       long seq = 1 + turn / DEVICES;

@@ -6,5 +6,5 @@ import java.io.IOException;
 public interface Disturbance {
   Disturbance NONE = _ -> {};
 
-  void run(Pace pace) throws IOException, InterruptedException;
+  void run(RunClocks pace) throws IOException, InterruptedException;
 }

@@ -48,7 +48,7 @@ public final class Driver implements AutoCloseable {
   ///
   /// @param datedFromMillis the time since 1970 that the timetable's 0 stands for in positions
   /// @param witness shown each batch as it is sent, on its gateway's thread
-  public void startPositions(Pace pace, long datedFromMillis, Consumer<PositionWriter> witness) {
+  public void startPositions(RunClocks pace, long datedFromMillis, Consumer<PositionWriter> witness) {
     for (int i = 0; i < gateways.size(); i++) {
       int index = i;
       crew.start("gateway-" + i, () -> drive(index, pace, datedFromMillis, witness));
@@ -58,7 +58,7 @@ public final class Driver implements AutoCloseable {
   /// Starts the edits, before the positions. Dated ones are sent `leadMillis` ahead and
   /// acknowledged before any position that they govern is sent, as promise 6 requires; with a lead
   /// of 0 they are simply made at their time.
-  public void startEdits(Pace pace, List<Load.Edit> edits, long leadMillis) {
+  public void startEdits(RunClocks pace, List<Load.Edit> edits, long leadMillis) {
     if (leadMillis > 0 && !edits.isEmpty()) {
       editsInForceUntilMillis = edits.getFirst().timeMillis();
     }
@@ -119,7 +119,7 @@ public final class Driver implements AutoCloseable {
     senders.forEach(Uplink::close);
   }
 
-  private void drive(int index, Pace pace, long datedFromMillis, Consumer<PositionWriter> witness)
+  private void drive(int index, RunClocks pace, long datedFromMillis, Consumer<PositionWriter> witness)
       throws InterruptedException {
     Gateway gateway = gateways.get(index);
     Uplink sender = senders.get(index);
@@ -163,7 +163,7 @@ public final class Driver implements AutoCloseable {
     sender.flush();
   }
 
-  private void edit(Pace pace, List<Load.Edit> edits, long leadMillis) throws InterruptedException {
+  private void edit(RunClocks pace, List<Load.Edit> edits, long leadMillis) throws InterruptedException {
 
     for (int next = 0; next < edits.size(); ) {
       pace.sleepUntil(
@@ -187,7 +187,7 @@ public final class Driver implements AutoCloseable {
     }
   }
 
-  private void editSingly(Pace pace, List<Load.Edit> edits) throws InterruptedException {
+  private void editSingly(RunClocks pace, List<Load.Edit> edits) throws InterruptedException {
     var sender = new SingleEdits(client.http(), pace, latencies);
     for (Load.Edit edit : edits) {
       pace.sleepUntil(pace.realAt(edit.timeMillis()));

@@ -22,7 +22,7 @@ public final class Reader implements AutoCloseable {
   private volatile boolean finishing;
 
   /// Starts reading. `listener` gets each page's bytes and when they were read, in order.
-  public Reader(List<AlertFeed> feeds, Pace pace, ObjLongConsumer<byte[]> listener) {
+  public Reader(List<AlertFeed> feeds, RunClocks pace, ObjLongConsumer<byte[]> listener) {
     this.feeds = List.copyOf(feeds);
     crew.start(
         "feed-listener",
@@ -52,7 +52,7 @@ public final class Reader implements AutoCloseable {
     feeds.forEach(AlertFeed::close);
   }
 
-  private void read(AlertFeed feed, Pace pace) throws InterruptedException {
+  private void read(AlertFeed feed, RunClocks pace) throws InterruptedException {
     boolean last = false;
     try {
       while (!last) {

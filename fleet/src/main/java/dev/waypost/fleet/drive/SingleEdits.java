@@ -15,11 +15,11 @@ final class SingleEdits {
   private static final int MOST_UNDER_WAY = 2_000;
 
   private final HttpApi http;
-  private final Pace pace;
+  private final RunClocks pace;
   private final Latencies latencies;
   private final Queue<CompletableFuture<Void>> underWay = new ArrayDeque<>();
 
-  SingleEdits(HttpApi http, Pace pace, Latencies latencies) {
+  SingleEdits(HttpApi http, RunClocks pace, Latencies latencies) {
     this.http = http;
     this.pace = pace;
     this.latencies = latencies;

@@ -69,7 +69,7 @@ public final class Trial implements AutoCloseable {
 
   /// @param datedFromMillis the time since 1970 that the timetable's 0 stands for
   /// @param watcher also shown each page of alerts
-  public void start(Pace pace, long datedFromMillis, Consumer<byte[]> watcher) {
+  public void start(RunClocks pace, long datedFromMillis, Consumer<byte[]> watcher) {
     List<Load.Edit> edits = load.edits(rules.editLeadMillis() > 0 ? datedFromMillis : null);
     AlertTimer timer = new AlertTimer(load, pace, driver.latencies(), load.redrawMillis());
     ObjLongConsumer<byte[]> listener =
@@ -97,7 +97,7 @@ public final class Trial implements AutoCloseable {
   }
 
   /// Sleeps, but throws as soon as a sender or the reader has given up.
-  public void runUntil(Pace pace, long realMillis) throws InterruptedException {
+  public void runUntil(RunClocks pace, long realMillis) throws InterruptedException {
     while (pace.nowMillis() < realMillis) {
       pace.sleepUntil(Math.min(realMillis, pace.nowMillis() + 1_000));
       driver.check();
@@ -136,7 +136,7 @@ public final class Trial implements AutoCloseable {
   }
 
   /// Adds to the evidence what has been presumed since [#finish], which others may have seen.
-  public void readOn(Pace pace) throws InterruptedException {
+  public void readOn(RunClocks pace) throws InterruptedException {
     try (var rest = new Reader(feeds, pace, (groups, _) -> evidence.addAlerts(Role.LOG, groups))) {
       rest.finish();
     }

@@ -7,7 +7,7 @@ import dev.waypost.client.AlertFeed;
 import dev.waypost.client.AlertPage;
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
-import dev.waypost.fleet.check.Findings;
+import dev.waypost.fleet.check.PromiseFindings;
 import dev.waypost.fleet.check.Promise;
 import dev.waypost.fleet.drive.Zones;
 import dev.waypost.model.Alert;
@@ -126,7 +126,7 @@ final class Convoy implements AutoCloseable {
   }
 
   /// For when driving and reading have ended. Each device may then fall silent for good.
-  void check(Findings findings) {
+  void check(PromiseFindings findings) {
     long endNanos = System.nanoTime() + LAST_ALERTS.toNanos();
     readUntil(() -> stopping.isEmpty() || System.nanoTime() - endNanos > 0);
     if (read.stream().map(Alert::id).distinct().count() != read.size()) {

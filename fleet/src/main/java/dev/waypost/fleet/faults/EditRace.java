@@ -6,7 +6,7 @@ import dev.waypost.client.AlertFeed;
 import dev.waypost.client.AlertPage;
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
-import dev.waypost.fleet.check.Findings;
+import dev.waypost.fleet.check.PromiseFindings;
 import dev.waypost.fleet.check.Promise;
 import dev.waypost.fleet.drive.Zones;
 import dev.waypost.model.Alert;
@@ -61,7 +61,7 @@ final class EditRace implements AutoCloseable {
   }
 
   /// Every position must have been judged.
-  void check(String cursor, Findings findings) {
+  void check(String cursor, PromiseFindings findings) {
     Map<String, Alert> firsts = new HashMap<>();
     try (AlertFeed feed = clients.getFirst().alerts(operator, cursor)) {
       AlertPage page;

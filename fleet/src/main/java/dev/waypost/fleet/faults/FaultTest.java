@@ -12,7 +12,7 @@ import dev.waypost.fleet.check.RecordFiles;
 import dev.waypost.fleet.drive.Disturbance;
 import dev.waypost.fleet.drive.Latencies;
 import dev.waypost.fleet.drive.Offline;
-import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.RunClocks;
 import dev.waypost.fleet.drive.Reader;
 import dev.waypost.fleet.drive.Trial;
 import dev.waypost.fleet.drive.Uplink;
@@ -142,7 +142,7 @@ public final class FaultTest {
               fleet,
               new Trial.Rules(editLead.toMillis(), 1, List.of(SlotRange.ALL)),
               evidence)) {
-        Pace pace = Pace.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
+        RunClocks pace = RunClocks.starting(System.currentTimeMillis() + 1_000, 1, BATCH_PERIOD);
         long endMillis = play(trial, race, convoy, pace, disturbance, watcher, evidence);
         progress.accept("Checking the record");
         Scenario played = scenario.endingAt(endMillis);
@@ -184,7 +184,7 @@ public final class FaultTest {
       Trial trial,
       EditRace race,
       Convoy convoy,
-      Pace pace,
+      RunClocks pace,
       Disturbance disturbance,
       Consumer<byte[]> watcher,
       Evidence evidence)

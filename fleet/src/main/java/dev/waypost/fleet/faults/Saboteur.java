@@ -1,7 +1,7 @@
 package dev.waypost.fleet.faults;
 
 import dev.waypost.chaos.FaultyDisk.Loss;
-import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.RunClocks;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.fleet.local.LocalNode;
 import dev.waypost.fleet.world.Dice;
@@ -29,13 +29,13 @@ public final class Saboteur {
   private final LocalCluster cluster;
   private final Roster roster;
   private final Dice dice;
-  private final Pace pace;
+  private final RunClocks pace;
   private final Consumer<String> log;
 
   /// Damage may lie unnoticed, so only one disk takes it: a majority must stay sound.
   private final int badDisk;
 
-  public Saboteur(TestBed bed, long seed, Pace pace, Consumer<String> log) {
+  public Saboteur(TestBed bed, long seed, RunClocks pace, Consumer<String> log) {
     this.bed = bed;
     this.pace = pace;
     this.log = log;

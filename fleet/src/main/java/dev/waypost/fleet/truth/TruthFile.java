@@ -4,7 +4,7 @@ import dev.waypost.fleet.sim.RunRecipe;
 import dev.waypost.fleet.world.Territory;
 import dev.waypost.fleet.world.Vehicle;
 import dev.waypost.formats.text.CsvWriter;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -64,7 +64,7 @@ public final class TruthFile {
         new long[] {
           visit.enteredMillis(), visit.leftMillis(), visit.nearFromMillis(), visit.nearToMillis()
         }) {
-      csv.plain(millis == TrueVisit.NEVER ? "" : Times.format(startMillis + millis));
+      csv.plain(millis == TrueVisit.NEVER ? "" : TimeReader.format(startMillis + millis));
     }
     csv.number(visit.mostEpisodes())
         .plain(Boolean.toString(visit.over()))

@@ -22,8 +22,8 @@ class EngineBenchTest {
     Scenario scenario =
         Scenario.of(Workload.ALL, 21, 0.0002, 400_000)
             .under(new Scenario.Conditions(null, 300, 2, false));
-    Subject subject =
-        new Subject(
+    BenchSubject subject =
+        new BenchSubject(
             "all",
             new Fleet(new Territory(scenario), FleetSlice.WHOLE, 2),
             scenario,

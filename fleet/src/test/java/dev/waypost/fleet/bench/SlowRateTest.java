@@ -29,8 +29,8 @@ class SlowRateTest {
     var timing = new Scenario.Timing(HOUR_MILLIS, HOUR_MILLIS / 2, 0, intervalS * 1_000);
     Scenario scenario =
         new Scenario(Workload.DAY, 9_500, 0.004, "", timing, Scenario.Conditions.USUAL);
-    Subject subject =
-        new Subject(
+    BenchSubject subject =
+        new BenchSubject(
             "day",
             new Fleet(new Territory(scenario), FleetSlice.WHOLE, 2),
             scenario,

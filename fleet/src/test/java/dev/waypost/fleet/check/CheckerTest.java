@@ -58,7 +58,7 @@ class CheckerTest {
             POSITIONS,
             Role.SAVED,
             POSITIONS));
-    Findings findings = check();
+    PromiseFindings findings = check();
 
     assertThat(findings.held()).isTrue();
     assertThat(Promise.values()).allMatch(promise -> findings.cases(promise) > 0);
@@ -88,7 +88,7 @@ class CheckerTest {
 
   @Test
   void anAlertInJsonEqualsItsBinaryForm() {
-    assertThat(Sighting.parse(lines(EXITS)).alert()).isEqualTo(EXITS);
+    assertThat(AlertSighting.parse(lines(EXITS)).alert()).isEqualTo(EXITS);
   }
 
   @Test
@@ -174,7 +174,7 @@ class CheckerTest {
     assertThat(check().brokenPromises()).containsExactly(promise);
   }
 
-  private Findings check() throws IOException {
+  private PromiseFindings check() throws IOException {
     try (Evidence evidence = new Evidence(_ -> true)) {
       for (var part : record.entrySet()) {
         var in = new ByteArrayInputStream(part.getValue().getBytes(UTF_8));

@@ -3,9 +3,9 @@ package dev.waypost.formats.alert;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.value.Numbers;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Notice;
 import java.io.ByteArrayOutputStream;
@@ -42,7 +42,7 @@ public final class AlertJson {
 
   /// A generator that puts nothing between values. Closing it flushes `out` and leaves it open.
   public static JsonGenerator generator(OutputStream out) throws IOException {
-    return Json.generator(out);
+    return LenientJson.generator(out);
   }
 
   /// One alert alone, in UTF-8, with no line end.
@@ -86,15 +86,15 @@ public final class AlertJson {
     whole(EPOCH, alert.epoch(), json);
     whole(SEQ, alert.seq(), json);
     whole(DECIDED_SEQ, alert.decidedSeq(), json);
-    text(TIME, Times.format(alert.timeMillis()), json);
+    text(TIME, TimeReader.format(alert.timeMillis()), json);
     decimal(LAT, alert.latE7(), 7, json);
     decimal(LON, alert.lonE7(), 7, json);
     text(CAUSE, alert.cause(), json);
     if (alert.notice() != null) {
       writeNotice(alert.notice(), json);
     } else if (alert.type() != Alert.Type.ENTER) {
-      text(ENTERED_AT, Times.format(alert.enteredAtMillis()), json);
-      text(LAST_INSIDE_AT, Times.format(alert.lastInsideAtMillis()), json);
+      text(ENTERED_AT, TimeReader.format(alert.enteredAtMillis()), json);
+      text(LAST_INSIDE_AT, TimeReader.format(alert.lastInsideAtMillis()), json);
       decimal(DWELL_S, alert.dwellMillis(), 3, json);
       decimal(UNOBSERVED_S, alert.unobservedMillis(), 3, json);
     }
@@ -121,7 +121,7 @@ public final class AlertJson {
       case Notice.Speeding speeding -> decimal(SPEED_MPS, speeding.speedDmps(), 1, json);
       case Notice.Silence silence -> {
         json.writeStringField("reason", silence.reason());
-        json.writeStringField("silent_since", Times.format(silence.sinceMillis()));
+        json.writeStringField("silent_since", TimeReader.format(silence.sinceMillis()));
         json.writeArrayFieldStart("zones");
         for (Notice.OpenZone zone : silence.zones()) {
           json.writeString(zone.id());

@@ -3,7 +3,7 @@ package dev.waypost.formats.position;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.TextInput;
 import dev.waypost.formats.value.Slice;
 import java.io.IOException;
@@ -22,8 +22,8 @@ enum JsonLayout {
   static JsonLayout of(TextInput text) throws IOException {
     var view = new Slice();
     int at = 0;
-    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
-      int end = text.lineEnd(at, Json.SNIFFED_CHARS);
+    for (int i = 0; i < LenientJson.SNIFFED_LINES; i++) {
+      int end = text.lineEnd(at, LenientJson.SNIFFED_CHARS);
       Slice content = text.view(view, at, end).trim();
       if (DOCUMENT_START.matcher(content).lookingAt()) {
         return DOCUMENT;
@@ -52,10 +52,10 @@ enum JsonLayout {
   static boolean beginsWrapperOfManyLines(TextInput text) throws IOException {
     var view = new Slice();
     int at = 0;
-    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
-      int end = text.lineEnd(at, Json.SNIFFED_CHARS);
+    for (int i = 0; i < LenientJson.SNIFFED_LINES; i++) {
+      int end = text.lineEnd(at, LenientJson.SNIFFED_CHARS);
       Slice head = text.view(view, 0, end);
-      try (JsonParser json = Json.FACTORY.createParser(head.array(), head.start(), end)) {
+      try (JsonParser json = LenientJson.FACTORY.createParser(head.array(), head.start(), end)) {
         return wrapsBeyondItsLine(json);
       } catch (JsonProcessingException cutOrBroken) {
         at = text.afterLineEnd(end);

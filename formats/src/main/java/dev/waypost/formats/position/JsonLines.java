@@ -1,6 +1,6 @@
 package dev.waypost.formats.position;
 
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.TextInput;
 import dev.waypost.formats.value.Slice;
 import java.io.IOException;
@@ -110,7 +110,7 @@ final class JsonLines extends Reader {
   /// Judges by the first few lines from an offset on.
   static Sequel sequel(TextInput text, int from) throws IOException {
     var lines = new Ahead(text, from);
-    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
+    for (int i = 0; i < LenientJson.SNIFFED_LINES; i++) {
       Slice line = lines.next();
       String content = line == null ? null : line.toString();
       if (content == null || content.contains(WRAPPER_NAME)) {
@@ -126,7 +126,7 @@ final class JsonLines extends Reader {
   /// Whether the first lines name a wrapper's array, before another of them begins an object.
   static boolean namesWrapper(TextInput text) throws IOException {
     var lines = new Ahead(text, 0);
-    for (int i = 0; i < Json.SNIFFED_LINES; i++) {
+    for (int i = 0; i < LenientJson.SNIFFED_LINES; i++) {
       Slice line = lines.next();
       if (line == null || (line.charAt(0) == '{') != (i == 0)) {
         return false;
@@ -165,7 +165,7 @@ final class JsonLines extends Reader {
     Ahead(TextInput text, int from) {
       this.text = text;
       at = from;
-      limit = from + Json.SNIFFED_CHARS;
+      limit = from + LenientJson.SNIFFED_CHARS;
     }
 
     @Nullable Slice next() throws IOException {

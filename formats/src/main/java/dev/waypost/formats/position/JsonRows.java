@@ -7,7 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.FieldNames;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.TextInput;
 import dev.waypost.formats.value.Slice;
 import java.io.IOException;
@@ -85,7 +85,7 @@ final class JsonRows implements PositionRows {
     if (layout == JsonLayout.WRAPPED_LINES) {
       beginLines("");
     } else if (layout == JsonLayout.DOCUMENT) {
-      parser = Json.FACTORY.createParser(text);
+      parser = LenientJson.FACTORY.createParser(text);
     }
   }
 
@@ -111,7 +111,7 @@ final class JsonRows implements PositionRows {
           return true;
         }
         row.clear();
-        parser = Json.FACTORY.createParser(content.array(), content.start(), content.length());
+        parser = LenientJson.FACTORY.createParser(content.array(), content.start(), content.length());
       }
       JsonParser json = parser;
       try {
@@ -164,7 +164,7 @@ final class JsonRows implements PositionRows {
     text.skipLine(end);
     goOn(json);
     if (byLine || !endsBetweenRows) {
-      refused.accept(refusal(Json.cause(e)));
+      refused.accept(refusal(LenientJson.cause(e)));
     }
   }
 
@@ -186,7 +186,7 @@ final class JsonRows implements PositionRows {
     firstLine = text.line();
     usedLine = firstLine - 1;
     lines = new JsonLines(text, opening);
-    parser = Json.FACTORY.createParser(lines);
+    parser = LenientJson.FACTORY.createParser(lines);
     return parser;
   }
 
@@ -197,9 +197,9 @@ final class JsonRows implements PositionRows {
     next = inRow ? next : Math.max(next, text.line());
     if (lines == null || !lines.holds(next) || (spansLines && wrapper != null && !inRow)) {
       if (lines == null || !lines.hasEnded() || (!inRow && lines.lastObjectLine() > line)) {
-        throw new FormatException("line " + at + ": " + Json.cause(e));
+        throw new FormatException("line " + at + ": " + LenientJson.cause(e));
       }
-      refused.accept(new BadRow(inRow ? line : at, Json.cause(e)));
+      refused.accept(new BadRow(inRow ? line : at, LenientJson.cause(e)));
       for (long swallowed = line + 1; swallowed <= lines.lastObjectLine(); swallowed++) {
         refused.accept(new BadRow(swallowed, "it lies within the broken row of line " + line));
       }
@@ -214,12 +214,12 @@ final class JsonRows implements PositionRows {
     }
     if (wrapper == null && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
       // What broke is the head of a wrapper, which would have said whose rows these are.
-      throw new FormatException("line " + at + ": " + Json.cause(e));
+      throw new FormatException("line " + at + ": " + LenientJson.cause(e));
     }
     // Otherwise the fault lies between rows, or in a line that will be read again.
     boolean losesRow = inRow || (at < next && !(e instanceof JsonEOFException));
     if (losesRow) {
-      refused.accept(inRow ? refusal(Json.cause(e)) : new BadRow(at, Json.cause(e)));
+      refused.accept(inRow ? refusal(LenientJson.cause(e)) : new BadRow(at, LenientJson.cause(e)));
     }
     if (wrapper != null) {
       wrapper.hasRowLines |= losesRow && (inRow ? line : at) > wrapperLine;

@@ -4,7 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
 import dev.waypost.formats.text.CsvWriter;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.Position;
@@ -122,7 +122,7 @@ public final class PositionCsvWriter implements Flushable {
   }
 
   private void time(long millis) {
-    csv.plain(millis == ABSENT ? "" : Times.format(millis));
+    csv.plain(millis == ABSENT ? "" : TimeReader.format(millis));
   }
 
   private void tenths(int value) {

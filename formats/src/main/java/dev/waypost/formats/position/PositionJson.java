@@ -1,9 +1,9 @@
 package dev.waypost.formats.position;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.value.Numbers;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Position;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,7 +14,7 @@ public final class PositionJson {
 
   /// A generator that puts nothing between values. Closing it flushes `out` and leaves it open.
   public static JsonGenerator generator(OutputStream out) throws IOException {
-    return Json.generator(out);
+    return LenientJson.generator(out);
   }
 
   public static void write(Position position, JsonGenerator json) throws IOException {
@@ -48,7 +48,7 @@ public final class PositionJson {
 
   private static void time(String name, long millis, JsonGenerator json) throws IOException {
     if (millis != Position.ABSENT) {
-      json.writeStringField(name, Times.format(millis));
+      json.writeStringField(name, TimeReader.format(millis));
     }
   }
 

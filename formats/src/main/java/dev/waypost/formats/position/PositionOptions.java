@@ -1,7 +1,7 @@
 package dev.waypost.formats.position;
 
 import dev.waypost.formats.text.FieldNames;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Ids;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -22,7 +22,7 @@ public record PositionOptions(
     boolean onlyThatOperator,
     @Nullable String device,
     Map<PositionField, String> columns,
-    Times times,
+    TimeReader times,
     @Nullable BiPredicate<String, String> hasDevice,
     boolean exactIds) {
   public static final PositionOptions DEFAULT = withDefaultOperator(Ids.DEFAULT_OPERATOR);
@@ -34,12 +34,12 @@ public record PositionOptions(
 
   /// For rows that must all be one operator's.
   public static PositionOptions forOperator(String operator) {
-    return new PositionOptions(operator, true, null, Map.of(), Times.UNAMBIGUOUS, null, false);
+    return new PositionOptions(operator, true, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false);
   }
 
   /// For an administrator, whose rows may name any operator.
   public static PositionOptions withDefaultOperator(String operator) {
-    return new PositionOptions(operator, false, null, Map.of(), Times.UNAMBIGUOUS, null, false);
+    return new PositionOptions(operator, false, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false);
   }
 
   public PositionOptions withDevice(@Nullable String newDevice) {
@@ -52,7 +52,7 @@ public record PositionOptions(
         operator, onlyThatOperator, device, Map.copyOf(newColumns), times, hasDevice, exactIds);
   }
 
-  public PositionOptions withTimes(Times newTimes) {
+  public PositionOptions withTimes(TimeReader newTimes) {
     return new PositionOptions(
         operator, onlyThatOperator, device, columns, newTimes, hasDevice, exactIds);
   }

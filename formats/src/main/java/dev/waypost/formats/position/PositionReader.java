@@ -1,7 +1,7 @@
 package dev.waypost.formats.position;
 
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.TextInput;
 import dev.waypost.formats.value.TypedIds;
 import dev.waypost.model.MalformedException;
@@ -42,7 +42,7 @@ public final class PositionReader implements Closeable {
     this.refused = refused;
     int first = text.skipBlanks();
     empty = first == TextInput.END;
-    boolean json = first != '<' && (empty || Json.isAhead(text));
+    boolean json = first != '<' && (empty || LenientJson.isAhead(text));
     row = new PositionBuilder(json ? jsonOptions : options);
     if (json) {
       rows = new JsonRows(text, jsonOptions);

@@ -7,7 +7,7 @@ import dev.waypost.formats.value.DateOrder;
 import dev.waypost.formats.value.Numbers;
 import dev.waypost.formats.value.Slice;
 import dev.waypost.formats.value.SpelledTime;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 
 /// Reads the times of one input's rows, and learns from the earlier how the later are meant. Only a
 /// file is refused for a doubt, since a tracker's message that is refused is lost.
@@ -19,7 +19,7 @@ final class RowTimes {
   private static final long FIRST_SECOND_BESIDE_A_DATE = 100_000_000;
 
   private final boolean isFile;
-  private Times times;
+  private TimeReader times;
   private boolean sawTime;
   private boolean sawClockDigits;
   private boolean sawPlainTime;
@@ -32,7 +32,7 @@ final class RowTimes {
   long millis(Slice text, String name) {
     if (isFile && !sawTime) {
       // A file that counts seconds from 0 comes to these numbers later.
-      Times.requireNoDay(text, name);
+      TimeReader.requireNoDay(text, name);
     }
     long millis = isFile ? times.typedMillis(text, name) : times.millis(text, name);
     sawTime = true;
@@ -87,7 +87,7 @@ final class RowTimes {
   private void learnDateOrder(CharSequence date) {
     if (times.dateOrder() == null) {
       DateOrder shown = SpelledTime.orderShownBy(date);
-      times = shown == null ? times : new Times(times.zone(), shown);
+      times = shown == null ? times : new TimeReader(times.zone(), shown);
     }
   }
 }

@@ -64,7 +64,7 @@ public final class SpelledTime {
     return TIME_OF_DAY.matcher(text).lookingAt();
   }
 
-  public static long millis(String text, String name, Times times) {
+  public static long millis(String text, String name, TimeReader times) {
     try {
       return parse(text, times);
     } catch (FormatException.Unsettled order) {
@@ -77,7 +77,7 @@ public final class SpelledTime {
     }
   }
 
-  private static long parse(String text, Times times) {
+  private static long parse(String text, TimeReader times) {
     if (text.length() > MAX_CHARS) {
       throw new DateTimeException(text);
     }

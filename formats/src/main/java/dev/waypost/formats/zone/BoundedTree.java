@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ final class BoundedTree extends JsonParserDelegate {
 
   /// Reads the object that the parser stands at the start of.
   ObjectNode read() throws IOException {
-    return Json.Trees.MAPPER.readTree(this);
+    return LenientJson.Trees.MAPPER.readTree(this);
   }
 
   /// Less than the length of the text that was read.

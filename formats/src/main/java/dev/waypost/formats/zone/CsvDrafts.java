@@ -9,7 +9,7 @@ import dev.waypost.formats.text.CsvWriter;
 import dev.waypost.formats.text.FieldNames;
 import dev.waypost.formats.text.HeaderRule;
 import dev.waypost.formats.text.Hemispheres;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.TextInput;
 import dev.waypost.formats.value.Numbers;
 import dev.waypost.formats.value.Slice;
@@ -164,7 +164,7 @@ final class CsvDrafts implements ZoneDraft.Source {
   private Geometry shape(String text) throws IOException {
     try {
       if (text.startsWith("{")) {
-        try (JsonParser json = Json.FACTORY.createParser(text)) {
+        try (JsonParser json = LenientJson.FACTORY.createParser(text)) {
           json.nextToken();
           Geometry geometry = new GeoJsonGeometry().read(json).build();
           requireEnd(text, (int) json.currentLocation().getCharOffset());
@@ -179,7 +179,7 @@ final class CsvDrafts implements ZoneDraft.Source {
       }
       return Geometries.combine(parts);
     } catch (JsonProcessingException e) {
-      throw new FormatException(Json.cause(e));
+      throw new FormatException(LenientJson.cause(e));
     } catch (ParseException | IllegalArgumentException e) {
       throw new FormatException(
           FormatException.quote(text)

@@ -1,9 +1,9 @@
 package dev.waypost.formats.zone;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.value.Numbers;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
@@ -29,7 +29,7 @@ public final class GeoJson {
 
   /// A generator for [#writeLine]. Closing it flushes `out` and leaves it open.
   public static JsonGenerator generator(OutputStream out) throws IOException {
-    return Json.generator(out);
+    return LenientJson.generator(out);
   }
 
   public static void writeLine(Zone zone, int revision, JsonGenerator json) throws IOException {
@@ -140,11 +140,11 @@ public final class GeoJson {
       writeNumber(ZoneField.SPEEDING_ABOVE_MPS, rules.speedingAboveMps(), json);
     }
     if (zone.effectiveAtMillis() != null) {
-      json.writeStringField(ZoneField.EFFECTIVE_AT.label(), Times.format(zone.effectiveAtMillis()));
+      json.writeStringField(ZoneField.EFFECTIVE_AT.label(), TimeReader.format(zone.effectiveAtMillis()));
     }
     if (zone.effectiveUntilMillis() != null) {
       json.writeStringField(
-          ZoneField.EFFECTIVE_UNTIL.label(), Times.format(zone.effectiveUntilMillis()));
+          ZoneField.EFFECTIVE_UNTIL.label(), TimeReader.format(zone.effectiveUntilMillis()));
     }
     if (rules.onlyDevices() != null) {
       json.writeArrayFieldStart(ZoneField.ONLY_DEVICES.label());

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.TextInput;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -30,7 +30,7 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
   GeoJsonDrafts(TextInput text) throws IOException {
     linesAbove = text.line() - 1;
     text.skipIndent();
-    json = Json.Trees.MAPPER.createParser(text);
+    json = LenientJson.Trees.MAPPER.createParser(text);
   }
 
   @Override
@@ -64,10 +64,10 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
     } catch (StreamConstraintsException e) {
       boolean isText = String.valueOf(e.getMessage()).startsWith("String value");
       throw new FormatException(
-          "line " + line() + ": " + (isText ? ZoneDraft.TOO_MANY_PROPERTIES : Json.cause(e)));
+          "line " + line() + ": " + (isText ? ZoneDraft.TOO_MANY_PROPERTIES : LenientJson.cause(e)));
     } catch (JsonProcessingException e) {
       throw new FormatException(
-          "line " + (linesAbove + json.currentLocation().getLineNr()) + ": " + Json.cause(e));
+          "line " + (linesAbove + json.currentLocation().getLineNr()) + ": " + LenientJson.cause(e));
     }
   }
 

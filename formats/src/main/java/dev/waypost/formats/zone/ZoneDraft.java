@@ -3,7 +3,7 @@ package dev.waypost.formats.zone;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.Xml;
 import dev.waypost.geo.shape.Shape;
 import java.io.IOException;
@@ -20,7 +20,7 @@ final class ZoneDraft {
     @Nullable ZoneDraft next() throws IOException;
   }
 
-  static final int MAX_PROPERTY_CHARS = Json.MAX_STRING_CHARS;
+  static final int MAX_PROPERTY_CHARS = LenientJson.MAX_STRING_CHARS;
 
   static final String TOO_MANY_PROPERTIES = "a zone's properties are over the limit of 1.8 MB";
 

@@ -1,6 +1,6 @@
 package dev.waypost.formats.zone;
 
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Ids;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ public record ZoneOptions(
     @Nullable String id,
     Map<ZoneField, String> properties,
     Map<ZoneField, String> defaults,
-    Times times,
+    TimeReader times,
     boolean skipInvalid,
     ZoneSpelling spelling) {
   public static final ZoneOptions DEFAULT = withDefaultOperator(Ids.DEFAULT_OPERATOR);
@@ -27,13 +27,13 @@ public record ZoneOptions(
   /// For the holder of one operator's key.
   public static ZoneOptions forOperator(String operator) {
     return new ZoneOptions(
-        operator, true, null, Map.of(), Map.of(), Times.UNAMBIGUOUS, false, ZoneSpelling.USUAL);
+        operator, true, null, Map.of(), Map.of(), TimeReader.UNAMBIGUOUS, false, ZoneSpelling.USUAL);
   }
 
   /// For an administrator, whose zones may name any operator.
   public static ZoneOptions withDefaultOperator(String operator) {
     return new ZoneOptions(
-        operator, false, null, Map.of(), Map.of(), Times.UNAMBIGUOUS, false, ZoneSpelling.USUAL);
+        operator, false, null, Map.of(), Map.of(), TimeReader.UNAMBIGUOUS, false, ZoneSpelling.USUAL);
   }
 
   public ZoneOptions withId(String newId) {

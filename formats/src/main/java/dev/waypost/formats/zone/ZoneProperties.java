@@ -9,10 +9,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.FieldNames;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.value.Numbers;
 import dev.waypost.formats.value.Slice;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import java.util.ArrayList;
@@ -138,7 +138,7 @@ final class ZoneProperties {
       return null;
     }
     Slice time = Slice.of(text).trim();
-    Times.requireNoDay(time, field.label());
+    TimeReader.requireNoDay(time, field.label());
     return options.times().typedMillis(time, field.label());
   }
 
@@ -170,9 +170,9 @@ final class ZoneProperties {
       }
     }
     try {
-      return kept.isEmpty() ? Zone.NO_PROPERTIES : Json.Trees.MAPPER.writeValueAsString(kept);
+      return kept.isEmpty() ? Zone.NO_PROPERTIES : LenientJson.Trees.MAPPER.writeValueAsString(kept);
     } catch (JsonProcessingException e) {
-      throw new FormatException(Json.cause(e));
+      throw new FormatException(LenientJson.cause(e));
     }
   }
 
@@ -181,7 +181,7 @@ final class ZoneProperties {
     if (text.startsWith("[")) {
       try {
         JsonNode array =
-            Json.Trees.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text);
+            LenientJson.Trees.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text);
         if (array.valueStream().allMatch(isItem)) {
           return array;
         }
@@ -189,7 +189,7 @@ final class ZoneProperties {
         // It is a list whose first item begins with a bracket.
       }
     }
-    ArrayNode split = Json.Trees.MAPPER.createArrayNode();
+    ArrayNode split = LenientJson.Trees.MAPPER.createArrayNode();
     for (String item : text.split("[,;|]", -1)) {
       if (!item.isBlank()) {
         split.add(item.strip());

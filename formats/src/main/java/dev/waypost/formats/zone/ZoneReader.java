@@ -4,7 +4,7 @@ import static dev.waypost.formats.FormatException.quote;
 
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.FieldNames;
-import dev.waypost.formats.text.Json;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.TextInput;
 import dev.waypost.formats.value.Numbers;
 import dev.waypost.geo.shape.Shape;
@@ -69,7 +69,7 @@ public final class ZoneReader implements Closeable {
     int first = text.skipBlanks();
     if (first == '<') {
       source = new KmlDrafts(text, warnings);
-    } else if (first == TextInput.END || first == '\u001e' || Json.isAhead(text)) {
+    } else if (first == TextInput.END || first == '\u001e' || LenientJson.isAhead(text)) {
       source = new GeoJsonDrafts(text);
     } else {
       source = new CsvDrafts(text, names);

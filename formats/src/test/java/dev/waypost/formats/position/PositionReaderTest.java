@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.Inputs;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.testing.Seeds;
@@ -130,7 +130,7 @@ class PositionReaderTest {
         positions(
             "device,date,time,lat,lon\na,14/03/26,10:00Z,1,2\na,31/03/2026,10:00Z,1,2\na,01/04/2026,10:00Z,1,2\na,04/13/2026,10:00Z,1,2");
     assertThat(read.rows())
-        .extracting(row -> Times.format(row.timeMillis()))
+        .extracting(row -> TimeReader.format(row.timeMillis()))
         .containsExactly("2026-03-31T10:00:00Z", "2026-04-01T10:00:00Z");
     assertThat(read.refusedLines()).containsExactly(2L, 5L);
   }

@@ -17,7 +17,7 @@ class DayBoundsTest {
     "Pacific/Apia,     2011-12-30, 2011-12-30T10:00:00Z, the whole day was skipped"
   })
   void aDayStartsAtItsFirstMoment(ZoneId zone, String day, String start, String what) {
-    assertThat(Times.format(new Times(zone, null).boundMillis(day, "--from")))
+    assertThat(TimeReader.format(new TimeReader(zone, null).boundMillis(day, "--from")))
         .as(what)
         .isEqualTo(start);
   }

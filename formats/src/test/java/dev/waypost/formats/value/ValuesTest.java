@@ -47,14 +47,14 @@ class ValuesTest {
           1.799145665E9                      |     | 2027-01-05T10:41:05Z
           """)
   void readsTimes(String text, DateOrder order, Instant expected) {
-    assertThat(new Times(ZoneId.of("Europe/Warsaw"), order).millis(text, "time"))
+    assertThat(new TimeReader(ZoneId.of("Europe/Warsaw"), order).millis(text, "time"))
         .isEqualTo(expected.toEpochMilli());
   }
 
   @Test
   void anHourThatHappensTwiceIsNotGuessed() {
     assertThatThrownBy(
-            () -> new Times(ZoneId.of("Europe/Warsaw"), null).millis("2027-10-31 02:30:00", "time"))
+            () -> new TimeReader(ZoneId.of("Europe/Warsaw"), null).millis("2027-10-31 02:30:00", "time"))
         .hasMessageContaining("change of clocks");
   }
 
@@ -105,12 +105,12 @@ class ValuesTest {
           .hasToString(BigDecimal.valueOf(e7, 7).stripTrailingZeros().toPlainString());
       long millis = random.nextLong(-4_000_000_000_000L, 9_000_000_000_000L) / 500 * 500;
       String iso = Instant.ofEpochMilli(millis).toString();
-      assertThat(Times.parseMillis(iso)).as("seed %d", seed).isEqualTo(millis);
+      assertThat(TimeReader.parseMillis(iso)).as("seed %d", seed).isEqualTo(millis);
       var offset = ZoneOffset.ofTotalSeconds(900 * random.nextInt(-48, 56));
       var local =
           Instant.ofEpochMilli(millis).plusNanos(random.nextInt(1_000_000)).atOffset(offset);
-      assertThat(Times.parseMillis(local.toString())).as("%s", local).isEqualTo(millis);
-      assertThat(Times.format(millis)).isEqualTo(iso);
+      assertThat(TimeReader.parseMillis(local.toString())).as("%s", local).isEqualTo(millis);
+      assertThat(TimeReader.format(millis)).isEqualTo(iso);
     }
   }
 
@@ -132,13 +132,13 @@ class ValuesTest {
         "2026-05-04T08:17:43[Europe/Warsaw]"
       })
   void aTimeIsReadAsEachLanguagePrintsIt(String text) {
-    assertThat(Times.format(Times.parseMillis(text))).isEqualTo("2026-05-04T06:17:43Z");
+    assertThat(TimeReader.format(TimeReader.parseMillis(text))).isEqualTo("2026-05-04T06:17:43Z");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"+0200 UTC", "+0200 +0300", "UTC CEST", "CST"})
   void aZoneWithTwoMeaningsIsRefused(String zone) {
-    assertThatThrownBy(() -> Times.parseMillis("2026-05-04 06:17:43 " + zone))
+    assertThatThrownBy(() -> TimeReader.parseMillis("2026-05-04 06:17:43 " + zone))
         .hasMessageMatching(".*(names two time zones|add its offset)");
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
@@ -156,7 +156,7 @@ public class ZoneReaderTest {
                 null,
                 Map.of(),
                 Map.of(),
-                Times.UNAMBIGUOUS,
+                TimeReader.UNAMBIGUOUS,
                 true,
                 ZoneSpelling.USUAL));
     assertThat(skipped.ids()).containsExactly("dock", "dock");
@@ -211,7 +211,7 @@ public class ZoneReaderTest {
             null,
             Map.of(ZoneField.ID, "code"),
             Map.of(ZoneField.RADIUS_M, "25", ZoneField.LINGER_S, "60"),
-            Times.UNAMBIGUOUS,
+            TimeReader.UNAMBIGUOUS,
             false,
             ZoneSpelling.USUAL);
     var read =
@@ -253,7 +253,7 @@ public class ZoneReaderTest {
             null,
             Map.of(ZoneField.OPERATOR, ""),
             Map.of(),
-            Times.UNAMBIGUOUS,
+            TimeReader.UNAMBIGUOUS,
             false,
             ZoneSpelling.USUAL);
     List<Zone> read = zones("name,operator,lat,lon,radius\nPump,Shell,1,2,30", options).zones();

@@ -5,12 +5,12 @@ import static io.vertx.core.http.HttpMethod.GET;
 
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.query.Page;
-import dev.waypost.cluster.query.Queries;
+import dev.waypost.cluster.query.ClusterQueries;
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.NearestScan;
 import dev.waypost.engine.query.OpenEpisode;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.Degrees;
 import dev.waypost.server.auth.Scope;
@@ -25,7 +25,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// The present: where devices are and what they wait for.
-public record DevicesApi(Queries queries, Readers readers) {
+public record DevicesApi(ClusterQueries queries, Readers readers) {
   private static final String JSON = "application/json";
   private static final int DEFAULT_LIMIT = 1_000;
   private static final int MAX_LIMIT = 10_000;
@@ -57,7 +57,7 @@ public record DevicesApi(Queries queries, Readers readers) {
           place.device(),
           place.epoch(),
           place.seq(),
-          Times.format(place.timeMillis()),
+          TimeReader.format(place.timeMillis()),
           Units.degrees(place.latE7()),
           Units.degrees(place.lonE7()),
           place.moving(),
@@ -78,8 +78,8 @@ public record DevicesApi(Queries queries, Readers readers) {
           open.zone(),
           open.revision(),
           open.episode(),
-          Times.format(open.enteredAtMillis()),
-          Times.format(open.lastInsideAtMillis()),
+          TimeReader.format(open.enteredAtMillis()),
+          TimeReader.format(open.lastInsideAtMillis()),
           open.lingered());
     }
   }
@@ -123,7 +123,7 @@ public record DevicesApi(Queries queries, Readers readers) {
     try (var reader = readers.open(call.operator(), 0)) {
       DeviceStatus status =
           queries.device(call.operator(), id).orElseThrow(() -> unknown(call.operator(), id));
-      reader.hold(status.episodes().size() * Queries.BYTES_PER_VISIT);
+      reader.hold(status.episodes().size() * ClusterQueries.BYTES_PER_VISIT);
       ApiJson.MAPPER.writeValue(reader.paced(call.stream(JSON)), shown(status));
     }
   }
@@ -172,7 +172,7 @@ public record DevicesApi(Queries queries, Readers readers) {
         (cursor, wanted) ->
             queries.devicesIn(operator, boxes.isEmpty() ? List.of(WORLD) : boxes, cursor, wanted);
     try (var pager =
-        new Pager<>(readers, operator, limit, Queries.BYTES_PER_VISIT, List::size, query)) {
+        new Pager<>(readers, operator, limit, ClusterQueries.BYTES_PER_VISIT, List::size, query)) {
       Page<List<List<DevicePlace>>> page = pager.page(call.param("cursor"), limit);
       List<Place> places = page.items().stream().flatMap(List::stream).map(Place::of).toList();
       ApiJson.MAPPER.writeValue(
@@ -188,11 +188,11 @@ public record DevicesApi(Queries queries, Readers readers) {
     }
     String id = call.pathParam("id");
     call.confirmAfresh();
-    Queries.Retiring outcome = queries.retire(call.operator(), id, call.id());
-    if (outcome == Queries.Retiring.UNKNOWN) {
+    ClusterQueries.Retiring outcome = queries.retire(call.operator(), id, call.id());
+    if (outcome == ClusterQueries.Retiring.UNKNOWN) {
       throw unknown(call.operator(), id);
     }
-    boolean done = outcome == Queries.Retiring.DONE;
+    boolean done = outcome == ClusterQueries.Retiring.DONE;
     call.json(done ? 200 : 202, new Retired(call.operator(), id, done));
   }
 
@@ -215,8 +215,8 @@ public record DevicesApi(Queries queries, Readers readers) {
                 new Stretch(
                     each.operator(),
                     each.device(),
-                    Times.format(each.fromMillis()),
-                    Times.format(each.toMillis())))
+                    TimeReader.format(each.fromMillis()),
+                    TimeReader.format(each.toMillis())))
         .toList();
   }
 

@@ -4,7 +4,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
 import dev.waypost.catalog.ZoneStore;
-import dev.waypost.cluster.query.Queries;
+import dev.waypost.cluster.query.ClusterQueries;
 import dev.waypost.engine.query.EditStatus;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
@@ -12,7 +12,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 
 /// `/v1/edits`: how far an edit has got with the caller's devices.
-public record EditsApi(CatalogAccess edits, Queries queries) {
+public record EditsApi(CatalogAccess edits, ClusterQueries queries) {
   record Status(String edit, boolean inForce, long reclassified, long awaited) {}
 
   public void addTo(Routes routes) {

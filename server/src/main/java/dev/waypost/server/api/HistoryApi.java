@@ -1,13 +1,13 @@
 package dev.waypost.server.api;
 
-import static dev.waypost.cluster.query.Queries.BYTES_PER_VISIT;
+import static dev.waypost.cluster.query.ClusterQueries.BYTES_PER_VISIT;
 import static io.vertx.core.http.HttpMethod.GET;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.query.Page;
-import dev.waypost.cluster.query.Queries;
+import dev.waypost.cluster.query.ClusterQueries;
 import dev.waypost.formats.position.PositionCsvWriter;
 import dev.waypost.formats.position.PositionJson;
 import dev.waypost.formats.text.CsvWriter;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /// Saved positions, and visits past and open. JSON comes in pages. CSV comes whole unless a `limit`
 /// is given.
 public record HistoryApi(
-    Queries queries,
+    ClusterQueries queries,
     CatalogAccess edits,
     Readers readers,
     Path stagingFolder,

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.limit.Shares;
-import dev.waypost.cluster.limit.Verdict;
+import dev.waypost.cluster.limit.LimitVerdict;
 import dev.waypost.cluster.usage.UsageWatch;
 import dev.waypost.model.Ids;
 import dev.waypost.server.auth.RequestControl;
@@ -42,7 +42,7 @@ public record LimitsApi(Shares shares, UsageWatch usage) {
       boolean set = shares.limits().set(operator).containsKey(limit.key());
       shown.put(limit.key(), new Shown(shares.limits().of(operator, limit), used.get(limit), set));
     }
-    Verdict verdict = shares.verdicts().all().get(operator);
+    LimitVerdict verdict = shares.verdicts().all().get(operator);
     call.json(new Limits(operator, shown, verdict == null ? null : verdict.reason()));
   }
 

@@ -8,7 +8,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ErasureOrders;
-import dev.waypost.cluster.query.Queries;
+import dev.waypost.cluster.query.ClusterQueries;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Tuning;
 import dev.waypost.model.Erasure;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /// `/v1/operators`. All is for the admin key, but that an operator may read its own rules, and set
 /// its numbers.
-public record OperatorsApi(CatalogAccess edits, Keys keys, Queries queries, Control control) {
+public record OperatorsApi(CatalogAccess edits, Keys keys, ClusterQueries queries, Control control) {
   record Wanted(@Nullable String name, boolean strict) {}
 
   record Rules(boolean strict) {}

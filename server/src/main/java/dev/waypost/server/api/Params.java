@@ -1,7 +1,7 @@
 package dev.waypost.server.api;
 
 import dev.waypost.formats.FormatException;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.Degrees;
 import dev.waypost.model.Ids;
@@ -56,7 +56,7 @@ public final class Params {
   public static long millis(String text, String name) {
     try {
       // An offset's plus sign, typed as it is in a URL, arrives as a space.
-      return Times.UNAMBIGUOUS.boundMillis(
+      return TimeReader.UNAMBIGUOUS.boundMillis(
           text.replaceFirst("(T[0-9:.]+) ([0-9:]+)$", "$1+$2"), name);
     } catch (FormatException _) {
       throw Problem.badRequest(name + " must be a time such as 2027-01-05T10:00:00Z, or a date");

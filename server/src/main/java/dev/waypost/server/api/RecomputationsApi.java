@@ -12,7 +12,7 @@ import dev.waypost.cluster.query.Page;
 import dev.waypost.cluster.recompute.Job;
 import dev.waypost.cluster.recompute.KeptPast;
 import dev.waypost.cluster.recompute.Recomputations;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Ids;
 import dev.waypost.record.Difference;
 import dev.waypost.record.Recomputation;
@@ -112,7 +112,7 @@ public record RecomputationsApi(
   private static void requireKept(KeptPast kept, long fromMillis) {
     String objection = kept.objectionTo(fromMillis);
     if (objection != null) {
-      String time = Times.format(kept.fromMillis());
+      String time = TimeReader.format(kept.fromMillis());
       throw new Problem(410, objection + "; begin at " + time + " or later")
           .with("complete_from", time);
     }

@@ -3,7 +3,7 @@ package dev.waypost.server.api;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.waypost.cluster.recompute.Job;
 import dev.waypost.cluster.recompute.Recomputations;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.record.Recomputation;
 import dev.waypost.record.Rejudging;
 import java.util.Locale;
@@ -32,11 +32,11 @@ record ShownRecomputation(
     return new ShownRecomputation(
         job.id(),
         order.operator(),
-        Times.format(order.fromMillis()),
-        Times.format(order.toMillis()),
+        TimeReader.format(order.fromMillis()),
+        TimeReader.format(order.toMillis()),
         order.zones().isEmpty() ? null : new TreeSet<>(order.zones()),
         order.devices().isEmpty() ? null : new TreeSet<>(order.devices()),
-        Times.format(order.throughMillis()),
+        TimeReader.format(order.throughMillis()),
         job.isUnderWay() ? "running" : job.state().name().toLowerCase(Locale.ROOT),
         job.state() == Job.State.APPLYING ? Boolean.TRUE : null,
         Math.floor(100 * progress.share()) / 100,

@@ -1,7 +1,7 @@
 package dev.waypost.server.api;
 
 import dev.waypost.formats.text.CsvWriter;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Alert;
 import dev.waypost.record.Difference;
 import dev.waypost.store.Correction;
@@ -69,9 +69,9 @@ public record ShownVisit(
         visit.zone(),
         visit.revision(),
         visit.episode(),
-        Times.format(visit.enteredAtMillis()),
-        visit.exitedAtMillis() == null ? null : Times.format(visit.exitedAtMillis()),
-        Times.format(visit.lastInsideAtMillis()),
+        TimeReader.format(visit.enteredAtMillis()),
+        visit.exitedAtMillis() == null ? null : TimeReader.format(visit.exitedAtMillis()),
+        TimeReader.format(visit.lastInsideAtMillis()),
         Units.seconds(visit.dwellMillis()),
         Units.seconds(visit.unobservedMillis()),
         visit.amended(),

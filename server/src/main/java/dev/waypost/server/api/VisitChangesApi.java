@@ -1,6 +1,6 @@
 package dev.waypost.server.api;
 
-import static dev.waypost.cluster.query.Queries.BYTES_PER_VISIT;
+import static dev.waypost.cluster.query.ClusterQueries.BYTES_PER_VISIT;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import dev.waypost.cluster.control.Control;

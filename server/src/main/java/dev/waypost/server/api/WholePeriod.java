@@ -2,7 +2,7 @@ package dev.waypost.server.api;
 
 import dev.waypost.cluster.query.Completeness;
 import dev.waypost.cluster.query.Page;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.store.SegmentId.Kind;
@@ -49,7 +49,7 @@ final class WholePeriod {
   private void check() {
     OptionalLong wholeFrom = completeness.fromMillis(kind, selection);
     if (wholeFrom.isPresent() && selection.fromMillis() < wholeFrom.getAsLong()) {
-      String time = Times.format(wholeFrom.getAsLong());
+      String time = TimeReader.format(wholeFrom.getAsLong());
       if (mustBeWhole) {
         throw new Problem(
                 410,

@@ -7,7 +7,7 @@ import dev.waypost.catalog.Editor;
 import dev.waypost.catalog.SavedZone;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.limit.Readers;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.formats.zone.GeoJson;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.OperatorSettings;
@@ -68,7 +68,7 @@ public record ZonesApi(CatalogAccess edits, Readers readers, Path stagingFolder)
     void writeWithEdit(ZoneRevision revision, boolean brief) throws IOException {
       json.writeStartObject();
       json.writeStringField("edit", Long.toString(revision.version()));
-      json.writeStringField("edited_at", Times.format(revision.editTimeMillis()));
+      json.writeStringField("edited_at", TimeReader.format(revision.editTimeMillis()));
       Editor editor = edits.catalog().editor(revision.version()).orElse(null);
       if (editor != null) {
         json.writeObjectFieldStart("edited_by");
@@ -83,7 +83,7 @@ public record ZonesApi(CatalogAccess edits, Readers readers, Path stagingFolder)
         json.writeBooleanField("deletes", revision.zone().deleted());
         Long effectiveAt = revision.zone().effectiveAtMillis();
         if (effectiveAt != null) {
-          json.writeStringField("effective_at", Times.format(effectiveAt));
+          json.writeStringField("effective_at", TimeReader.format(effectiveAt));
         }
       } else {
         GeoJson.markIfBeforeJobs(revision.zone(), json);

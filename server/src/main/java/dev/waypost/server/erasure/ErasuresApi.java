@@ -10,7 +10,7 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.erasure.Erasures;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Ids;
@@ -51,9 +51,9 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
           order.id(),
           order.operator(),
           order.device(),
-          order.fromMillis() == Long.MIN_VALUE ? null : Times.format(order.fromMillis()),
-          order.toMillis() == Long.MAX_VALUE ? null : Times.format(order.toMillis()),
-          Times.format(order.orderedMillis()),
+          order.fromMillis() == Long.MIN_VALUE ? null : TimeReader.format(order.fromMillis()),
+          order.toMillis() == Long.MAX_VALUE ? null : TimeReader.format(order.toMillis()),
+          TimeReader.format(order.orderedMillis()),
           isDone ? "done" : "erasing",
           awaiting);
     }

@@ -2,7 +2,7 @@ package dev.waypost.server.malformed;
 
 import static io.vertx.core.http.HttpMethod.GET;
 
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
@@ -32,8 +32,8 @@ public record MalformedApi(MalformedCopies copies) {
           subject.cause(),
           fault.message(),
           fault.count(),
-          Times.format(fault.firstMillis()),
-          Times.format(fault.lastMillis()));
+          TimeReader.format(fault.firstMillis()),
+          TimeReader.format(fault.lastMillis()));
     }
   }
 

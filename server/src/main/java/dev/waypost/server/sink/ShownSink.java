@@ -1,7 +1,7 @@
 package dev.waypost.server.sink;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.SlotRange;
 import java.net.URI;
 import java.util.Set;
@@ -71,7 +71,7 @@ record ShownSink(
         .stillSigning(nowMillis)
         .map(Webhook.FormerSecret::untilMillis)
         .max(Long::compare)
-        .map(Times::format)
+        .map(TimeReader::format)
         .orElse(null);
   }
 }

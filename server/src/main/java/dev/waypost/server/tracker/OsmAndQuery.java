@@ -17,7 +17,7 @@ import dev.waypost.formats.position.Hdop;
 import dev.waypost.formats.position.PositionBuilder;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.value.Numbers;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.QueryText;
 import dev.waypost.server.problem.Problem;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /// URL or of a form.
 final class OsmAndQuery {
   /// The protocol reads a time with no zone in the server's. Ours is UTC on every node.
-  private static final Times IN_UTC = new Times(ZoneOffset.UTC, null);
+  private static final TimeReader IN_UTC = new TimeReader(ZoneOffset.UTC, null);
 
   /// A time of day, and the blank between it and an offset.
   private static final Pattern BLANK_FOR_PLUS =

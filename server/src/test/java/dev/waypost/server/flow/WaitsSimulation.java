@@ -2,7 +2,7 @@ package dev.waypost.server.flow;
 
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.delay.Gossip;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Senders;
@@ -126,8 +126,8 @@ final class WaitsSimulation {
     List<SlotRange> ranges = SlotRange.ALL.split(size);
     for (int i = 0; i < size; i++) {
       var replicas = IntStream.range(i, i + 3).mapToObj(n -> Network.id(n % size)).toList();
-      Placement shard = Placement.ofShard(ranges.get(i), replicas);
-      change.put(Placement.TABLE, shard.group(), shard);
+      GroupPlacement shard = GroupPlacement.ofShard(ranges.get(i), replicas);
+      change.put(GroupPlacement.TABLE, shard.group(), shard);
     }
     ControlView view = ControlView.EMPTY.with(change).orElseThrow();
     for (int i = 0; i < size; i++) {

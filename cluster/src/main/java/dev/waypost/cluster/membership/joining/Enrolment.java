@@ -54,7 +54,7 @@ public final class Enrolment {
     String key = identity.id().text();
     Optional<Member.State> former =
         view.get(REPLACED, key)
-            .filter(_ -> !hasComeBack && !Neighbours.isBarred(view, identity.id()));
+            .filter(_ -> !hasComeBack && !NeighbourCalls.isBarred(view, identity.id()));
     Member.State state = former.or(() -> row.map(Member::state)).orElse(Member.State.ACTIVE);
     Member self = new Member(identity.id(), config.advertise(), config.rack(), state);
     if (!row.equals(Optional.of(self))) {

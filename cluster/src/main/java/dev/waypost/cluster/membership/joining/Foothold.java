@@ -6,7 +6,7 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.Address;
@@ -63,8 +63,8 @@ public record Foothold(
       Peers peers =
           parts.add(Peers.listen(self, config.listen(), tls, directory::addressOf, registry));
       peers.useElectionLaneWhile(() -> !Level.isBeforeV4(mirror.view()));
-      Neighbours neighbours =
-          parts.add(new Neighbours(peers, identity, mirror, directory, config.join()));
+      NeighbourCalls neighbours =
+          parts.add(new NeighbourCalls(peers, identity, mirror, directory, config.join()));
       neighbours.consultNeighbours();
       if (neighbours.distrusted().isDone()) {
         parts.close();
@@ -76,7 +76,7 @@ public record Foothold(
       Discovery discovery = new Discovery(peers, mirror, directory, config, isNew);
       discovery.refuseOldMembers();
       Shunned shunned =
-          new Shunned(neighbours::awaitsWordOf, node -> Neighbours.isBarred(mirror.view(), node));
+          new Shunned(neighbours::awaitsWordOf, node -> NeighbourCalls.isBarred(mirror.view(), node));
       RaftHost raft = parts.add(new RaftHost(raftFolder(folder), peers, shunned));
       ControlGroup control = new ControlGroup(peers, raft, mirror);
       discovery.findCluster(setAside.isEmpty() ? List.of() : membersIn(setAside.get()));
@@ -112,14 +112,14 @@ public record Foothold(
     return folder
         .vouchFor(
             node ->
-                !Neighbours.isBarred(view, node)
+                !NeighbourCalls.isBarred(view, node)
                     && view.placements().stream().anyMatch(p -> p.holders().contains(node)))
         .id();
   }
 
   /// See [RaftHost#bringBack].
   public static void bringBack(DataFolder folder, String group) throws IOException {
-    if (Mirror.savedIn(folder.state()).get(Placement.TABLE, group).isEmpty()) {
+    if (Mirror.savedIn(folder.state()).get(GroupPlacement.TABLE, group).isEmpty()) {
       throw new IOException(folder.root() + " knows no group '" + group + "'");
     }
     RaftHost.bringBack(raftFolder(folder), group);

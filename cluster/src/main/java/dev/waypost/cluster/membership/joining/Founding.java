@@ -5,7 +5,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// its replicas with the same first voters as the others did.
 ///
 /// @param backupId the backup that the founders fill their replicas from, if any
-public record Founding(String clusterId, List<Placement> placements, @Nullable String backupId) {
+public record Founding(String clusterId, List<GroupPlacement> placements, @Nullable String backupId) {
   private static final Table<Founding> TABLE = new Table<>("cluster", Founding.class);
   private static final String KEY = "founding";
   private static final int MIN_SHARDS = 12;
@@ -44,9 +44,9 @@ public record Founding(String clusterId, List<Placement> placements, @Nullable S
   public static ControlView firstView(
       Collection<Member> founders, int shards, @Nullable Backup backup) {
     List<Member> ring = alternatingRacks(founders);
-    List<Placement> placements = new ArrayList<>();
-    placements.add(Placement.of(Placement.CONTROL, SlotRange.ALL, spread(ring, 0)));
-    placements.add(Placement.of(Placement.CATALOG, SlotRange.ALL, spread(ring, 1)));
+    List<GroupPlacement> placements = new ArrayList<>();
+    placements.add(GroupPlacement.of(GroupPlacement.CONTROL, SlotRange.ALL, spread(ring, 0)));
+    placements.add(GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, spread(ring, 1)));
     List<SlotRange> ranges =
         backup != null
             ? backup.shards().stream().map(Backup.ShardFiles::slots).toList()
@@ -54,7 +54,7 @@ public record Founding(String clusterId, List<Placement> placements, @Nullable S
     for (int i = 0; i < ranges.size(); i++) {
       // Each lap turns round, so that a dead owner's shards fall to two nodes and not to one.
       int step = (i / ring.size()) % 2 == 0 ? 1 : -1;
-      placements.add(Placement.ofShard(ranges.get(i), run(ring, i, step)));
+      placements.add(GroupPlacement.ofShard(ranges.get(i), run(ring, i, step)));
     }
     Change change =
         new Change()
@@ -68,7 +68,7 @@ public record Founding(String clusterId, List<Placement> placements, @Nullable S
       backup.addTablesTo(change);
     }
     founders.forEach(member -> change.put(Member.TABLE, member.id().text(), member));
-    placements.forEach(placement -> change.put(Placement.TABLE, placement.group(), placement));
+    placements.forEach(placement -> change.put(GroupPlacement.TABLE, placement.group(), placement));
     return ControlView.EMPTY.with(change).orElseThrow();
   }
 
@@ -79,7 +79,7 @@ public record Founding(String clusterId, List<Placement> placements, @Nullable S
     IntStream.range(0, ring.size())
         .forEach(i -> rest.add(ring.get(Math.floorMod(first + i * step, ring.size()))));
     List<Member> chosen = new ArrayList<>();
-    while (chosen.size() < Placement.SHARD_REPLICAS && !rest.isEmpty()) {
+    while (chosen.size() < GroupPlacement.SHARD_REPLICAS && !rest.isEmpty()) {
       Member next =
           rest.stream()
               .filter(member -> chosen.stream().noneMatch(member::sharesRackWith))
@@ -94,7 +94,7 @@ public record Founding(String clusterId, List<Placement> placements, @Nullable S
   /// One node from each arc of the ring, in different racks where it can be. Far apart, they share
   /// no shard, so losing most of them stops no positions.
   private static List<NodeId> spread(List<Member> ring, int offset) {
-    int count = Math.min(Placement.coordinatingReplicas(ring.size()), ring.size());
+    int count = Math.min(GroupPlacement.coordinatingReplicas(ring.size()), ring.size());
     List<Member> chosen = new ArrayList<>();
     for (int arc = 0; arc < count; arc++) {
       chosen.add(

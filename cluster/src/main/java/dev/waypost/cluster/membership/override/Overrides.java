@@ -5,10 +5,10 @@ import dev.waypost.cluster.control.ControlGroup;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.membership.joining.Enrolment;
-import dev.waypost.cluster.membership.joining.Neighbours;
+import dev.waypost.cluster.membership.joining.NeighbourCalls;
 import dev.waypost.cluster.membership.placement.LocalReplicas;
 import dev.waypost.cluster.membership.report.Reports;
 import dev.waypost.cluster.membership.status.Remains;
@@ -51,7 +51,7 @@ public final class Overrides {
 
   /// An override goes by these as it surveyed them, whatever else the control log holds.
   private static final List<Table<?>> SURVEYED =
-      List.of(Placement.TABLE, Member.TABLE, Neighbours.BARRED, Enrolment.REPLACED);
+      List.of(GroupPlacement.TABLE, Member.TABLE, NeighbourCalls.BARRED, Enrolment.REPLACED);
 
   private enum Action {
     /// Sets the replica aside.
@@ -61,7 +61,7 @@ public final class Overrides {
     SALVAGE
   }
 
-  private record Order(Action action, Placement placement, ControlView view) {}
+  private record Order(Action action, GroupPlacement placement, ControlView view) {}
 
   private final Peers peers;
   private final ControlGroup control;
@@ -91,8 +91,8 @@ public final class Overrides {
   /// @throws IllegalStateException if it cannot tell what is left of such a group
   public synchronized List<String> run(Supplier<Survey> surveyor, boolean confirmed) {
     Survey survey = confirmed ? surveyWithCare(surveyor) : surveyor.get();
-    List<Placement> stuck = stuck(survey);
-    for (Placement placement : stuck) {
+    List<GroupPlacement> stuck = stuck(survey);
+    for (GroupPlacement placement : stuck) {
       requireRunning(survey, placement);
     }
 
@@ -103,17 +103,17 @@ public final class Overrides {
     }
 
     // A half that is left only inside another shard goes before that is set aside, or splits.
-    List<Placement> halves = stuck.stream().filter(p -> needsSalvage(survey, p)).toList();
+    List<GroupPlacement> halves = stuck.stream().filter(p -> needsSalvage(survey, p)).toList();
     stuck.stream().filter(p -> !p.isShard()).forEach(p -> override(survey, p));
     halves.forEach(half -> override(survey, half));
-    List<Placement> shards =
+    List<GroupPlacement> shards =
         stuck.stream().filter(p -> p.isShard() && !halves.contains(p)).toList();
     shards.forEach(shard -> override(survey, shard));
     steps.addAll(followSplits(surveyor, stuck, shards));
     return steps;
   }
 
-  private static boolean needsSalvage(Survey survey, Placement placement) {
+  private static boolean needsSalvage(Survey survey, GroupPlacement placement) {
     return survey.survivorOf(placement).filter(Survivor::missedSplit).isPresent();
   }
 
@@ -121,7 +121,7 @@ public final class Overrides {
     Survey survey = surveyor.get();
     if (!stuck(survey).isEmpty()) {
       Set<NodeId> running = findRunning(survey.view());
-      if (survey.lacksQuorum(survey.view().placement(Placement.CONTROL))) {
+      if (survey.lacksQuorum(survey.view().placement(GroupPlacement.CONTROL))) {
         learnFrom(survey, running);
       }
       survey = surveyor.get();
@@ -141,24 +141,24 @@ public final class Overrides {
   /// A survivor may find a split in its log, and the new half then has the voters that were lost.
   /// Returns a sentence for each half that was not known before.
   private List<String> followSplits(
-      Supplier<Survey> surveyor, List<Placement> stuck, List<Placement> alone) {
-    Set<String> done = new HashSet<>(alone.stream().map(Placement::group).toList());
+      Supplier<Survey> surveyor, List<GroupPlacement> stuck, List<GroupPlacement> alone) {
+    Set<String> done = new HashSet<>(alone.stream().map(GroupPlacement::group).toList());
     List<String> steps = new ArrayList<>();
     long deadline = System.nanoTime() + SPLIT_PATIENCE.toNanos();
     for (boolean waiting = !stuck.isEmpty(); waiting && System.nanoTime() - deadline < 0; ) {
       Survey survey = surveyor.get();
-      List<Placement> unserved =
+      List<GroupPlacement> unserved =
           stuck.stream()
-              .filter(Placement::isShard)
+              .filter(GroupPlacement::isShard)
               .flatMap(shard -> survey.view().shardMap().overlapping(shard.slots()).stream())
               .filter(part -> !survey.servesItsSlots(part))
               .toList();
-      for (Placement part : unserved) {
+      for (GroupPlacement part : unserved) {
         if (survey.remainsOf(part).furthest().isPresent()
             && survey.lacksQuorum(part)
             && done.add(part.group())) {
           override(survey, part);
-          if (stuck.stream().map(Placement::group).noneMatch(part.group()::equals)) {
+          if (stuck.stream().map(GroupPlacement::group).noneMatch(part.group()::equals)) {
             steps.add(describe(survey, part));
           }
         }
@@ -169,10 +169,10 @@ public final class Overrides {
     return steps;
   }
 
-  private static List<Placement> stuck(Survey survey) {
+  private static List<GroupPlacement> stuck(Survey survey) {
     return survey.view().placements().stream()
         .filter(survey::lacksQuorum)
-        .sorted(Comparator.comparing(p -> !p.group().equals(Placement.CONTROL)))
+        .sorted(Comparator.comparing(p -> !p.group().equals(GroupPlacement.CONTROL)))
         .toList();
   }
 
@@ -200,7 +200,7 @@ public final class Overrides {
             .formatted(survey.name(node)));
   }
 
-  private static void requireRunning(Survey survey, Placement placement) {
+  private static void requireRunning(Survey survey, GroupPlacement placement) {
     List<NodeId> stopped = survey.remainsOf(placement).stopped();
     if (!stopped.isEmpty()) {
       throw new IllegalStateException(
@@ -209,7 +209,7 @@ public final class Overrides {
     }
   }
 
-  private static String describe(Survey survey, Placement placement) {
+  private static String describe(Survey survey, GroupPlacement placement) {
     return survey
         .survivorOf(placement)
         .map(
@@ -219,13 +219,13 @@ public final class Overrides {
         .orElse(placement.group() + " has no replica left, and starts again empty");
   }
 
-  private void override(Survey survey, Placement placement) {
+  private void override(Survey survey, GroupPlacement placement) {
     Remains remains = survey.remainsOf(placement);
     Optional<NodeId> survivor = survey.survivorOf(placement).map(Survivor::node);
     NodeId heir = survivor.orElse(peers.self().id());
-    Placement alone = placement.settledOn(List.of(heir));
+    GroupPlacement alone = placement.settledOn(List.of(heir));
     ControlView tables =
-        alone.group().equals(Placement.CONTROL) && survivor.isPresent()
+        alone.group().equals(GroupPlacement.CONTROL) && survivor.isPresent()
             ? control.withLogOf(heir, SURVEYED)
             : control.view();
     Change change = new Change();
@@ -236,7 +236,7 @@ public final class Overrides {
         .forEach((node, report) -> report.replica(alone.group()).ifPresent(_ -> holders.add(node)));
     for (NodeId other : holders) {
       if (!survey.reports().containsKey(other)) {
-        change.put(Neighbours.BARRED, other.text(), true);
+        change.put(NeighbourCalls.BARRED, other.text(), true);
         control
             .view()
             .member(other)
@@ -247,14 +247,14 @@ public final class Overrides {
       }
     }
     // The heir must know who is barred before it takes an entry that they lack.
-    if (!alone.group().equals(Placement.CONTROL) && !change.isEmpty()) {
+    if (!alone.group().equals(GroupPlacement.CONTROL) && !change.isEmpty()) {
       control.commit(change);
     }
-    change.put(Placement.TABLE, alone.group(), alone);
+    change.put(GroupPlacement.TABLE, alone.group(), alone);
 
     // The control group cannot record its own override. Its heir logs this view once it leads.
     ControlView view =
-        alone.group().equals(Placement.CONTROL)
+        alone.group().equals(GroupPlacement.CONTROL)
             ? tables.with(change).orElseThrow().leap()
             : control.view();
     Action action =

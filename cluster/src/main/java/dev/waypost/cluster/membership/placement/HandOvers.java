@@ -1,6 +1,6 @@
 package dev.waypost.cluster.membership.placement;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.AddressBook;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.membership.report.Reports;
@@ -42,7 +42,7 @@ final class HandOvers {
   /// Gives the group to a replica that comes earlier in its placement, if one is ready. Under
   /// overload that must also be a node that owns clearly less: one that has come back, and is warm
   /// or no colder than this one.
-  void toPreferred(RaftGroup group, Placement placement) {
+  void toPreferred(RaftGroup group, GroupPlacement placement) {
     Long last = handedOverNanos.get(group.name());
     if (last != null && System.nanoTime() - last < PAUSE_NANOS) {
       return;

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,35 +28,35 @@ final class Layout {
 
   private final Map<NodeId, Member> members;
   private final Health health;
-  private final Map<String, Placement> placements = new LinkedHashMap<>();
-  private final Map<String, Placement> changed = new LinkedHashMap<>();
+  private final Map<String, GroupPlacement> placements = new LinkedHashMap<>();
+  private final Map<String, GroupPlacement> changed = new LinkedHashMap<>();
   private final Map<NodeId, Share> shares = new HashMap<>();
   private int busy;
 
   Layout(ControlView view, Health health) {
     this.health = health;
     members = view.members().stream().collect(toMap(Member::id, member -> member));
-    for (Placement placement : view.placements()) {
+    for (GroupPlacement placement : view.placements()) {
       placements.put(placement.group(), placement);
       count(placement, 1);
     }
   }
 
-  void change(Placement next) {
+  void change(GroupPlacement next) {
     count(Objects.requireNonNull(placements.put(next.group(), next)), -1);
     count(next, 1);
     changed.put(next.group(), next);
   }
 
-  List<Placement> changes() {
+  List<GroupPlacement> changes() {
     return List.copyOf(changed.values());
   }
 
-  List<Placement> placements() {
+  List<GroupPlacement> placements() {
     return List.copyOf(placements.values());
   }
 
-  List<Placement> shardsOn(NodeId node) {
+  List<GroupPlacement> shardsOn(NodeId node) {
     return share(node).shards.stream().map(g -> Objects.requireNonNull(placements.get(g))).toList();
   }
 
@@ -102,11 +102,11 @@ final class Layout {
     return member == null ? Member.State.LEAVING : member.state();
   }
 
-  boolean hasQuorum(Placement placement) {
+  boolean hasQuorum(GroupPlacement placement) {
     return 2 * replicasUp(placement) > placement.replicas().size();
   }
 
-  int replicasUp(Placement placement) {
+  int replicasUp(GroupPlacement placement) {
     return (int) placement.replicas().stream().filter(this::isUp).count();
   }
 
@@ -123,14 +123,14 @@ final class Layout {
   }
 
   /// The node that sends a new replica its data: the likeliest owner.
-  NodeId sourceOf(Placement placement) {
+  NodeId sourceOf(GroupPlacement placement) {
     return placement.replicas().stream()
         .filter(this::isUp)
         .findFirst()
         .orElse(placement.replicas().getFirst());
   }
 
-  private void count(Placement placement, int sign) {
+  private void count(GroupPlacement placement, int sign) {
     if (placement.isShard()) {
       for (NodeId node : placement.wanted()) {
         Share share = share(node);

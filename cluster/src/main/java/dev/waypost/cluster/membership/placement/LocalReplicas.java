@@ -2,7 +2,7 @@ package dev.waypost.cluster.membership.placement;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.membership.joining.Founding;
@@ -60,7 +60,7 @@ public final class LocalReplicas {
     if (identity.hasFounded()) {
       return;
     }
-    for (Placement placement : Founding.of(control.view()).placements()) {
+    for (GroupPlacement placement : Founding.of(control.view()).placements()) {
       if (placement.replicas().contains(self)) {
         kinds.apply(placement.group()).create(placement, placement.replicas());
       }
@@ -69,7 +69,7 @@ public final class LocalReplicas {
   }
 
   public void runOnce() throws IOException {
-    for (Placement placement : control.view().placements()) {
+    for (GroupPlacement placement : control.view().placements()) {
       lock.lock();
       try {
         keep(control.view().placement(placement.group()));
@@ -78,7 +78,7 @@ public final class LocalReplicas {
       }
     }
     for (SlotRange half : splitter.missedHalves()) {
-      List<Placement> shards = control.view().shardMap().overlapping(half);
+      List<GroupPlacement> shards = control.view().shardMap().overlapping(half);
       if (shards.getFirst().slots().from() == half.from()
           && shards.stream().allMatch(shard -> confirmedVoters(shard).isPresent())) {
         splitter.forgetMissedHalf(half);
@@ -86,7 +86,7 @@ public final class LocalReplicas {
     }
   }
 
-  private void keep(Placement placement) throws IOException {
+  private void keep(GroupPlacement placement) throws IOException {
     boolean placedHere = placement.holders().contains(self);
     boolean held = raft.group(placement.group()) != null;
     if (placedHere && !held) {
@@ -112,7 +112,7 @@ public final class LocalReplicas {
   }
 
   /// Starts a group again with this node as its only voter, and with nothing in it.
-  public void refound(Placement placement) throws IOException {
+  public void refound(GroupPlacement placement) throws IOException {
     lock.lock();
     try {
       setAside(placement.group());
@@ -124,7 +124,7 @@ public final class LocalReplicas {
 
   /// Starts a shard with this node as its only voter, from the shard that it was split from, unless
   /// this node has applied that split after all.
-  public void salvage(Placement shard) throws IOException, InterruptedException {
+  public void salvage(GroupPlacement shard) throws IOException, InterruptedException {
     lock.lock();
     try {
       RaftGroup group = raft.group(shard.group());
@@ -143,7 +143,7 @@ public final class LocalReplicas {
   /// A missing replica that already counts as a voter may be the child of a split that this node
   /// has yet to apply. Starting it blank takes away a vote, so the group must first show that it
   /// can do without.
-  private void createIfNeeded(Placement placement) throws IOException {
+  private void createIfNeeded(GroupPlacement placement) throws IOException {
     if (!placement.replicas().contains(self) || confirmedVoters(placement).isPresent()) {
       kinds.apply(placement.group()).create(placement, List.of());
     }
@@ -153,7 +153,7 @@ public final class LocalReplicas {
   /// whose move was called off may still be on its way in, and the group would then need its vote.
   private void deleteIfReleased(String name) throws IOException {
     ControlView view = control.refresh();
-    Placement placement = view.placement(name);
+    GroupPlacement placement = view.placement(name);
     RaftGroup group = raft.group(name);
     if (group != null
         && !placement.holders().contains(self)
@@ -164,7 +164,7 @@ public final class LocalReplicas {
   }
 
   /// Empty if the group has no owner that can be reached.
-  private Optional<List<NodeId>> confirmedVoters(Placement placement) {
+  private Optional<List<NodeId>> confirmedVoters(GroupPlacement placement) {
     return Peers.await(
         raft.callLeader(placement.group(), placement.holders(), VOTERS, new byte[0], TIMEOUT)
             .thenApply(reply -> Optional.of(List.of(Json.read(reply, NodeId[].class))))

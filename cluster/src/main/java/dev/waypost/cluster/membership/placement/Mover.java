@@ -4,7 +4,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.AddressBook;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.membership.report.Reports;
@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Brings each group that this node owns in line with its [Placement], a step at a time. Every step
+/// Brings each group that this node owns in line with its [GroupPlacement], a step at a time. Every step
 /// is worked out afresh from the group and the control tables, so after a crash the next owner
 /// carries on.
 public final class Mover {
@@ -63,9 +63,9 @@ public final class Mover {
   public void runOnce() {
     ControlView view = control.view();
     for (RaftGroup group : raft.groups()) {
-      Optional<Placement> found = view.get(Placement.TABLE, group.name());
+      Optional<GroupPlacement> found = view.get(GroupPlacement.TABLE, group.name());
       if (group.isLeader() && found.isPresent()) {
-        Placement placement = found.get();
+        GroupPlacement placement = found.get();
         if (!isInLine(group, placement)) {
           inBackground(group, () -> align(group));
         } else if (!placement.replicas().getFirst().equals(self)) {
@@ -82,7 +82,7 @@ public final class Mover {
     for (RaftGroup group : raft.groups()) {
       if (group.isLeader()) {
         List<NodeId> order =
-            view.get(Placement.TABLE, group.name()).map(Placement::holders).orElse(group.voters());
+            view.get(GroupPlacement.TABLE, group.name()).map(GroupPlacement::holders).orElse(group.voters());
         threads.add(
             Thread.startVirtualThread(() -> attempt(group, () -> handOvers.toAnyOf(group, order))));
       }
@@ -92,7 +92,7 @@ public final class Mover {
     }
   }
 
-  private boolean isInLine(RaftGroup group, Placement placement) {
+  private boolean isInLine(RaftGroup group, GroupPlacement placement) {
     return placement.isSettled()
         && slotsOf(placement).equals(placement.slots())
         && Set.copyOf(group.voters()).equals(Set.copyOf(placement.replicas()));
@@ -100,9 +100,9 @@ public final class Mover {
 
   private void align(RaftGroup group) {
     ControlView view = viewFor(group);
-    Placement placement = view.placement(group.name());
-    Change change = new Change().ifUnchanged(view, Placement.TABLE, group.name());
-    step(group, placement).forEach(next -> change.put(Placement.TABLE, next.group(), next));
+    GroupPlacement placement = view.placement(group.name());
+    Change change = new Change().ifUnchanged(view, GroupPlacement.TABLE, group.name());
+    step(group, placement).forEach(next -> change.put(GroupPlacement.TABLE, next.group(), next));
     if (!change.isEmpty() && group.isLeader()) {
       // If the reply is lost, the view may lack a record that was made.
       refreshedInTerm.remove(group.name());
@@ -123,14 +123,14 @@ public final class Mover {
 
   /// Takes one step, and returns the placements to record. The shard itself is the authority on
   /// whether it has split, since a split that was called off may still have been logged.
-  private List<Placement> step(RaftGroup group, Placement placement) {
+  private List<GroupPlacement> step(RaftGroup group, GroupPlacement placement) {
     int end = slotsOf(placement).to();
     if (end < placement.slots().to()) {
       return halves(placement, end);
     }
     if (end > placement.slots().to()) {
       // An override went back to before a split. A part that lives on elsewhere must get no rival.
-      Placement part = control.view().shardMap().at(end - 1);
+      GroupPlacement part = control.view().shardMap().at(end - 1);
       Peers.await(
           Set.copyOf(part.replicas()).equals(Set.copyOf(group.voters()))
               ? splitter.split(group.name(), part.slots().from())
@@ -152,7 +152,7 @@ public final class Mover {
     return halves(placement, placement.splitAt());
   }
 
-  private boolean canSplit(Placement placement) {
+  private boolean canSplit(GroupPlacement placement) {
     List<NodeId> nodes = placement.replicas();
     ControlView view = control.view();
     return nodes.stream().allMatch(this::isAlive)
@@ -162,19 +162,19 @@ public final class Mover {
         && reports.askAll(nodes).values().stream().noneMatch(NodeReport::diskFull);
   }
 
-  private SlotRange slotsOf(Placement placement) {
+  private SlotRange slotsOf(GroupPlacement placement) {
     return splitter.slotsOf(placement.group()).orElse(placement.slots());
   }
 
-  public static List<Placement> halves(Placement shard, int slot) {
+  public static List<GroupPlacement> halves(GroupPlacement shard, int slot) {
     return List.of(
-        Placement.ofShard(new SlotRange(shard.slots().from(), slot), shard.replicas()),
-        Placement.ofShard(new SlotRange(slot, shard.slots().to()), shard.replicas()));
+        GroupPlacement.ofShard(new SlotRange(shard.slots().from(), slot), shard.replicas()),
+        GroupPlacement.ofShard(new SlotRange(slot, shard.slots().to()), shard.replicas()));
   }
 
   /// New replicas join first. A live one leaves only once they are current, so that a move never
   /// lowers the number of copies. Returns the voters if the move has ended.
-  private Optional<List<NodeId>> move(RaftGroup group, Placement placement) {
+  private Optional<List<NodeId>> move(RaftGroup group, GroupPlacement placement) {
     List<NodeId> wanted = placement.wanted();
     List<NodeId> voters = group.voters();
     Map<NodeId, NodeReport> heard = reports.askAll(wanted.stream().filter(this::isAlive).toList());

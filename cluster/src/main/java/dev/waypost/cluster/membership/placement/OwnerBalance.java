@@ -1,7 +1,7 @@
 package dev.waypost.cluster.membership.placement;
 
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,7 +51,7 @@ final class OwnerBalance {
   }
 
   private void relieve(NodeId busy) {
-    Map<NodeId, Placement> reachedBy = new HashMap<>();
+    Map<NodeId, GroupPlacement> reachedBy = new HashMap<>();
     Set<NodeId> seen = new HashSet<>(Set.of(busy));
     Queue<NodeId> frontier = new ArrayDeque<>(seen);
     for (NodeId node; (node = frontier.poll()) != null; ) {
@@ -61,7 +61,7 @@ final class OwnerBalance {
         handOver(node, reachedBy);
         return;
       }
-      for (Placement shard : ownedBy(node)) {
+      for (GroupPlacement shard : ownedBy(node)) {
         for (NodeId replica : shard.replicas()) {
           if (owned.containsKey(replica) && seen.add(replica)) {
             reachedBy.put(replica, shard);
@@ -72,9 +72,9 @@ final class OwnerBalance {
     }
   }
 
-  private void handOver(NodeId last, Map<NodeId, Placement> reachedBy) {
+  private void handOver(NodeId last, Map<NodeId, GroupPlacement> reachedBy) {
     NodeId taker = last;
-    for (Placement shard; (shard = reachedBy.get(taker)) != null; ) {
+    for (GroupPlacement shard; (shard = reachedBy.get(taker)) != null; ) {
       List<NodeId> order = new ArrayList<>(shard.replicas());
       Collections.swap(order, 0, order.indexOf(taker));
       layout.change(shard.settledOn(order));
@@ -82,7 +82,7 @@ final class OwnerBalance {
     }
   }
 
-  private List<Placement> ownedBy(NodeId node) {
+  private List<GroupPlacement> ownedBy(NodeId node) {
     return layout.shardsOn(node).stream()
         .filter(shard -> shard.isSettled() && shard.replicas().getFirst().equals(node))
         .toList();

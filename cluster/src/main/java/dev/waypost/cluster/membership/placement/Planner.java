@@ -2,8 +2,8 @@ package dev.waypost.cluster.membership.placement;
 
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
-import dev.waypost.cluster.membership.joining.Neighbours;
+import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.membership.joining.NeighbourCalls;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ public final class Planner {
             .filter(member -> member.state() == Member.State.ACTIVE)
             .map(Member::id)
             .toList();
-    barred = view.list(Neighbours.BARRED).keySet();
+    barred = view.list(NeighbourCalls.BARRED).keySet();
     working = active.stream().filter(layout::isUp).toList();
     takers = working.stream().filter(node -> !layout.isFull(node)).toList();
     activeNodes = active.size();
@@ -81,7 +81,7 @@ public final class Planner {
   }
 
   /// The placements to change now. Nothing, while all placements are settled, means done.
-  public static List<Placement> plan(ControlView view, Health health, Scope scope) {
+  public static List<GroupPlacement> plan(ControlView view, Health health, Scope scope) {
     Planner planner = new Planner(view, health);
     planner.repair(scope != Scope.REPAIR);
     if (scope == Scope.BALANCE && !planner.awaitsReplacedNodes()) {
@@ -111,7 +111,7 @@ public final class Planner {
     layout.placements().stream()
         .filter(placement -> placement.splitAt() == 0 && layout.hasQuorum(placement))
         .sorted(
-            Comparator.comparing((Placement p) -> p.isShard()).thenComparingInt(layout::replicasUp))
+            Comparator.comparing((GroupPlacement p) -> p.isShard()).thenComparingInt(layout::replicasUp))
         .forEach(
             placement -> {
               List<NodeId> next = repaired(placement, alsoLiveNodes);
@@ -121,7 +121,7 @@ public final class Planner {
             });
   }
 
-  private List<NodeId> repaired(Placement placement, boolean alsoLiveNodes) {
+  private List<NodeId> repaired(GroupPlacement placement, boolean alsoLiveNodes) {
     List<NodeId> next = new ArrayList<>(placement.wanted());
     // A move to a node that fell silent or filled up is called off at once: it holds nothing worth
     // waiting for.
@@ -130,8 +130,8 @@ public final class Planner {
     }
     int size =
         placement.isShard()
-            ? Placement.SHARD_REPLICAS
-            : Placement.coordinatingReplicas(activeNodes);
+            ? GroupPlacement.SHARD_REPLICAS
+            : GroupPlacement.coordinatingReplicas(activeNodes);
     for (NodeId node : placement.wanted()) {
       Member.State state = layout.stateOf(node);
       boolean unwanted = state != Member.State.ACTIVE && (alsoLiveNodes || !layout.isUp(node));
@@ -163,7 +163,7 @@ public final class Planner {
   }
 
   private void spreadAcrossRacks() {
-    for (Placement placement : layout.placements()) {
+    for (GroupPlacement placement : layout.placements()) {
       List<NodeId> replicas = placement.replicas();
       NodeId crowded =
           replicas.stream()
@@ -191,7 +191,7 @@ public final class Planner {
   }
 
   private boolean lighten(NodeId heavy, List<NodeId> lightFirst) {
-    for (Placement shard : layout.shardsOn(heavy)) {
+    for (GroupPlacement shard : layout.shardsOn(heavy)) {
       if (!isCalm(shard) || layout.sending(layout.sourceOf(shard)) >= MAX_SENDING) {
         continue;
       }
@@ -213,12 +213,12 @@ public final class Planner {
 
   /// A round of halving that has begun is finished, since only equal shards spread evenly.
   private void split() {
-    List<Placement> shards = layout.placements().stream().filter(p -> p.isShard()).toList();
+    List<GroupPlacement> shards = layout.placements().stream().filter(p -> p.isShard()).toList();
     int smallest = shards.stream().mapToInt(shard -> shard.slots().size()).min().orElseThrow();
     double largest =
         Math.min(
             1.5 * smallest, Math.ceil(SlotRange.SLOTS / (MIN_SHARDS_PER_NODE * working.size())));
-    for (Placement shard : shards) {
+    for (GroupPlacement shard : shards) {
       if ((shard.slots().size() > largest || hasTooManyDevices(shard))
           && isCalm(shard)
           && layout.busy() < maxBusy
@@ -229,7 +229,7 @@ public final class Planner {
   }
 
   /// Devices are spread evenly over the slots. No round begins that the nodes lack the room for.
-  private boolean hasTooManyDevices(Placement shard) {
+  private boolean hasTooManyDevices(GroupPlacement shard) {
     long ofItsSize = Math.round((double) SlotRange.SLOTS / shard.slots().size());
     return ofItsSize < fewestShards
         && 2 * ofItsSize * shard.replicas().size()
@@ -242,7 +242,7 @@ public final class Planner {
         && layout.shardsOn(node).size() < MAX_SHARDS_TO_SPLIT_ON;
   }
 
-  private boolean isCalm(Placement placement) {
+  private boolean isCalm(GroupPlacement placement) {
     return placement.isSettled()
         && placement.replicas().stream()
             .allMatch(node -> layout.isUp(node) && layout.stateOf(node) == Member.State.ACTIVE);
@@ -268,7 +268,7 @@ public final class Planner {
                 .thenComparingInt(layout::receiving));
   }
 
-  private boolean moveIfAllowed(Placement placement, List<NodeId> next) {
+  private boolean moveIfAllowed(GroupPlacement placement, List<NodeId> next) {
     List<NodeId> joining = next.stream().filter(n -> !placement.holders().contains(n)).toList();
     boolean allowed =
         joining.isEmpty()

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.membership.placement;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,13 +25,13 @@ final class StandbyBalance {
   private StandbyBalance() {}
 
   static void evenOut(Layout layout, List<NodeId> nodes) {
-    List<Placement> shards =
+    List<GroupPlacement> shards =
         layout.placements().stream()
             .filter(each -> each.isShard() && each.isSettled() && each.replicas().size() > 2)
             .toList();
     StandbyBalance balance = new StandbyBalance();
     shards.forEach(shard -> balance.count(shard.replicas(), 1));
-    for (Placement shard : shards) {
+    for (GroupPlacement shard : shards) {
       List<NodeId> swapped = new ArrayList<>(shard.replicas());
       Collections.swap(swapped, 1, 2);
       balance.count(shard.replicas(), -1);

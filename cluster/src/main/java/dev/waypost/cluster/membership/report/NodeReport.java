@@ -1,6 +1,6 @@
 package dev.waypost.cluster.membership.report;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
@@ -61,12 +61,12 @@ public record NodeReport(
   }
 
   public long shardsOwned() {
-    return replicas.stream().filter(r -> r.owner() && Placement.isShard(r.group())).count();
+    return replicas.stream().filter(r -> r.owner() && GroupPlacement.isShard(r.group())).count();
   }
 
   /// The control and catalog groups go on in the reserve.
   public boolean hasRoomFor(String group) {
-    return !diskFull || !Placement.isShard(group);
+    return !diskFull || !GroupPlacement.isShard(group);
   }
 
   public boolean isCurrentIn(String group) {

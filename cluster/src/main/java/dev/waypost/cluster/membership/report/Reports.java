@@ -1,7 +1,7 @@
 package dev.waypost.cluster.membership.report;
 
 import dev.waypost.cluster.control.Level;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
@@ -121,7 +121,7 @@ public final class Reports {
         new DiskSpace(folder.toFile()).isFull(),
         CpuLoad.MACHINE.get(),
         raft.groups().stream()
-            .filter(group -> Placement.isShard(group.name()))
+            .filter(group -> GroupPlacement.isShard(group.name()))
             .mapToLong(RaftGroup::submittedBytes)
             .sum(),
         replicas,

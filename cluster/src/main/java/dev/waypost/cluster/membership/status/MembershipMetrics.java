@@ -1,7 +1,7 @@
 package dev.waypost.cluster.membership.status;
 
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
@@ -27,8 +27,8 @@ public record MembershipMetrics(Foothold foothold) implements MeterBinder {
         "Groups with fewer than three voters",
         () ->
             view().placements().stream()
-                .map(Placement::replicas)
-                .filter(replicas -> replicas.size() < Placement.SHARD_REPLICAS)
+                .map(GroupPlacement::replicas)
+                .filter(replicas -> replicas.size() < GroupPlacement.SHARD_REPLICAS)
                 .count());
     gauge(
         registry,

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.membership.status;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.LogEnd;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /// What the nodes that answered have of a group with no owner. It goes by their logs, as an
 /// election does, and looks on every node, since the placement may be out of date.
 public final class Remains {
-  private final Placement placement;
+  private final GroupPlacement placement;
   private final List<LogEnd> logs = new ArrayList<>();
   private final List<NodeId> stopped = new ArrayList<>();
 
@@ -25,7 +25,7 @@ public final class Remains {
 
   private final List<Voter> formerVoters;
 
-  Remains(Placement placement, Map<NodeId, NodeReport> reports) {
+  Remains(GroupPlacement placement, Map<NodeId, NodeReport> reports) {
     this.placement = placement;
     new TreeMap<>(reports)
         .forEach(

@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.joining;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.placement.Health;
@@ -36,8 +36,8 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
   private static final int MOST_NAMED = 3;
 
   public ClusterStatus status() {
-    Group control = describe(view.placement(Placement.CONTROL));
-    Group catalog = describe(view.placement(Placement.CATALOG));
+    Group control = describe(view.placement(GroupPlacement.CONTROL));
+    Group catalog = describe(view.placement(GroupPlacement.CATALOG));
     List<Group> shards = view.shardMap().all().stream().map(this::describe).toList();
     List<Group> groups = Stream.concat(Stream.of(control, catalog), shards.stream()).toList();
     boolean serving = groups.stream().allMatch(group -> group.owner() != null);
@@ -49,7 +49,7 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     boolean healthy = whole && activeNodes() != 2;
     boolean settled =
         whole
-            && view.placements().stream().allMatch(Placement::isSettled)
+            && view.placements().stream().allMatch(GroupPlacement::isSettled)
             && groups.stream().allMatch(group -> group.replicas().getFirst().equals(group.owner()))
             && view.members().stream().noneMatch(member -> member.state() == Member.State.LEAVING)
             && Planner.plan(
@@ -75,17 +75,17 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
   }
 
   /// The replica that says it owns the group, in the highest term.
-  Optional<NodeId> ownerOf(Placement placement) {
+  Optional<NodeId> ownerOf(GroupPlacement placement) {
     return placement.holders().stream()
         .filter(node -> replica(node, placement).filter(NodeReport.Replica::owner).isPresent())
         .max(Comparator.comparingLong(node -> replica(node, placement).orElseThrow().term()));
   }
 
-  public Remains remainsOf(Placement placement) {
+  public Remains remainsOf(GroupPlacement placement) {
     return new Remains(placement, reports);
   }
 
-  public boolean lacksQuorum(Placement placement) {
+  public boolean lacksQuorum(GroupPlacement placement) {
     return ownerOf(placement).isEmpty() && !remainsOf(placement).canElect();
   }
 
@@ -96,13 +96,13 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
 
   /// The furthest replica or, for a shard with none, one that still has its slots because it has
   /// yet to apply the split, or a copy of such a one.
-  public Optional<Survivor> survivorOf(Placement placement) {
+  public Optional<Survivor> survivorOf(GroupPlacement placement) {
     Optional<Survivor> own = remainsOf(placement).furthest().map(node -> new Survivor(node, false));
     if (own.isPresent() || !placement.isShard()) {
       return own;
     }
     int first = placement.slots().from();
-    for (Placement source : view.shardMap().overlapping(new SlotRange(0, first + 1)).reversed()) {
+    for (GroupPlacement source : view.shardMap().overlapping(new SlotRange(0, first + 1)).reversed()) {
       Map<NodeId, NodeReport> unsplit = new HashMap<>(reports);
       unsplit
           .keySet()
@@ -119,13 +119,13 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
   }
 
   /// Whether a shard has an owner, with no split left to make or to record.
-  public boolean servesItsSlots(Placement shard) {
+  public boolean servesItsSlots(GroupPlacement shard) {
     return ownerOf(shard)
         .filter(owner -> slotsOn(owner, shard).stream().allMatch(shard.slots()::equals))
         .isPresent();
   }
 
-  private Optional<SlotRange> slotsOn(NodeId node, Placement shard) {
+  private Optional<SlotRange> slotsOn(NodeId node, GroupPlacement shard) {
     return replica(node, shard).map(NodeReport.Replica::slots);
   }
 
@@ -133,11 +133,11 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     return view.member(node).map(member -> node + " at " + member.address()).orElse(node.text());
   }
 
-  private Optional<NodeReport.Replica> replica(NodeId node, Placement placement) {
+  private Optional<NodeReport.Replica> replica(NodeId node, GroupPlacement placement) {
     return Optional.ofNullable(reports.get(node)).flatMap(r -> r.replica(placement.group()));
   }
 
-  private boolean keepsUp(NodeId node, Placement placement) {
+  private boolean keepsUp(NodeId node, GroupPlacement placement) {
     NodeReport report = reports.get(node);
     return report != null
         && report.hasRoomFor(placement.group())
@@ -147,15 +147,15 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
   private long activeNodes() {
     return view.members().stream()
         .filter(member -> member.state() == Member.State.ACTIVE)
-        .limit(Placement.SHARD_REPLICAS)
+        .limit(GroupPlacement.SHARD_REPLICAS)
         .count();
   }
 
-  private boolean hasEnoughReplicas(Placement placement) {
+  private boolean hasEnoughReplicas(GroupPlacement placement) {
     return placement.replicas().size() >= activeNodes();
   }
 
-  private Group describe(Placement placement) {
+  private Group describe(GroupPlacement placement) {
     Optional<NodeId> owner = ownerOf(placement);
     List<NodeId> waitingFor =
         owner.isEmpty()
@@ -176,7 +176,7 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
         waitingFor);
   }
 
-  private String stateOf(Placement placement, boolean owned, boolean allCurrent) {
+  private String stateOf(GroupPlacement placement, boolean owned, boolean allCurrent) {
     if (!owned) {
       return lacksQuorum(placement) ? "no_quorum" : "electing";
     }
@@ -252,7 +252,7 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
   /// Each with the shards that it would stop. During a move, only the owner knows the voters.
   private SortedMap<String, List<String>> criticalRacks() {
     SortedMap<String, List<String>> racks = new TreeMap<>();
-    for (Placement shard : view.shardMap().all()) {
+    for (GroupPlacement shard : view.shardMap().all()) {
       List<NodeId> voters =
           ownerOf(shard)
               .flatMap(owner -> replica(owner, shard))
@@ -313,9 +313,9 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     if (!awaited.isEmpty()) {
       return Optional.of("no current replica on " + String.join(" and ", awaited));
     }
-    return group.replicas().size() < Placement.SHARD_REPLICAS
+    return group.replicas().size() < GroupPlacement.SHARD_REPLICAS
         ? Optional.of(
-            "only %d of %d replicas".formatted(group.replicas().size(), Placement.SHARD_REPLICAS))
+            "only %d of %d replicas".formatted(group.replicas().size(), GroupPlacement.SHARD_REPLICAS))
         : Optional.empty();
   }
 }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.Address;
@@ -78,7 +78,7 @@ final class PlannerSimulation {
   List<String> groupsOn(NodeId node) {
     return view.placements().stream()
         .filter(placement -> placement.holders().contains(node))
-        .map(Placement::group)
+        .map(GroupPlacement::group)
         .toList();
   }
 
@@ -86,14 +86,14 @@ final class PlannerSimulation {
   boolean round() {
     Change change = new Change();
     Planner.plan(view, health.withDevices(devices), Planner.Scope.BALANCE)
-        .forEach(next -> change.put(Placement.TABLE, next.group(), next));
+        .forEach(next -> change.put(GroupPlacement.TABLE, next.group(), next));
     commit(change);
-    List<Placement> busy = view.placements().stream().filter(p -> !p.isSettled()).toList();
+    List<GroupPlacement> busy = view.placements().stream().filter(p -> !p.isSettled()).toList();
     mostAtOnce = Math.max(mostAtOnce, busy.size());
     Change done = new Change();
-    for (Placement placement : busy) {
+    for (GroupPlacement placement : busy) {
       if (random.nextBoolean() && health.up().containsAll(joining(placement))) {
-        end(placement).forEach(next -> done.put(Placement.TABLE, next.group(), next));
+        end(placement).forEach(next -> done.put(GroupPlacement.TABLE, next.group(), next));
       }
     }
     commit(done);
@@ -165,14 +165,14 @@ final class PlannerSimulation {
     return view.placements().stream().flatMap(p -> p.holders().stream()).collect(toSet());
   }
 
-  long racksOf(Placement placement) {
+  long racksOf(GroupPlacement placement) {
     return placement.replicas().stream()
         .map(n -> view.member(n).orElseThrow().rack())
         .distinct()
         .count();
   }
 
-  private LongSummaryStatistics perNode(Function<Placement, Stream<NodeId>> nodes) {
+  private LongSummaryStatistics perNode(Function<GroupPlacement, Stream<NodeId>> nodes) {
     Map<NodeId, Long> counts =
         view.shardMap().all().stream().flatMap(nodes).collect(groupingBy(n -> n, counting()));
     return view.members().stream()
@@ -182,7 +182,7 @@ final class PlannerSimulation {
         .summaryStatistics();
   }
 
-  private List<Placement> end(Placement placement) {
+  private List<GroupPlacement> end(GroupPlacement placement) {
     if (placement.splitAt() != 0) {
       return Mover.halves(placement, placement.splitAt());
     }
@@ -193,7 +193,7 @@ final class PlannerSimulation {
     return List.of(placement.settledOn(placement.target()));
   }
 
-  private static List<NodeId> joining(Placement placement) {
+  private static List<NodeId> joining(GroupPlacement placement) {
     return placement.target().stream().filter(n -> !placement.replicas().contains(n)).toList();
   }
 

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
 import java.util.HashMap;
@@ -38,8 +38,8 @@ class PlannerTest {
     assertThat(cluster.members)
         .allMatch(member -> cluster.view.neighbours(member.id()).size() <= 24);
     assertThat(cluster.slotsMoved)
-        .isLessThanOrEqualTo(4L * Placement.SHARD_REPLICAS * SlotRange.SLOTS);
-    assertThat(cluster.view.placement(Placement.CONTROL).replicas()).hasSize(nodes < 10 ? 3 : 5);
+        .isLessThanOrEqualTo(4L * GroupPlacement.SHARD_REPLICAS * SlotRange.SLOTS);
+    assertThat(cluster.view.placement(GroupPlacement.CONTROL).replicas()).hasSize(nodes < 10 ? 3 : 5);
     assertEven(cluster);
   }
 
@@ -175,7 +175,7 @@ class PlannerTest {
     for (Member member : cluster.members) {
       cluster.kill(member);
       assertThat(cluster.settle().view.shardMap().all()).allMatch(p -> cluster.racksOf(p) == 3);
-      assertThat(cluster.groupsOn(member.id()).stream().noneMatch(Placement::isShard))
+      assertThat(cluster.groupsOn(member.id()).stream().noneMatch(GroupPlacement::isShard))
           .as("rebuilt")
           .isEqualTo(cluster.members.stream().anyMatch(member::sharesRackWith));
       cluster.health.dead().clear();

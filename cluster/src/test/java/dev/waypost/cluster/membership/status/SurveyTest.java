@@ -6,7 +6,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.placement.Mover;
 import dev.waypost.cluster.membership.report.NodeReport;
@@ -31,7 +31,7 @@ class SurveyTest {
   private static final NodeId D = new NodeId("d");
 
   private final ControlView three = viewOf(A, B, C);
-  private final Placement shard = three.shardMap().all().getFirst();
+  private final GroupPlacement shard = three.shardMap().all().getFirst();
 
   @Test
   void twoNodesAreSettledButNotHealthy() {
@@ -147,9 +147,9 @@ class SurveyTest {
 
   @Test
   void aHalfWithNoReplicaSurvivesInOneThatMissedTheSplitAlsoIfAnotherIsFurther() {
-    List<Placement> halves = Mover.halves(shard, 1);
+    List<GroupPlacement> halves = Mover.halves(shard, 1);
     Change split = new Change();
-    halves.forEach(half -> split.put(Placement.TABLE, half.group(), half));
+    halves.forEach(half -> split.put(GroupPlacement.TABLE, half.group(), half));
     Survey survey =
         new Survey(
             three.with(split).orElseThrow(),

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 
 /// JSON as people type it: comments, trailing commas and single quotes pass, since they have one
 /// meaning. Nesting is bounded.
-public final class Json {
+public final class LenientJson {
   /// A little more than a zone may take when it is stored.
   public static final int MAX_STRING_CHARS = 2_000_000;
 
@@ -49,7 +49,7 @@ public final class Json {
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
           .build();
 
-  private Json() {}
+  private LenientJson() {}
 
   /// Trees are for zones only, and building a mapper is slow, so positions never load this.
   public static final class Trees {

@@ -10,14 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /// The evidence about one device, decoded when it is asked for.
-final class Dossier {
+final class DeviceEvidence {
   private record Item(Role role, boolean json, byte[] bytes) {}
 
   final String operator;
   final String device;
   private final List<Item> items = new ArrayList<>();
 
-  Dossier(String operator, String device) {
+  DeviceEvidence(String operator, String device) {
     this.operator = operator;
     this.device = device;
   }
@@ -26,15 +26,15 @@ final class Dossier {
     items.add(new Item(role, json, bytes));
   }
 
-  List<Sighting> alerts(Role role) {
-    List<Sighting> sightings = new ArrayList<>();
+  List<AlertSighting> alerts(Role role) {
+    List<AlertSighting> sightings = new ArrayList<>();
     for (Item item : items) {
       if (item.role() == role && item.json()) {
-        sightings.add(Sighting.parse(new String(item.bytes(), UTF_8)));
+        sightings.add(AlertSighting.parse(new String(item.bytes(), UTF_8)));
       } else if (item.role() == role) {
         AlertCursor.over(item.bytes())
             .drain()
-            .forEach(alert -> sightings.add(new Sighting(alert, null, Position.ABSENT)));
+            .forEach(alert -> sightings.add(new AlertSighting(alert, null, Position.ABSENT)));
       }
     }
     return sightings;

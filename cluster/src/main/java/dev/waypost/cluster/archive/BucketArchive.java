@@ -26,7 +26,7 @@ import java.util.UUID;
 
 /// A node's part in keeping history in a bucket. Each owner sends its own shards' segments, and the
 /// member with the least id deletes objects for all.
-public final class Archive implements AutoCloseable {
+public final class BucketArchive implements AutoCloseable {
   /// The places that may hold objects of this cluster, by URL.
   static final Table<Boolean> PLACES = new Table<>("archive-places", Boolean.class);
 
@@ -41,7 +41,7 @@ public final class Archive implements AutoCloseable {
   private final Sweeper sweeper;
   private final List<Chore> chores;
 
-  public Archive(
+  public BucketArchive(
       String clusterId,
       Shards shards,
       RaftHost raft,
@@ -68,7 +68,7 @@ public final class Archive implements AutoCloseable {
     return new BucketStore(url) + "/" + clusterId;
   }
 
-  public Archive measuredIn(MeterRegistry registry) {
+  public BucketArchive measuredIn(MeterRegistry registry) {
     Gauge.builder("waypost.archive.lag.seconds", archiver::lagSeconds)
         .description("How long the oldest segment on this node has been due for the archive")
         .register(registry);

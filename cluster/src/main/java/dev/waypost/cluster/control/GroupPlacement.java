@@ -12,16 +12,16 @@ import java.util.stream.Stream;
 /// @param replicas its voters as last confirmed, in the order in which they should own it
 /// @param target the voters it is moving to, or empty
 /// @param splitAt the slot at which it is being split, or 0
-public record Placement(
+public record GroupPlacement(
     String group, SlotRange slots, List<NodeId> replicas, List<NodeId> target, int splitAt) {
-  public static final Table<Placement> TABLE = new Table<>("placements", Placement.class);
+  public static final Table<GroupPlacement> TABLE = new Table<>("placements", GroupPlacement.class);
   public static final int SHARD_REPLICAS = 3;
   public static final String CONTROL = "control";
   public static final String CATALOG = "catalog";
 
   private static final String SHARD_PREFIX = "shard-";
 
-  public Placement {
+  public GroupPlacement {
     replicas = List.copyOf(replicas);
     target = List.copyOf(target);
   }
@@ -31,11 +31,11 @@ public record Placement(
     return nodes >= 10 ? 5 : 3;
   }
 
-  public static Placement of(String group, SlotRange slots, List<NodeId> replicas) {
-    return new Placement(group, slots, replicas, List.of(), 0);
+  public static GroupPlacement of(String group, SlotRange slots, List<NodeId> replicas) {
+    return new GroupPlacement(group, slots, replicas, List.of(), 0);
   }
 
-  public static Placement ofShard(SlotRange slots, List<NodeId> replicas) {
+  public static GroupPlacement ofShard(SlotRange slots, List<NodeId> replicas) {
     return of(shardGroup(slots.from()), slots, replicas);
   }
 
@@ -68,15 +68,15 @@ public record Placement(
     return target.isEmpty() && splitAt == 0;
   }
 
-  public Placement settledOn(List<NodeId> voters) {
+  public GroupPlacement settledOn(List<NodeId> voters) {
     return of(group, slots, voters);
   }
 
-  public Placement movingTo(List<NodeId> voters) {
-    return new Placement(group, slots, replicas, voters, 0);
+  public GroupPlacement movingTo(List<NodeId> voters) {
+    return new GroupPlacement(group, slots, replicas, voters, 0);
   }
 
-  public Placement splittingAt(int slot) {
-    return new Placement(group, slots, replicas, List.of(), slot);
+  public GroupPlacement splittingAt(int slot) {
+    return new GroupPlacement(group, slots, replicas, List.of(), slot);
   }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 
 /// What a [Review] has found for one device. It is passed over if the device's dossier has changed
 /// since, so logging one twice, or after a change of owner, does no harm.
-public final class Verdict {
+public final class ReviewVerdict {
   /// The dossier as it is to be, but with the stamp that the review saw.
   final Dossier dossier;
 
@@ -24,7 +24,7 @@ public final class Verdict {
   /// Whether it has found the device's [ClockDoubts] to be mistaken, and mends what they did.
   final boolean overrules;
 
-  private Verdict(
+  private ReviewVerdict(
       Dossier dossier, byte[] groups, int corrections, long unjudgedToMillis, boolean overrules) {
     this.overrules = overrules;
     this.dossier = dossier;
@@ -33,21 +33,21 @@ public final class Verdict {
     this.unjudgedToMillis = unjudgedToMillis;
   }
 
-  static Verdict of(Dossier dossier, List<Correction> corrections) {
+  static ReviewVerdict of(Dossier dossier, List<Correction> corrections) {
     var groups = new ByteWriter();
     corrections.forEach(correction -> correction.writeTo(groups));
-    return new Verdict(dossier, groups.toByteArray(), corrections.size(), Position.ABSENT, false);
+    return new ReviewVerdict(dossier, groups.toByteArray(), corrections.size(), Position.ABSENT, false);
   }
 
-  Verdict overruling() {
-    return new Verdict(dossier, groups, corrections, unjudgedToMillis, true);
+  ReviewVerdict overruling() {
+    return new ReviewVerdict(dossier, groups, corrections, unjudgedToMillis, true);
   }
 
   /// The same for a review that was given up, of a device that has been judged up to `liveMillis`.
-  Verdict givenUp(long liveMillis) {
+  ReviewVerdict givenUp(long liveMillis) {
     long toMillis =
         Math.min(dossier.toMillis(), Math.max(0, liveMillis) - Limits.LATE_BACKLOG_MILLIS);
-    return new Verdict(
+    return new ReviewVerdict(
         dossier,
         groups,
         corrections,
@@ -69,7 +69,7 @@ public final class Verdict {
     out.bool(overrules);
   }
 
-  public static Verdict readFrom(ByteReader in) {
-    return new Verdict(Dossier.fromBytes(in.blob()), in.blob(), in.count(), in.signed(), in.bool());
+  public static ReviewVerdict readFrom(ByteReader in) {
+    return new ReviewVerdict(Dossier.fromBytes(in.blob()), in.blob(), in.count(), in.signed(), in.bool());
   }
 }

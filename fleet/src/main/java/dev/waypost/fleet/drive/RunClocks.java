@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// A run's two clocks: real time since its start, and the load's timetable, which may be played
 /// faster or slower. It also fixes when each gateway's batches are meant to leave, from which all
 /// latencies count, so that a stalled sender hides nothing. Thread-safe.
-public final class Pace {
+public final class RunClocks {
   /// Gateways take turns within a batch period, by this step, so that they do not all send at once.
   private static final int STAGGER_MILLIS = 37;
 
@@ -24,7 +24,7 @@ public final class Pace {
 
   private final SortedMap<Long, String> events = new ConcurrentSkipListMap<>();
 
-  private Pace(long startEpochMillis, double speed, Duration batchPeriod) {
+  private RunClocks(long startEpochMillis, double speed, Duration batchPeriod) {
     if (!(speed > 0) || batchPeriod.toMillis() < 1) {
       throw new IllegalArgumentException("the rate and the batch period must be above 0");
     }
@@ -35,7 +35,7 @@ public final class Pace {
   }
 
   /// Starts at a time since 1970 that has not come yet or, given null, in a moment.
-  public static Pace starting(@Nullable Long epochMillis, double speed, Duration batchPeriod) {
+  public static RunClocks starting(@Nullable Long epochMillis, double speed, Duration batchPeriod) {
     long now = System.currentTimeMillis();
     if (epochMillis != null && epochMillis < now) {
       throw new IllegalArgumentException(
@@ -43,7 +43,7 @@ public final class Pace {
               + (now - epochMillis)
               + " ms before this process was ready; choose a later one");
     }
-    return new Pace(epochMillis == null ? now + 200 : epochMillis, speed, batchPeriod);
+    return new RunClocks(epochMillis == null ? now + 200 : epochMillis, speed, batchPeriod);
   }
 
   public long startEpochMillis() {

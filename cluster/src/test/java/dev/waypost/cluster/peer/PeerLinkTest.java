@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class LinkTest {
+class PeerLinkTest {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   @Test
@@ -27,8 +27,8 @@ class LinkTest {
             });
     var loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try {
-      Link link =
-          new Link(
+      PeerLink link =
+          new PeerLink(
               new Address("slow.invalid", 1),
               Lane.CONTROL,
               loops.next(),

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /// hangs up when idle, so connections follow traffic and not the size of the cluster. Only `call`
 /// and `hangUp` may be used off the link's event loop.
 @SuppressWarnings("FutureReturnValueIgnored") // Failed writes close the channel, which fails calls.
-final class Link {
+final class PeerLink {
   private static final long MAX_WAITING_BYTES = 128L << 20;
 
   /// Charged for each call on top of its body, so that small calls are bounded too.
@@ -60,7 +60,7 @@ final class Link {
   private @Nullable Connection connection;
   private long patienceNanos = MIN_PATIENCE_NANOS;
 
-  Link(
+  PeerLink(
       Address address, Lane lane, EventLoop loop, SslContext tls, Names names, Runnable onSilence) {
     this.names = names;
     this.lane = lane;

@@ -1,6 +1,6 @@
 package dev.waypost.cluster.delay;
 
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
 import java.time.Duration;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Reports the outages that this node sees: its own freezes, and shards with no owner. Thread-safe.
 /// Times are by [System#nanoTime].
-public final class Outages {
+public final class OutageWatch {
   /// A thread that should have run this long ago was frozen.
   static final Duration FROZEN = Duration.ofMillis(600);
 
@@ -28,7 +28,7 @@ public final class Outages {
   private final Set<String> restarted = ConcurrentHashMap.newKeySet();
   private @Nullable Long lookedNanos;
 
-  public Outages(NodeId self, Gossip gossip) {
+  public OutageWatch(NodeId self, Gossip gossip) {
     this.self = self;
     this.gossip = gossip;
   }
@@ -59,7 +59,7 @@ public final class Outages {
     for (RaftGroup group : groups) {
       String name = group.name();
       NodeId leader = group.leader();
-      if (!Placement.isShard(name)) {
+      if (!GroupPlacement.isShard(name)) {
         continue;
       }
       if (leader != null && (!leader.equals(self) || ownedHere.test(name))) {

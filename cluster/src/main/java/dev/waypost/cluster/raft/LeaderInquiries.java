@@ -12,17 +12,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
-/// Carries all groups' questions for a [Standing]. One call to each node is under way at a time,
+/// Carries all groups' questions for a [ReplicaStanding]. One call to each node is under way at a time,
 /// and the next takes all that has been asked meanwhile. So the slower a node answers, the less
 /// often it is called, and an answer is still always newer than its question. Thread-safe.
-final class Inquiries {
+final class LeaderInquiries {
   private final Peers peers;
   private final Strain strain;
 
   /// For each node with a call under way, the questions that wait for the next one.
   private final Map<NodeId, Map<ByteString, CompletableFuture<byte[]>>> waiting = new HashMap<>();
 
-  Inquiries(Peers peers, Strain strain) {
+  LeaderInquiries(Peers peers, Strain strain) {
     this.peers = peers;
     this.strain = strain;
   }

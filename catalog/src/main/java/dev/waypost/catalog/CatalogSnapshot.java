@@ -30,7 +30,7 @@ import java.util.Map;
 /// A carried record, which may be signed, makes one version. The bytes depend on nothing but the
 /// store's records and the horizon, so a node can go on from where it, or any other, had got to.
 /// Whatever changes them needs new kinds.
-final class Snapshot {
+final class CatalogSnapshot {
   /// Takes the place of a revision's number.
   static final int SETTINGS_ITEM = 0;
 
@@ -66,7 +66,7 @@ final class Snapshot {
   private int parts;
   private boolean sealed;
 
-  Snapshot(ZoneStore source, Survivors survivors, Sink sink) {
+  CatalogSnapshot(ZoneStore source, Survivors survivors, Sink sink) {
     this.source = source;
     this.survivors = survivors;
     this.sink = sink;

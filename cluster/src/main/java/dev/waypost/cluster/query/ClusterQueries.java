@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /// block, and throw [UnansweredException] if a shard that is needed cannot answer.
 ///
 /// A `cursor` is null for the first page, and after that the one from the page before.
-public final class Queries {
+public final class ClusterQueries {
   /// Roughly what a visit or a device's place takes on the heap, on its way to a reader.
   public static final long BYTES_PER_VISIT = 600;
 
@@ -83,7 +83,7 @@ public final class Queries {
   private final Nearest nearest;
 
   /// There is one on each node, since it also answers the others.
-  public Queries(Shards shards, Shares shares, Control control, Corrector corrector) {
+  public ClusterQueries(Shards shards, Shares shares, Control control, Corrector corrector) {
     scatter = new Scatter(shards, Duration.ofSeconds(10));
     isUpgraded = () -> !Level.isBeforeV4(control.view());
     completeness = new Completeness(scatter, isUpgraded);

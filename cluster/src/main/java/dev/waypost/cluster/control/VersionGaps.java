@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 /// every view that they lack, and a node that holds such a one finds its version in a gap.
 ///
 /// @param term the last that has been counted
-record Gaps(long term, List<Gap> gaps) {
-  static final Table<Gaps> TABLE = new Table<>("gaps", Gaps.class);
+record VersionGaps(long term, List<Gap> gaps) {
+  static final Table<VersionGaps> TABLE = new Table<>("gaps", VersionGaps.class);
 
   private static final String KEY = "control";
   private static final int MOST_GAPS = 256;
@@ -23,13 +23,13 @@ record Gaps(long term, List<Gap> gaps) {
   /// No version lies between these two.
   record Gap(long after, long before) {}
 
-  static Gaps in(ControlView view) {
-    return view.get(TABLE, KEY).orElse(new Gaps(0, List.of()));
+  static VersionGaps in(ControlView view) {
+    return view.get(TABLE, KEY).orElse(new VersionGaps(0, List.of()));
   }
 
   /// The view from which a term goes on.
   static ControlView enter(long term, ControlView view) {
-    Gaps known = in(view);
+    VersionGaps known = in(view);
     if (term <= known.term) {
       return view;
     }
@@ -38,7 +38,7 @@ record Gaps(long term, List<Gap> gaps) {
         Stream.concat(known.gaps.stream(), Stream.of(new Gap(view.version(), next)))
             .skip(Math.max(0, known.gaps.size() + 1 - MOST_GAPS))
             .toList();
-    Row row = new Row(TABLE.name(), KEY, next, Json.toTree(new Gaps(term, gaps)));
+    Row row = new Row(TABLE.name(), KEY, next, Json.toTree(new VersionGaps(term, gaps)));
     return view.with(new Delta(view.version(), next, List.of(row)));
   }
 

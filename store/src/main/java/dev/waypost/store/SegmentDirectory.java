@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// leaf = (text name | varint offset | varint length | varint weight)*, up to 64, in order of name
 /// root = (text first name | varint offset | varint length)*, one per leaf
 /// ```
-final class Directory {
+final class SegmentDirectory {
   private static final int LEAF_ENTRIES = 64;
 
   /// A stretch of a segment. `weight` is the amount of history that it stands for.

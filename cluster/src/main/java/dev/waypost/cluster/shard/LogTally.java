@@ -8,9 +8,9 @@ import dev.waypost.model.SlotRange;
 ///
 /// @param stamp rises with every entry: the owner's clock in microseconds, or the last stamp plus 1
 /// @param session the last entry's, as is `number`
-public record Ledger(SlotRange slots, long stamp, long catalogVersion, long session, long number) {
-  static Ledger empty(SlotRange slots) {
-    return new Ledger(slots, 0, 0, 0, 0);
+public record LogTally(SlotRange slots, long stamp, long catalogVersion, long session, long number) {
+  static LogTally empty(SlotRange slots) {
+    return new LogTally(slots, 0, 0, 0, 0);
   }
 
   /// Whether the shard has had no entry yet.
@@ -23,8 +23,8 @@ public record Ledger(SlotRange slots, long stamp, long catalogVersion, long sess
         && (entry.number() == 0 || (entry.session() == session && entry.number() == number + 1));
   }
 
-  Ledger narrowedTo(SlotRange part) {
-    return new Ledger(part, stamp, catalogVersion, session, number);
+  LogTally narrowedTo(SlotRange part) {
+    return new LogTally(part, stamp, catalogVersion, session, number);
   }
 
   void writeTo(ByteWriter out) {
@@ -32,7 +32,7 @@ public record Ledger(SlotRange slots, long stamp, long catalogVersion, long sess
     out.varint(stamp).varint(catalogVersion).i64(session).varint(number);
   }
 
-  static Ledger readFrom(ByteReader in) {
-    return new Ledger(SlotRange.readFrom(in), in.varint(), in.varint(), in.i64(), in.varint());
+  static LogTally readFrom(ByteReader in) {
+    return new LogTally(SlotRange.readFrom(in), in.varint(), in.varint(), in.i64(), in.varint());
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param name opens the last line
 /// @param scenario null for files, which have no truth
-public record Subject(String name, Load load, @Nullable Scenario scenario, FleetSlice slice) {
+public record BenchSubject(String name, Load load, @Nullable Scenario scenario, FleetSlice slice) {
   /// The truth of a run that ended at a timetable's time. A slice checks the same share of the
   /// fleet as it sends, but as a range of slots, so that it need read only a few shards' alerts.
   @Nullable RunRecipe truth(long startMillis, long endMillis) {

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class PaceTest {
+class RunClocksTest {
   /// Latencies count from `scheduledMillis`, so it must name the very batch that carries a
   /// position.
   @Test
   void aPositionIsScheduledInTheFirstBatchThatReachesIt() {
-    Pace pace = Pace.starting(null, 0.8, Duration.ofMillis(100));
+    RunClocks pace = RunClocks.starting(null, 0.8, Duration.ofMillis(100));
     pace.changeSpeed(3_000, 1);
     pace.changeSpeed(6_000, 7.3);
     for (int gateway = 0; gateway < 5; gateway++) {
@@ -28,7 +28,7 @@ class PaceTest {
 
   @Test
   void aStartThatHasPassedIsRefused() {
-    assertThatThrownBy(() -> Pace.starting(0L, 1, Duration.ofMillis(100)))
+    assertThatThrownBy(() -> RunClocks.starting(0L, 1, Duration.ofMillis(100)))
         .hasMessageContaining("choose a later one");
   }
 }

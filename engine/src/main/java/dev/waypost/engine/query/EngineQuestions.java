@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Questions about an engine's present state, for the engine's thread. None changes it. Each is
 /// quick: those about many devices go a slice at a time.
-public interface Questions {
+public interface EngineQuestions {
   /// A long look, between whose slices entries can be applied.
   interface Sliced<T> {
     /// Looks at the next slice, and returns the answer once it has seen them all.

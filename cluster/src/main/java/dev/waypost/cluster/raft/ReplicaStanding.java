@@ -8,17 +8,17 @@ import org.jspecify.annotations.Nullable;
 /// Who a replica is, and what it knows of the group's leader.
 ///
 /// @param led it leads, or has just heard from its leader
-record Standing(long incarnation, long term, @Nullable NodeId leader, boolean led) {
+record ReplicaStanding(long incarnation, long term, @Nullable NodeId leader, boolean led) {
 
   ByteWriter writeTo(ByteWriter out) {
     return out.i64(incarnation).varint(term).text(leader == null ? "" : leader.text()).bool(led);
   }
 
-  static Standing readFrom(ByteReader in) {
+  static ReplicaStanding readFrom(ByteReader in) {
     long incarnation = in.i64();
     long term = in.varint();
     String leader = in.text();
     boolean led = in.bool();
-    return new Standing(incarnation, term, leader.isEmpty() ? null : new NodeId(leader), led);
+    return new ReplicaStanding(incarnation, term, leader.isEmpty() ? null : new NodeId(leader), led);
   }
 }

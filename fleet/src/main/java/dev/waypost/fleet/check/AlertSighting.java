@@ -3,7 +3,7 @@ package dev.waypost.fleet.check;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.waypost.formats.value.Times;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Degrees;
 import dev.waypost.model.Position;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param claimedId the id that came with it; null on the binary feed, whose readers derive it
 /// @param readAtMillis the line's `read_at`, or [Position#ABSENT]
-record Sighting(Alert alert, @Nullable String claimedId, long readAtMillis) {
+record AlertSighting(Alert alert, @Nullable String claimedId, long readAtMillis) {
   private static final JsonMapper JSON = new JsonMapper();
   private static final Map<String, Integer> FLAGS =
       Map.of(
@@ -28,7 +28,7 @@ record Sighting(Alert alert, @Nullable String claimedId, long readAtMillis) {
           Alert.CROSSED);
 
   /// Reads one line of the log by the documented field names, not with the code that wrote it.
-  static Sighting parse(String line) {
+  static AlertSighting parse(String line) {
     JsonNode json;
     try {
       json = JSON.readTree(line);
@@ -39,7 +39,7 @@ record Sighting(Alert alert, @Nullable String claimedId, long readAtMillis) {
     for (var flag : FLAGS.entrySet()) {
       flags |= json.path(flag.getKey()).asBoolean() ? flag.getValue() : 0;
     }
-    long time = Times.parseMillis(text(json, "time"));
+    long time = TimeReader.parseMillis(text(json, "time"));
     Alert.Type type =
         switch (text(json, "type")) {
           case "enter" -> Alert.Type.ENTER;
@@ -67,7 +67,7 @@ record Sighting(Alert alert, @Nullable String claimedId, long readAtMillis) {
             Math.round(json.path("unobserved_s").asDouble() * 1000),
             json.path("noise_m").asInt(),
             /* doubtfulMillis= */ 0);
-    return new Sighting(alert, text(json, "id"), time(json, "read_at", Position.ABSENT));
+    return new AlertSighting(alert, text(json, "id"), time(json, "read_at", Position.ABSENT));
   }
 
   private static String text(JsonNode json, String field) {
@@ -85,6 +85,6 @@ record Sighting(Alert alert, @Nullable String claimedId, long readAtMillis) {
   }
 
   private static long time(JsonNode json, String field, long otherwise) {
-    return json.hasNonNull(field) ? Times.parseMillis(json.path(field).asText()) : otherwise;
+    return json.hasNonNull(field) ? TimeReader.parseMillis(json.path(field).asText()) : otherwise;
   }
 }

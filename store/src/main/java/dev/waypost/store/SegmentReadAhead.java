@@ -6,7 +6,7 @@ import java.util.List;
 /// Goes through segments in order, while other threads fetch what the reader will want of the
 /// archived ones among the next. One look-up is three or four requests in a row, and a day has over
 /// a thousand parts to look in.
-final class ReadAhead {
+final class SegmentReadAhead {
   /// It reads further ahead the further it has come, so a short page wastes little.
   private static final int GROWTH = 4;
 
@@ -17,7 +17,7 @@ final class ReadAhead {
   private volatile boolean over;
 
   /// @param rehearsal makes the first reads that the reader will make of a part
-  ReadAhead(SegmentFolder folder, SegmentReads.Visitor<Pack.Part> rehearsal) {
+  SegmentReadAhead(SegmentFolder folder, SegmentReads.Visitor<Pack.Part> rehearsal) {
     this.folder = folder;
     this.rehearsal = rehearsal;
   }

@@ -14,7 +14,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /// Sends an object of unknown length, with one part of it in memory. Each request carries its
 /// content's checksum, which the store tests. Closing it before [#finish] leaves no object.
-final class Upload extends OutputStream {
+final class ObjectUpload extends OutputStream {
   /// An object can have 10,000 parts.
   private static final int PART_BYTES = 16 << 20;
 
@@ -25,7 +25,7 @@ final class Upload extends OutputStream {
   private final List<CompletedPart> parts = new ArrayList<>();
   private @Nullable String uploadId;
 
-  Upload(S3Client s3, String bucket, String key) {
+  ObjectUpload(S3Client s3, String bucket, String key) {
     this.s3 = s3;
     this.bucket = bucket;
     this.key = key;

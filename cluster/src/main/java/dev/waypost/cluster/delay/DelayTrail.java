@@ -12,7 +12,7 @@ import java.time.Duration;
 /// queue of its own to work off. Its lag is forgiven instead, down to half as much again as the
 /// delay. That margin keeps a delay that wavers from being counted again and again, as does the
 /// memory of one that keeps coming back. Times are by [System#nanoTime].
-final class Trail {
+final class DelayTrail {
   private static final double MARGIN = 1.5;
 
   /// A delay that comes back is expected again for twice the time that it took, within these.
@@ -28,7 +28,7 @@ final class Trail {
   private long usualNanos;
   private long usualUntilNanos;
 
-  Trail(long nowNanos) {
+  DelayTrail(long nowNanos) {
     peakedNanos = nowNanos - LONGEST_MEMORY.toNanos();
     usualUntilNanos = nowNanos;
   }

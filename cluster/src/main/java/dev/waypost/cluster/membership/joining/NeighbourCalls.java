@@ -4,7 +4,7 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
-import dev.waypost.cluster.control.Placement;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.Address;
@@ -28,11 +28,11 @@ import org.slf4j.LoggerFactory;
 /// Once a second, raises this node's generation and tells the nodes that it shares a group with.
 /// There are a dozen or so of those at any cluster size. Their answers say who is alive, and
 /// whether any of them remembers this node's disk further on than it is.
-public final class Neighbours implements AutoCloseable {
+public final class NeighbourCalls implements AutoCloseable {
   /// Nodes whose groups went on without them by override. Their data must never be used again.
   public static final Table<Boolean> BARRED = new Table<>("barred", Boolean.class);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
+  private static final Logger LOG = LoggerFactory.getLogger(NeighbourCalls.class);
   private static final Method<Beat, Echo> BEAT = new Method<>("node.beat", Beat.class, Echo.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -57,7 +57,7 @@ public final class Neighbours implements AutoCloseable {
   private final Set<NodeId> greetedBack = ConcurrentHashMap.newKeySet();
   private volatile Set<NodeId> greeted = Set.of();
 
-  public Neighbours(
+  public NeighbourCalls(
       Peers peers, Identity identity, Mirror mirror, AddressBook directory, List<Address> join) {
     this.peers = peers;
     this.identity = identity;
@@ -133,7 +133,7 @@ public final class Neighbours implements AutoCloseable {
     neighbours.forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
     idleMembersOf(view, self).forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
     if (!neighbours.stream().allMatch(directory::isAlive)
-        || view.placement(Placement.CONTROL).replicas().contains(self)) {
+        || view.placement(GroupPlacement.CONTROL).replicas().contains(self)) {
       // They may have new addresses, which the control group cannot record without a quorum. And an
       // empty node where others join must not found a second cluster.
       addresses.addAll(joinAddresses);
@@ -152,7 +152,7 @@ public final class Neighbours implements AutoCloseable {
   private static Stream<NodeId> idleMembersOf(ControlView view, NodeId self) {
     Set<NodeId> holders =
         view.placements().stream().flatMap(p -> p.holders().stream()).collect(Collectors.toSet());
-    List<Placement> shards = view.shardMap().all();
+    List<GroupPlacement> shards = view.shardMap().all();
     return view.members().stream()
         .map(Member::id)
         .filter(node -> !holders.contains(node))

@@ -11,7 +11,7 @@ import java.util.Map;
 /// time at which they may have come.
 ///
 /// @param spans oldest first
-public record Doubts(List<Span> spans) {
+public record DoubtfulStamps(List<Span> spans) {
   public static final String NOTE = "doubts";
 
   /// Beyond this many, the oldest two become one.
@@ -27,12 +27,12 @@ public record Doubts(List<Span> spans) {
     }
   }
 
-  public static Doubts in(Map<String, byte[]> notes) {
+  public static DoubtfulStamps in(Map<String, byte[]> notes) {
     List<Span> spans = new ArrayList<>();
     for (var in = new ByteReader(notes.getOrDefault(NOTE, new byte[0])); in.hasMore(); ) {
       spans.add(new Span(in.varint(), in.varint(), in.varint()));
     }
-    return new Doubts(List.copyOf(spans));
+    return new DoubtfulStamps(List.copyOf(spans));
   }
 
   /// The last stamp up to which everything had surely come by the time `micros`.
@@ -52,7 +52,7 @@ public record Doubts(List<Span> spans) {
   }
 
   /// With a doubt that lasts until it is [#endedAt] some stamp.
-  Doubts from(long stamp, long errorMicros) {
+  DoubtfulStamps from(long stamp, long errorMicros) {
     List<Span> more = new ArrayList<>(spans);
     more.add(new Span(stamp, errorMicros, OPEN));
     if (more.size() > MOST_SPANS) {
@@ -64,11 +64,11 @@ public record Doubts(List<Span> spans) {
               Math.max(one.errorMicros, other.errorMicros),
               Math.max(one.sureStamp, other.sureStamp)));
     }
-    return new Doubts(List.copyOf(more));
+    return new DoubtfulStamps(List.copyOf(more));
   }
 
-  Doubts endedAt(long sureStamp) {
-    return new Doubts(
+  DoubtfulStamps endedAt(long sureStamp) {
+    return new DoubtfulStamps(
         spans.stream()
             .map(
                 span ->

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 
 /// What was tested of each promise, and what broke it. Thread-safe.
-public final class Findings {
+public final class PromiseFindings {
   private static final int EXAMPLES = 10;
   private static final long PROMISED_P99_MILLIS = 5_000;
 

@@ -2,7 +2,7 @@ package dev.waypost.engine.track;
 
 /// A device's usable positions that the filter has yet to rule on, oldest first: those held so far,
 /// then the newest. Times never decrease. Reused from device to device.
-public final class Window {
+public final class Undecided {
   /// The filter always rules on a window of this size.
   public static final int CAPACITY = 5;
 

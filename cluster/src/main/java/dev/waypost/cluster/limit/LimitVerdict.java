@@ -4,7 +4,7 @@ package dev.waypost.cluster.limit;
 ///
 /// @param limit a [Limit#key] or [MemoryBudget#KEY], and empty unless it refuses
 /// @param reason for the sender to read
-public record Verdict(Action action, String limit, String reason) {
+public record LimitVerdict(Action action, String limit, String reason) {
   /// From the mildest to the hardest.
   public enum Action {
     GO_ON,
@@ -13,10 +13,10 @@ public record Verdict(Action action, String limit, String reason) {
     REFUSE_POSITIONS
   }
 
-  public static final Verdict GO_ON = new Verdict(Action.GO_ON, "", "");
+  public static final LimitVerdict GO_ON = new LimitVerdict(Action.GO_ON, "", "");
 
   /// The harder of the two.
-  public Verdict or(Verdict other) {
+  public LimitVerdict or(LimitVerdict other) {
     return other.action.compareTo(action) > 0 ? other : this;
   }
 }

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param zone for times that give none; without it they are refused
 /// @param dateOrder for dates that do not show theirs; without it they are refused
-public record Times(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
+public record TimeReader(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
   /// Reads only what has one meaning.
-  public static final Times UNAMBIGUOUS = new Times(null, null);
+  public static final TimeReader UNAMBIGUOUS = new TimeReader(null, null);
 
   /// Numbers below this are seconds, and others milliseconds.
   private static final long SECONDS_BELOW = 100_000_000_000L;
