@@ -40,3 +40,11 @@ With every count forced to be unsure, the five long trips of `longStaysEndWithTh
 
 Three things remain estimates on a cut track, by reading. A split stay that is cut on both sides gives all that is missed to its first part. Where the dossier no longer has the late positions' times,
 an overtaken one among them is taken for late. And positions that come between the parts of a long review are taken to be counted already.
+
+## A backlog that is held first
+
+The split stay was also tried with a clock that was set back, and kept its filled gap: 920 s for 310. That has another cause. `Vetting` held the backlog for a second before `Past.dropCopy` reported it,
+and `Latecomers` takes only rows that came with the report or after it for late.
+
+Having a `LateStretch` say when its first position came cured that, and was worse. `Vetting` takes dismissed rows again 87 s later and they are reported again, so the gap came off twice: 400 and 0 s for 1,010 and 520.
+So only a row that was set aside as it came is dated back, and not one that was dismissed as a copy first.

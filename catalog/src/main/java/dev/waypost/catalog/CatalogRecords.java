@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /// ```
 ///
 /// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2, 4 and 5
-/// are commits too, with other [EditRules]. Kinds 11 to 14 are those of a [CatalogSnapshot], and are never
-/// logged.
+/// are commits too, with other [EditRules]. Kinds 11 to 14 are those of a [CatalogSnapshot], and
+/// are never logged.
 public final class CatalogRecords {
   static final byte STAGE = 1;
   static final byte OVERRIDING_COMMIT = 2;

@@ -28,10 +28,10 @@ import org.slf4j.LoggerFactory;
 
 /// A node's copy of one of the catalog's [Generations], and the index over it. Safe for any thread.
 ///
-/// The journal holds a [CatalogSnapshot], except in generation 0, and then the log. Each logged record
-/// makes one version, with the same outcome on every node. The index is built from the log on
-/// opening, from where its last checkpoint ends. Once most revisions are history, the index is read
-/// from that file too, so that history takes disk and not memory.
+/// The journal holds a [CatalogSnapshot], except in generation 0, and then the log. Each logged
+/// record makes one version, with the same outcome on every node. The index is built from the log
+/// on opening, from where its last checkpoint ends. Once most revisions are history, the index is
+/// read from that file too, so that history takes disk and not memory.
 public final class ZoneStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneStore.class);
   static final String JOURNAL = "zones.journal";

@@ -2,6 +2,7 @@ package dev.waypost.cli;
 
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
+import dev.waypost.fleet.bench.BenchSubject;
 import dev.waypost.fleet.bench.CatalogBench;
 import dev.waypost.fleet.bench.ClusterBench;
 import dev.waypost.fleet.bench.CpuMeter;
@@ -9,7 +10,6 @@ import dev.waypost.fleet.bench.EngineBench;
 import dev.waypost.fleet.bench.FileLoad;
 import dev.waypost.fleet.bench.OverlapBench;
 import dev.waypost.fleet.bench.OverloadBench;
-import dev.waypost.fleet.bench.BenchSubject;
 import dev.waypost.fleet.drive.Bystander;
 import dev.waypost.fleet.drive.Disturbance;
 import dev.waypost.fleet.drive.HttpUplink;

@@ -36,7 +36,8 @@ final class PositionFlags {
   private boolean exactIds;
 
   /// @param options for the operator and the ids
-  PositionReader open(InputFile file, PositionOptions options, TimeReader times) throws IOException {
+  PositionReader open(InputFile file, PositionOptions options, TimeReader times)
+      throws IOException {
     var reader =
         PositionReader.open(
             file.stream(),

@@ -132,7 +132,8 @@ final class SimulateCommand implements Callable<Integer> {
 
   private void drive(Territory world, Fleet fleet, Driver driver)
       throws IOException, InterruptedException {
-    RunClocks pace = RunClocks.starting(start == null ? null : start.toEpochMilli(), 1, BATCH_PERIOD);
+    RunClocks pace =
+        RunClocks.starting(start == null ? null : start.toEpochMilli(), 1, BATCH_PERIOD);
     driver.startEdits(pace, fleet.edits(null), 0);
     driver.startPositions(pace, pace.startEpochMillis(), _ -> {});
     if (truth != null) {

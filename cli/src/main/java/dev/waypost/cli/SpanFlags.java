@@ -36,6 +36,8 @@ class SpanFlags {
 
   /// Reads the value of another flag in the same way.
   @Nullable String resolve(@Nullable String text, String flag) {
-    return text == null ? null : TimeReader.format(new TimeReader(zone, null).boundMillis(text, flag));
+    return text == null
+        ? null
+        : TimeReader.format(new TimeReader(zone, null).boundMillis(text, flag));
   }
 }

@@ -27,7 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// Inputs that have a tempting wrong reading. Each is read as its author meant it, or refused.
 class MisreadTest {
   private static final PositionOptions FILE =
-      PositionOptions.DEFAULT.asFile((_, _) -> false).withTimes(new TimeReader(ZoneOffset.UTC, null));
+      PositionOptions.DEFAULT
+          .asFile((_, _) -> false)
+          .withTimes(new TimeReader(ZoneOffset.UTC, null));
   private static final String FIX = "\"seq\": 1, \"lat\": 52, \"lon\": 21";
 
   private static List<Position> rows(String text, PositionOptions options) {

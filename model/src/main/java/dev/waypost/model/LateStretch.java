@@ -8,9 +8,11 @@ import java.util.stream.Stream;
 /// @param key its [DeviceKey]
 /// @param fromMillis the earliest of their own times
 /// @param toMillis the latest
+/// @param cameMillis when the first of them came, by our clock. The engine may have held it since
 /// @param stragglers their places, if they are only a few and nothing else is amiss. Otherwise
 ///   empty
-public record LateStretch(byte[] key, long fromMillis, long toMillis, List<Spot> stragglers) {
+public record LateStretch(
+    byte[] key, long fromMillis, long toMillis, long cameMillis, List<Spot> stragglers) {
   private static final int MOST_STRAGGLERS = 4;
 
   public record Spot(int latE7, int lonE7) {}
@@ -20,13 +22,18 @@ public record LateStretch(byte[] key, long fromMillis, long toMillis, List<Spot>
     if (fromMillis == other.fromMillis
         && toMillis == other.toMillis
         && stragglers.equals(other.stragglers)) {
-      return this;
+      return cameBy(other.cameMillis);
     }
     return new LateStretch(
         key,
         Math.min(fromMillis, other.fromMillis),
         Math.max(toMillis, other.toMillis),
+        Math.min(cameMillis, other.cameMillis),
         join(stragglers, other.stragglers));
+  }
+
+  public LateStretch cameBy(long millis) {
+    return new LateStretch(key, fromMillis, toMillis, Math.min(cameMillis, millis), stragglers);
   }
 
   /// The stragglers of two stretches together.

@@ -52,7 +52,8 @@ public final class Claims {
   }
 
   /// Given an entry's alerts and the verdicts of its reviews, returns all its verdicts that hold.
-  public List<ReviewVerdict> follow(AlertWriter alerts, List<ReviewVerdict> reviews, SlotRange slots) {
+  public List<ReviewVerdict> follow(
+      AlertWriter alerts, List<ReviewVerdict> reviews, SlotRange slots) {
     byte[] note = notes.get(NOTE);
     if (note == null) {
       offers.clear();

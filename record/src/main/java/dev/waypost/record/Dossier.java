@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /// What is left to do about one device's visits. Most devices have none.
 ///
-/// @param stamp the entry that last changed it. A [ReviewVerdict] holds only for the stamp that it saw
+/// @param stamp the entry that last changed it. A [ReviewVerdict] holds only for the stamp that it
+///   saw
 /// @param fromMillis by the device's clock, from when its visits may be wrong
 /// @param toMillis the time of the last position that came late
 /// @param stragglers the places of the late positions, if they are few and nothing else is amiss
@@ -102,7 +103,8 @@ record Dossier(
         Need.REVIEW,
         late.fromMillis(),
         late.toMillis(),
-        latecomers.and(entry, late.fromMillis(), late.toMillis()),
+        latecomers.and(
+            Math.min(entry, late.cameMillis() * 1000), late.fromMillis(), late.toMillis()),
         spots,
         progress);
   }

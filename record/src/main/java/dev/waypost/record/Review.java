@@ -369,7 +369,8 @@ final class Review {
       if (nextMillis <= dossier.fromMillis()) {
         throw new UnreviewableException("it has no part that can be judged by itself");
       }
-      return ReviewVerdict.of(dossier.restFrom(nextMillis, findings.stays()), findings.corrections());
+      return ReviewVerdict.of(
+          dossier.restFrom(nextMillis, findings.stays()), findings.corrections());
     }
     DeviceStatus status = present.status();
     boolean inDoubt =

@@ -36,7 +36,8 @@ public final class ReviewVerdict {
   static ReviewVerdict of(Dossier dossier, List<Correction> corrections) {
     var groups = new ByteWriter();
     corrections.forEach(correction -> correction.writeTo(groups));
-    return new ReviewVerdict(dossier, groups.toByteArray(), corrections.size(), Position.ABSENT, false);
+    return new ReviewVerdict(
+        dossier, groups.toByteArray(), corrections.size(), Position.ABSENT, false);
   }
 
   ReviewVerdict overruling() {
@@ -70,6 +71,7 @@ public final class ReviewVerdict {
   }
 
   public static ReviewVerdict readFrom(ByteReader in) {
-    return new ReviewVerdict(Dossier.fromBytes(in.blob()), in.blob(), in.count(), in.signed(), in.bool());
+    return new ReviewVerdict(
+        Dossier.fromBytes(in.blob()), in.blob(), in.count(), in.signed(), in.bool());
   }
 }

@@ -135,7 +135,8 @@ public final class Reviewer {
     if (!dossier.hasNews(present.status())) {
       if (present.nowMillis() - dossier.stamp() / 1000 > Limits.DAY
           && !Dossier.diverge(dossier.stays())) {
-        return Optional.of(new Result(Outcome.DISMISSED, ReviewVerdict.of(dossier.done(), List.of())));
+        return Optional.of(
+            new Result(Outcome.DISMISSED, ReviewVerdict.of(dossier.done(), List.of())));
       } else if (dossier.need() != Need.TIME && !present.isEnd()) {
         return Optional.empty();
       }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -177,7 +178,7 @@ class AwkwardCorrectionTest {
   void aStayKeepsItsUnobservedTimeFromBeforeAClockFault() throws IOException {
     zones.edit(START_MILLIS - 1000, List.of(DEPOT));
     stayWithAnOutage(live, 1_000, 2_000, 10_000);
-    stayWithAStuckClock(10_200);
+    stayWithAWrongClock(_ -> 9_990, 10_200);
     stay(live, IN, 70_000);
     long before = send(live).visits().getFirst().unobservedMillis();
     assertThat(before).isGreaterThanOrEqualTo(1_010_000);
@@ -187,13 +188,24 @@ class AwkwardCorrectionTest {
 
   @Test
   void soDoesTheLaterPartOfAStayThatIsSplit() throws IOException {
+    splitAStayBeforeAClockFault(_ -> 119_990);
+  }
+
+  /// After a clock was set back, the engine holds a backlog before it finds that it is late.
+  @Test
+  void aBacklogThatWasHeldFirstHasItsGapTakenOffToo() throws IOException {
+    splitAStayBeforeAClockFault(second -> second - 3_005);
+    shard.reviews.remove(Reviewer.Outcome.GIVEN_UP); // Those of the fault itself.
+  }
+
+  private void splitAStayBeforeAClockFault(LongUnaryOperator clock) throws IOException {
     zones.edit(START_MILLIS - 1000, List.of(DEPOT));
     stayWithAnOutage(live, 1_000, 2_000, 70_000);
     stay(backlog, IN, 70_100);
     stay(backlog, OUT, 70_500);
     stay(backlog, IN, 70_600);
     stayWithAnOutage(live, 110_000, 110_300, 120_000);
-    stayWithAStuckClock(120_200);
+    stayWithAWrongClock(clock, 120_200);
     stay(live, IN, 300_000);
     long all = send(live).settle().visits().getFirst().unobservedMillis();
     send(backlog).settle();
@@ -210,10 +222,11 @@ class AwkwardCorrectionTest {
     assertThat(shard.history().retain(shard.history().lastStamp() + 1, retention)).isTrue();
   }
 
-  private void stayWithAStuckClock(int untilS) throws IOException {
-    long stuckMillis = send(live).nowMillis();
+  private void stayWithAWrongClock(LongUnaryOperator clock, int untilS) throws IOException {
+    send(live);
     for (; taken * STEP_S < untilS; taken++) {
-      var row = Position.of(OPERATOR, "van", taken + 1, stuckMillis, Town.lat(0), Town.lon(IN));
+      long millis = START_MILLIS + 1000 * clock.applyAsLong(taken * STEP_S);
+      var row = Position.of(OPERATOR, "van", taken + 1, millis, Town.lat(0), Town.lon(IN));
       shard.deliver(List.of(new Delivery(row, START_MILLIS + 1000 * taken * STEP_S)));
     }
   }

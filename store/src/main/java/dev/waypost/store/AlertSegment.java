@@ -9,7 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// The file form of [AlertRecords]: the records, then each list, which the [SegmentDirectory] finds.
+/// The file form of [AlertRecords]: the records, then each list, which the [SegmentDirectory]
+/// finds.
 ///
 /// ```
 /// list  = chunk*, of up to 32 records each

@@ -1,8 +1,8 @@
 package dev.waypost.cluster.catalog;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;

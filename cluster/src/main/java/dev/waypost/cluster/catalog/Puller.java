@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
@@ -95,7 +95,9 @@ final class Puller implements AutoCloseable {
 
   private void pullOnce(ControlView view, int round) throws IOException {
     List<NodeId> roots =
-        view.get(GroupPlacement.TABLE, GroupPlacement.CATALOG).map(GroupPlacement::replicas).orElse(List.of());
+        view.get(GroupPlacement.TABLE, GroupPlacement.CATALOG)
+            .map(GroupPlacement::replicas)
+            .orElse(List.of());
     List<NodeId> nodes =
         Stream.concat(roots.stream(), view.members().stream().map(Member::id)).distinct().toList();
     int place = nodes.indexOf(peers.self().id());

@@ -8,7 +8,8 @@ import java.util.Map;
 /// back and one clock that jumped ahead would mark the shard for good.
 ///
 /// Where the clocks disagree, the earlier time wins and the shard goes on. The entry then carries
-/// the [DoubtfulStamps] that this raises. For the owner's thread only. Times are by [System#nanoTime].
+/// the [DoubtfulStamps] that this raises. For the owner's thread only. Times are by
+/// [System#nanoTime].
 public final class LogClock {
   private static final Duration TOLERATED_SKEW = Duration.ofSeconds(2);
   private static final long TOLERATED_MICROS = TOLERATED_SKEW.toNanos() / 1000;
@@ -72,7 +73,8 @@ public final class LogClock {
     } else if (errorMicros == 0 && knownMicros > 0) {
       change(doubts.endedAt(lastMicros));
     }
-    Date date = new Date(lastMicros, logged ? Map.of() : Map.of(DoubtfulStamps.NOTE, doubts.toBytes()));
+    Date date =
+        new Date(lastMicros, logged ? Map.of() : Map.of(DoubtfulStamps.NOTE, doubts.toBytes()));
     logged = true;
     return date;
   }

@@ -183,7 +183,8 @@ public final class ControlView {
   }
 
   Delta since(long known) {
-    long since = known < version - HORIZON || VersionGaps.in(this).around(known).isPresent() ? 0 : known;
+    long since =
+        known < version - HORIZON || VersionGaps.in(this).around(known).isPresent() ? 0 : known;
     return new Delta(
         since,
         version,

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Rows of the control tables that this node had, and that the group went on without: see [VersionGaps].
-/// They wait in files until they have been written again. Safe for any thread.
+/// Rows of the control tables that this node had, and that the group went on without: see
+/// [VersionGaps]. They wait in files until they have been written again. Safe for any thread.
 final class LostRows {
   private static final Logger LOG = LoggerFactory.getLogger(LostRows.class);
   private static final String SUFFIX = ".rows";
@@ -29,7 +29,8 @@ final class LostRows {
 
   /// What the cluster works out for itself.
   private static final Set<String> DERIVED =
-      Set.of(VersionGaps.TABLE.name(), RESTORED.name(), "counted-sets", "slowness", "source-trouble");
+      Set.of(
+          VersionGaps.TABLE.name(), RESTORED.name(), "counted-sets", "slowness", "source-trouble");
 
   /// @param shared the last version that both sides had
   private record Lot(long shared, List<Row> rows) {}

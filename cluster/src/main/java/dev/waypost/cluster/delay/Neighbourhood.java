@@ -1,8 +1,8 @@
 package dev.waypost.cluster.delay;
 
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
 import java.util.Comparator;

@@ -18,9 +18,10 @@ import java.util.stream.Stream;
 
 /// Counts the time that a shard's waits run on, which leaves out our own delay.
 ///
-/// Each operator's clock keeps a [DelayTrail] behind the age of its oldest unsaved row. Where that age
-/// cannot be known, because a sender is refused or out of reach, the clock stands. The operators of
-/// wide gateways share one more clock, and each follows the slower of that and its own.
+/// Each operator's clock keeps a [DelayTrail] behind the age of its oldest unsaved row. Where that
+/// age cannot be known, because a sender is refused or out of reach, the clock stands. The
+/// operators of wide gateways share one more clock, and each follows the slower of that and its
+/// own.
 ///
 /// For the owner's thread only. Arguments are by [System#nanoTime].
 public final class WaitClock {

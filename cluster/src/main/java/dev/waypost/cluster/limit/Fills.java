@@ -53,7 +53,9 @@ public final class Fills {
 
   private static LimitVerdict refusing(boolean onlyNew, String limit, String reason) {
     return onlyNew
-        ? new LimitVerdict(Action.REFUSE_NEW_DEVICES, limit, reason + ", so new devices are refused")
-        : new LimitVerdict(Action.REFUSE_POSITIONS, limit, reason + ", so its positions are refused");
+        ? new LimitVerdict(
+            Action.REFUSE_NEW_DEVICES, limit, reason + ", so new devices are refused")
+        : new LimitVerdict(
+            Action.REFUSE_POSITIONS, limit, reason + ", so its positions are refused");
   }
 }

@@ -2,8 +2,8 @@ package dev.waypost.cluster.membership;
 
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.MirrorFeed;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.MirrorFeed;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.membership.joining.Enrolment;
 import dev.waypost.cluster.membership.joining.Foothold;
@@ -66,7 +66,11 @@ public final class Membership implements AutoCloseable {
     String clusterId = Founding.of(control.view()).clusterId();
     feed =
         new MirrorFeed(
-            peers, foothold.mirror(), clusterId, config.join(), () -> isCurrent(GroupPlacement.CONTROL));
+            peers,
+            foothold.mirror(),
+            clusterId,
+            config.join(),
+            () -> isCurrent(GroupPlacement.CONTROL));
     Chore keeping = new Chore("keep replicas", PAUSE, keeper::runOnce);
     Chore moving = new Chore("move replicas", PAUSE, mover::runOnce);
     chores =

@@ -6,9 +6,9 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.placement.Census;

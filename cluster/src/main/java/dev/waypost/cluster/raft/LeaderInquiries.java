@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
-/// Carries all groups' questions for a [ReplicaStanding]. One call to each node is under way at a time,
-/// and the next takes all that has been asked meanwhile. So the slower a node answers, the less
-/// often it is called, and an answer is still always newer than its question. Thread-safe.
+/// Carries all groups' questions for a [ReplicaStanding]. One call to each node is under way at a
+/// time, and the next takes all that has been asked meanwhile. So the slower a node answers, the
+/// less often it is called, and an answer is still always newer than its question. Thread-safe.
 final class LeaderInquiries {
   private final Peers peers;
   private final Strain strain;

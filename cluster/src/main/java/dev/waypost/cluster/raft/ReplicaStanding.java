@@ -19,6 +19,7 @@ record ReplicaStanding(long incarnation, long term, @Nullable NodeId leader, boo
     long term = in.varint();
     String leader = in.text();
     boolean led = in.bool();
-    return new ReplicaStanding(incarnation, term, leader.isEmpty() ? null : new NodeId(leader), led);
+    return new ReplicaStanding(
+        incarnation, term, leader.isEmpty() ? null : new NodeId(leader), led);
   }
 }

@@ -97,7 +97,8 @@ final class Bundles implements AutoCloseable {
   }
 
   /// Fails with [RefusedException].
-  synchronized CompletableFuture<Shards.Saved> send(NodeId to, GroupPlacement shard, Parcel parcel) {
+  synchronized CompletableFuture<Shards.Saved> send(
+      NodeId to, GroupPlacement shard, Parcel parcel) {
     if (!planRound()) {
       return CompletableFuture.failedFuture(RefusedException.notOwner(shard.slots()));
     }

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.limit.Verdicts;

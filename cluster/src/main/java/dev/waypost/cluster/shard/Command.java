@@ -125,7 +125,8 @@ public sealed interface Command {
       case 6 -> new Checkpoint(in.bool(), in.bool());
       case 7 -> new Retire(in.text(), in.text());
       case 8 -> new Meter(Allowance.readFrom(in));
-      case 9 -> new Correct(Stream.generate(() -> ReviewVerdict.readFrom(in)).limit(in.count()).toList());
+      case 9 ->
+          new Correct(Stream.generate(() -> ReviewVerdict.readFrom(in)).limit(in.count()).toList());
       case 20 -> new Answer(Stream.generate(() -> Recall.readFrom(in)).limit(in.count()).toList());
       case 21 -> new RuleOut(PossibleExits.readFrom(in));
       case 30 -> new Erase(Erasure.readFrom(in));

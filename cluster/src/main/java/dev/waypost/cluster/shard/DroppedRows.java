@@ -1,10 +1,10 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.DamageException;
+import dev.waypost.cluster.raft.LogViewer;
 import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
-import dev.waypost.cluster.raft.LogViewer;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;

@@ -8,7 +8,8 @@ import dev.waypost.model.SlotRange;
 ///
 /// @param stamp rises with every entry: the owner's clock in microseconds, or the last stamp plus 1
 /// @param session the last entry's, as is `number`
-public record LogTally(SlotRange slots, long stamp, long catalogVersion, long session, long number) {
+public record LogTally(
+    SlotRange slots, long stamp, long catalogVersion, long session, long number) {
   static LogTally empty(SlotRange slots) {
     return new LogTally(slots, 0, 0, 0, 0);
   }

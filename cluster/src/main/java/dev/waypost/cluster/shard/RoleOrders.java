@@ -53,7 +53,11 @@ public final class RoleOrders {
   /// The order in which nodes should own a shard, and stand by for it.
   Comparator<NodeId> preference(String group) {
     List<NodeId> placed =
-        control.view().get(GroupPlacement.TABLE, group).map(GroupPlacement::wanted).orElse(List.of());
+        control
+            .view()
+            .get(GroupPlacement.TABLE, group)
+            .map(GroupPlacement::wanted)
+            .orElse(List.of());
     return Comparator.comparingInt(
             (NodeId node) -> placed.contains(node) ? placed.indexOf(node) : placed.size())
         .thenComparing(NodeId::text);

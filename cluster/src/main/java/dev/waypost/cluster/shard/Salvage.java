@@ -2,8 +2,8 @@ package dev.waypost.cluster.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.LogViewer;
+import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentFolder;

@@ -66,7 +66,11 @@ public final class SegmentTransfer {
     SegmentFolder folder = ShardState.segments(replica);
     folder.expect(manifest);
     List<NodeId> holders =
-        control.view().get(GroupPlacement.TABLE, group).map(GroupPlacement::holders).orElse(List.of());
+        control
+            .view()
+            .get(GroupPlacement.TABLE, group)
+            .map(GroupPlacement::holders)
+            .orElse(List.of());
     List<NodeId> sources =
         Stream.concat(Stream.of(sender), holders.stream())
             .distinct()

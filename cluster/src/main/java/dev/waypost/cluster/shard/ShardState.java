@@ -212,7 +212,8 @@ public final class ShardState {
       Lineage.noteEnd(ledger, notes);
     }
     ledger =
-        new LogTally(ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
+        new LogTally(
+            ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
     return new Effects(positions.size() + imported, needsCheckpoint);
   }
 

@@ -3,10 +3,10 @@ package dev.waypost.cluster.usage;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.limit.Fills;
 import dev.waypost.cluster.limit.Limit;
+import dev.waypost.cluster.limit.LimitVerdict;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.limit.Shares;
-import dev.waypost.cluster.limit.LimitVerdict;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
@@ -209,7 +209,8 @@ public final class UsageWatch implements AutoCloseable {
                     >= FillGauges.NEAR * limits.of(operator, each.getKey()));
   }
 
-  private static void keep(Map<String, LimitVerdict> verdicts, String operator, LimitVerdict verdict) {
+  private static void keep(
+      Map<String, LimitVerdict> verdicts, String operator, LimitVerdict verdict) {
     if (!verdict.equals(LimitVerdict.GO_ON)) {
       verdicts.merge(operator, verdict, LimitVerdict::or);
     }

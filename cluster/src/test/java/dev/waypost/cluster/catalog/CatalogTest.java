@@ -14,10 +14,10 @@ import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -233,7 +233,8 @@ class CatalogTest {
 
   @Test
   void aRestoredGroupIsNeverBehindItsBackup() throws Exception {
-    GroupPlacement placement = GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, NODES.subList(0, 1));
+    GroupPlacement placement =
+        GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, NODES.subList(0, 1));
     control.put(GroupPlacement.TABLE, GroupPlacement.CATALOG, placement);
     start(0);
     Voter founder = Voter.founder(NODES.get(0));
@@ -478,7 +479,8 @@ class CatalogTest {
     long tomorrow = System.currentTimeMillis() + 86_400_000;
     byte[] ahead = CatalogRecords.settings(tomorrow, new OperatorSettings("acme", false));
     ZoneStore.fill(folder.resolve("n0/catalog"), List.of(ahead).iterator());
-    GroupPlacement placement = GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, NODES.subList(0, 2));
+    GroupPlacement placement =
+        GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, NODES.subList(0, 2));
     control.put(GroupPlacement.TABLE, GroupPlacement.CATALOG, placement);
     startClock(1, Duration.ofDays(1));
     start(0);

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.TestPeers;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
@@ -25,7 +25,8 @@ class SilenceTest {
   private static final NodeId B = new NodeId("b");
   private static final NodeId C = new NodeId("c");
   private static final NodeId DRAINED = new NodeId("drained");
-  private static final GroupPlacement SHARD = GroupPlacement.ofShard(SlotRange.ALL, List.of(A, B, C));
+  private static final GroupPlacement SHARD =
+      GroupPlacement.ofShard(SlotRange.ALL, List.of(A, B, C));
 
   private final Set<NodeId> dead = new HashSet<>();
   private final Set<NodeId> frozen = new HashSet<>();

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.limit.MemoryBudget.Use;
 import dev.waypost.cluster.limit.LimitVerdict.Action;
+import dev.waypost.cluster.limit.MemoryBudget.Use;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.tick.Tick;

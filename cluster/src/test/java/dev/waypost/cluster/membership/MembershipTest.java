@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.control.Change;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.control.Change;
-import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.NodeId;
 import java.io.IOException;

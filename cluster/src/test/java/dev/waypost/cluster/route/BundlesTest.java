@@ -3,8 +3,8 @@ package dev.waypost.cluster.route;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
@@ -33,7 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BundlesTest {
   private static final NodeId CARRIER = new NodeId("b");
-  private static final GroupPlacement SHARD = GroupPlacement.ofShard(SlotRange.ALL, List.of(CARRIER));
+  private static final GroupPlacement SHARD =
+      GroupPlacement.ofShard(SlotRange.ALL, List.of(CARRIER));
 
   private final TestPeers network = new TestPeers();
   private final List<NodeId> shunned = new CopyOnWriteArrayList<>();

@@ -41,7 +41,9 @@ class RefusedRowsTest {
       byte[] mixed = rows("full/known", "full/new", "other/new", "spooled/van", "full/newer");
       for (NodeId id : IDS) {
         cluster.verdicts.set(
-            Map.of("full", new LimitVerdict(LimitVerdict.Action.REFUSE_NEW_DEVICES, "devices", "too many")));
+            Map.of(
+                "full",
+                new LimitVerdict(LimitVerdict.Action.REFUSE_NEW_DEVICES, "devices", "too many")));
         assertThat(refused(cluster, id, mixed, Reason.LIMITED))
             .containsExactly("full/new", "full/newer");
         cluster.verdicts.set(Map.of());
@@ -58,7 +60,9 @@ class RefusedRowsTest {
       patiently.untilAsserted(
           () -> cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, 1).join());
       cluster.verdicts.set(
-          Map.of("full", new LimitVerdict(LimitVerdict.Action.REFUSE_NEW_DEVICES, "devices", "too many")));
+          Map.of(
+              "full",
+              new LimitVerdict(LimitVerdict.Action.REFUSE_NEW_DEVICES, "devices", "too many")));
       Owner owner =
           patiently.until(
               () -> (Owner) cluster.replica(cluster.owner(FIRST), FIRST).owner(), Objects::nonNull);

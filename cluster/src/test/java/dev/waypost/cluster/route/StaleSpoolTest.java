@@ -6,8 +6,8 @@ import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.membership.joining.Parts;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Rest;

@@ -3,9 +3,9 @@ package dev.waypost.cluster.route;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;

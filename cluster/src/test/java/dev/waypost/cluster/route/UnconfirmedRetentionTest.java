@@ -93,7 +93,8 @@ class UnconfirmedRetentionTest {
       TestShards.Node node = cluster.nodes.get(id);
       Shard shard = cluster.replica(id, TestShards.FIRST);
       long sureMillis = System.currentTimeMillis() + 3_000;
-      var doubts = new DoubtfulStamps(List.of(new DoubtfulStamps.Span(1, 60_000_000, sureMillis * 1000)));
+      var doubts =
+          new DoubtfulStamps(List.of(new DoubtfulStamps.Span(1, 60_000_000, sureMillis * 1000)));
       shard.log(new Command.Note(DoubtfulStamps.NOTE, doubts.toBytes())).join();
       shard.log(new Command.Checkpoint(true, false)).join();
       await().until(() -> !isEmpty(cluster, id));

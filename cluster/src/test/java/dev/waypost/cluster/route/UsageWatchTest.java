@@ -4,8 +4,8 @@ import static dev.waypost.cluster.route.TestShards.FIRST;
 import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
 
-import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.shard.Rest;

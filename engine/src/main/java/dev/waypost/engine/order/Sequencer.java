@@ -105,6 +105,9 @@ public final class Sequencer {
       settle(device, ledger, then);
     }
     take(device, ledger, fix, entry.hash(), verdict, then);
+    if (!Vetting.wasDismissed(fix, entry.hash())) {
+      world.late.dateBack(device, fix);
+    }
   }
 
   private void take(

@@ -5,13 +5,11 @@ import dev.waypost.engine.sequence.Retrace;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.CloseCall;
-import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Position;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +35,7 @@ public final class LatePositions {
         && !isWild(device, fix)
         && !isJudged(device, fix)
         && Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {
-      add(device.key(), 0, fix.timeMillis, fix.latE7, fix.lonE7);
+      add(device, fix.timeMillis, List.of(new LateStretch.Spot(fix.latE7, fix.lonE7)));
     }
   }
 
@@ -78,17 +76,19 @@ public final class LatePositions {
     return Times.isFirstDated(device.timeMillis(), fix.timeMillis);
   }
 
-  /// The same for a position with a fix and a time, whose [DeviceKey] is at `offset`.
-  public void add(byte[] bytes, int offset, long timeMillis, int latE7, int lonE7) {
-    byte[] key = Arrays.copyOfRange(bytes, offset, offset + DeviceKey.length(bytes, offset));
-    add(key, timeMillis, List.of(new LateStretch.Spot(latE7, lonE7)));
+  /// For a position that was set aside as it came, and may just have been added for the first time.
+  public void dateBack(Device device, Fix fix) {
+    LateStretch late = byDevice.get(ByteBuffer.wrap(device.key()));
+    if (late != null && late.fromMillis() <= fix.timeMillis && fix.timeMillis <= late.toMillis()) {
+      byDevice.put(ByteBuffer.wrap(late.key()), late.cameBy(device.wallAt(fix)));
+    }
   }
 
   /// For a position that is judged in its place, but after a silence that was judged otherwise than
   /// if it had come in time.
   public void addAfterSilence(Device device, Fix fix) {
     if (wanted && fix.ownTime) {
-      add(device.key(), fix.timeMillis, List.of());
+      add(device, fix.timeMillis, List.of());
     }
   }
 
@@ -133,9 +133,12 @@ public final class LatePositions {
     return drain(doubted);
   }
 
-  private void add(byte[] key, long millis, List<LateStretch.Spot> spots) {
+  private void add(Device device, long millis, List<LateStretch.Spot> spots) {
+    byte[] key = device.key();
     byDevice.merge(
-        ByteBuffer.wrap(key), new LateStretch(key, millis, millis, spots), LateStretch::join);
+        ByteBuffer.wrap(key),
+        new LateStretch(key, millis, millis, device.wallMillis(), spots),
+        LateStretch::join);
   }
 
   /// One stretch for each device that has had any since the last call.

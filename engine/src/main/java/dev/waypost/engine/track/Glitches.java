@@ -55,7 +55,8 @@ final class Glitches {
 
   /// The length of the glitch that starts the window, 0 for none, or [#UNDECIDED]. The window's
   /// first position missed the track by more than `gateMeters`.
-  int review(Track track, Plane plane, Step step, Undecided window, float gateMeters, boolean last) {
+  int review(
+      Track track, Plane plane, Step step, Undecided window, float gateMeters, boolean last) {
     long elapsedMillis = step.elapsedMillis;
     if (!mayStart(track, step)) {
       return 0;

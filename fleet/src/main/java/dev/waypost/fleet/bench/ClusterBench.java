@@ -193,7 +193,8 @@ public final class ClusterBench {
     }
   }
 
-  private Stage measure(Trial trial, RunClocks pace, long fromMillis, long lengthMillis, boolean tell)
+  private Stage measure(
+      Trial trial, RunClocks pace, long fromMillis, long lengthMillis, boolean tell)
       throws InterruptedException {
     Reading first = readAt(trial, pace, fromMillis);
     Reading last = first;
@@ -300,7 +301,8 @@ public final class ClusterBench {
     return outside;
   }
 
-  private void writeTimelines(Latencies latencies, RunClocks pace, long endMillis) throws IOException {
+  private void writeTimelines(Latencies latencies, RunClocks pace, long endMillis)
+      throws IOException {
     pace.note(plan.warmUp().toMillis(), "warm");
     Trouble trouble = plan.trouble();
     if (trouble != null) {

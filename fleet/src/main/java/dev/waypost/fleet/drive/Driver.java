@@ -48,7 +48,8 @@ public final class Driver implements AutoCloseable {
   ///
   /// @param datedFromMillis the time since 1970 that the timetable's 0 stands for in positions
   /// @param witness shown each batch as it is sent, on its gateway's thread
-  public void startPositions(RunClocks pace, long datedFromMillis, Consumer<PositionWriter> witness) {
+  public void startPositions(
+      RunClocks pace, long datedFromMillis, Consumer<PositionWriter> witness) {
     for (int i = 0; i < gateways.size(); i++) {
       int index = i;
       crew.start("gateway-" + i, () -> drive(index, pace, datedFromMillis, witness));
@@ -119,7 +120,8 @@ public final class Driver implements AutoCloseable {
     senders.forEach(Uplink::close);
   }
 
-  private void drive(int index, RunClocks pace, long datedFromMillis, Consumer<PositionWriter> witness)
+  private void drive(
+      int index, RunClocks pace, long datedFromMillis, Consumer<PositionWriter> witness)
       throws InterruptedException {
     Gateway gateway = gateways.get(index);
     Uplink sender = senders.get(index);
@@ -163,7 +165,8 @@ public final class Driver implements AutoCloseable {
     sender.flush();
   }
 
-  private void edit(RunClocks pace, List<Load.Edit> edits, long leadMillis) throws InterruptedException {
+  private void edit(RunClocks pace, List<Load.Edit> edits, long leadMillis)
+      throws InterruptedException {
 
     for (int next = 0; next < edits.size(); ) {
       pace.sleepUntil(

@@ -111,7 +111,8 @@ final class JsonRows implements PositionRows {
           return true;
         }
         row.clear();
-        parser = LenientJson.FACTORY.createParser(content.array(), content.start(), content.length());
+        parser =
+            LenientJson.FACTORY.createParser(content.array(), content.start(), content.length());
       }
       JsonParser json = parser;
       try {

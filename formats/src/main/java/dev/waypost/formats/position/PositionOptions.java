@@ -39,7 +39,8 @@ public record PositionOptions(
 
   /// For an administrator, whose rows may name any operator.
   public static PositionOptions withDefaultOperator(String operator) {
-    return new PositionOptions(operator, false, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false);
+    return new PositionOptions(
+        operator, false, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false);
   }
 
   public PositionOptions withDevice(@Nullable String newDevice) {

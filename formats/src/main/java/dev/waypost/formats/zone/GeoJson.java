@@ -140,7 +140,8 @@ public final class GeoJson {
       writeNumber(ZoneField.SPEEDING_ABOVE_MPS, rules.speedingAboveMps(), json);
     }
     if (zone.effectiveAtMillis() != null) {
-      json.writeStringField(ZoneField.EFFECTIVE_AT.label(), TimeReader.format(zone.effectiveAtMillis()));
+      json.writeStringField(
+          ZoneField.EFFECTIVE_AT.label(), TimeReader.format(zone.effectiveAtMillis()));
     }
     if (zone.effectiveUntilMillis() != null) {
       json.writeStringField(

@@ -64,10 +64,16 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
     } catch (StreamConstraintsException e) {
       boolean isText = String.valueOf(e.getMessage()).startsWith("String value");
       throw new FormatException(
-          "line " + line() + ": " + (isText ? ZoneDraft.TOO_MANY_PROPERTIES : LenientJson.cause(e)));
+          "line "
+              + line()
+              + ": "
+              + (isText ? ZoneDraft.TOO_MANY_PROPERTIES : LenientJson.cause(e)));
     } catch (JsonProcessingException e) {
       throw new FormatException(
-          "line " + (linesAbove + json.currentLocation().getLineNr()) + ": " + LenientJson.cause(e));
+          "line "
+              + (linesAbove + json.currentLocation().getLineNr())
+              + ": "
+              + LenientJson.cause(e));
     }
   }
 

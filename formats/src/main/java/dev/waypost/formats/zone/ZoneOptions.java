@@ -27,13 +27,27 @@ public record ZoneOptions(
   /// For the holder of one operator's key.
   public static ZoneOptions forOperator(String operator) {
     return new ZoneOptions(
-        operator, true, null, Map.of(), Map.of(), TimeReader.UNAMBIGUOUS, false, ZoneSpelling.USUAL);
+        operator,
+        true,
+        null,
+        Map.of(),
+        Map.of(),
+        TimeReader.UNAMBIGUOUS,
+        false,
+        ZoneSpelling.USUAL);
   }
 
   /// For an administrator, whose zones may name any operator.
   public static ZoneOptions withDefaultOperator(String operator) {
     return new ZoneOptions(
-        operator, false, null, Map.of(), Map.of(), TimeReader.UNAMBIGUOUS, false, ZoneSpelling.USUAL);
+        operator,
+        false,
+        null,
+        Map.of(),
+        Map.of(),
+        TimeReader.UNAMBIGUOUS,
+        false,
+        ZoneSpelling.USUAL);
   }
 
   public ZoneOptions withId(String newId) {

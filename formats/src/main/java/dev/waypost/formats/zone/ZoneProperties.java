@@ -170,7 +170,9 @@ final class ZoneProperties {
       }
     }
     try {
-      return kept.isEmpty() ? Zone.NO_PROPERTIES : LenientJson.Trees.MAPPER.writeValueAsString(kept);
+      return kept.isEmpty()
+          ? Zone.NO_PROPERTIES
+          : LenientJson.Trees.MAPPER.writeValueAsString(kept);
     } catch (JsonProcessingException e) {
       throw new FormatException(LenientJson.cause(e));
     }
@@ -181,7 +183,9 @@ final class ZoneProperties {
     if (text.startsWith("[")) {
       try {
         JsonNode array =
-            LenientJson.Trees.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text);
+            LenientJson.Trees.MAPPER
+                .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readTree(text);
         if (array.valueStream().allMatch(isItem)) {
           return array;
         }

@@ -54,7 +54,9 @@ class ValuesTest {
   @Test
   void anHourThatHappensTwiceIsNotGuessed() {
     assertThatThrownBy(
-            () -> new TimeReader(ZoneId.of("Europe/Warsaw"), null).millis("2027-10-31 02:30:00", "time"))
+            () ->
+                new TimeReader(ZoneId.of("Europe/Warsaw"), null)
+                    .millis("2027-10-31 02:30:00", "time"))
         .hasMessageContaining("change of clocks");
   }
 

@@ -4,8 +4,8 @@ import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import dev.waypost.cluster.limit.Readers;
-import dev.waypost.cluster.query.Page;
 import dev.waypost.cluster.query.ClusterQueries;
+import dev.waypost.cluster.query.Page;
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.NearestScan;

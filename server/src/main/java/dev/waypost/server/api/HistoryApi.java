@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.cluster.limit.Readers;
-import dev.waypost.cluster.query.Page;
 import dev.waypost.cluster.query.ClusterQueries;
+import dev.waypost.cluster.query.Page;
 import dev.waypost.formats.position.PositionCsvWriter;
 import dev.waypost.formats.position.PositionJson;
 import dev.waypost.formats.text.CsvWriter;

@@ -5,9 +5,9 @@ import static io.vertx.core.http.HttpMethod.PATCH;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.cluster.limit.Limit;
+import dev.waypost.cluster.limit.LimitVerdict;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.limit.Shares;
-import dev.waypost.cluster.limit.LimitVerdict;
 import dev.waypost.cluster.usage.UsageWatch;
 import dev.waypost.model.Ids;
 import dev.waypost.server.auth.RequestControl;

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /// `/v1/operators`. All is for the admin key, but that an operator may read its own rules, and set
 /// its numbers.
-public record OperatorsApi(CatalogAccess edits, Keys keys, ClusterQueries queries, Control control) {
+public record OperatorsApi(
+    CatalogAccess edits, Keys keys, ClusterQueries queries, Control control) {
   record Wanted(@Nullable String name, boolean strict) {}
 
   record Rules(boolean strict) {}

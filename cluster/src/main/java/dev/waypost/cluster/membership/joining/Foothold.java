@@ -3,10 +3,10 @@ package dev.waypost.cluster.membership.joining;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.ControlGroup;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.Address;
@@ -76,7 +76,8 @@ public record Foothold(
       Discovery discovery = new Discovery(peers, mirror, directory, config, isNew);
       discovery.refuseOldMembers();
       Shunned shunned =
-          new Shunned(neighbours::awaitsWordOf, node -> NeighbourCalls.isBarred(mirror.view(), node));
+          new Shunned(
+              neighbours::awaitsWordOf, node -> NeighbourCalls.isBarred(mirror.view(), node));
       RaftHost raft = parts.add(new RaftHost(raftFolder(folder), peers, shunned));
       ControlGroup control = new ControlGroup(peers, raft, mirror);
       discovery.findCluster(setAside.isEmpty() ? List.of() : membersIn(setAside.get()));

@@ -3,9 +3,9 @@ package dev.waypost.cluster.membership.joining;
 import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /// its replicas with the same first voters as the others did.
 ///
 /// @param backupId the backup that the founders fill their replicas from, if any
-public record Founding(String clusterId, List<GroupPlacement> placements, @Nullable String backupId) {
+public record Founding(
+    String clusterId, List<GroupPlacement> placements, @Nullable String backupId) {
   private static final Table<Founding> TABLE = new Table<>("cluster", Founding.class);
   private static final String KEY = "founding";
   private static final int MIN_SHARDS = 12;

@@ -2,9 +2,9 @@ package dev.waypost.cluster.membership.joining;
 
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.Address;

@@ -3,8 +3,8 @@ package dev.waypost.cluster.membership.placement;
 import static java.util.stream.Collectors.toMap;
 
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.Collection;
 import java.util.HashMap;

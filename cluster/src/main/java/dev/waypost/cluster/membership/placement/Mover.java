@@ -3,8 +3,8 @@ package dev.waypost.cluster.membership.placement;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.joining.AddressBook;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.membership.report.Reports;
@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Brings each group that this node owns in line with its [GroupPlacement], a step at a time. Every step
-/// is worked out afresh from the group and the control tables, so after a crash the next owner
+/// Brings each group that this node owns in line with its [GroupPlacement], a step at a time. Every
+/// step is worked out afresh from the group and the control tables, so after a crash the next owner
 /// carries on.
 public final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
@@ -82,7 +82,9 @@ public final class Mover {
     for (RaftGroup group : raft.groups()) {
       if (group.isLeader()) {
         List<NodeId> order =
-            view.get(GroupPlacement.TABLE, group.name()).map(GroupPlacement::holders).orElse(group.voters());
+            view.get(GroupPlacement.TABLE, group.name())
+                .map(GroupPlacement::holders)
+                .orElse(group.voters());
         threads.add(
             Thread.startVirtualThread(() -> attempt(group, () -> handOvers.toAnyOf(group, order))));
       }

@@ -1,8 +1,8 @@
 package dev.waypost.cluster.membership.placement;
 
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.joining.NeighbourCalls;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
@@ -111,7 +111,8 @@ public final class Planner {
     layout.placements().stream()
         .filter(placement -> placement.splitAt() == 0 && layout.hasQuorum(placement))
         .sorted(
-            Comparator.comparing((GroupPlacement p) -> p.isShard()).thenComparingInt(layout::replicasUp))
+            Comparator.comparing((GroupPlacement p) -> p.isShard())
+                .thenComparingInt(layout::replicasUp))
         .forEach(
             placement -> {
               List<NodeId> next = repaired(placement, alsoLiveNodes);

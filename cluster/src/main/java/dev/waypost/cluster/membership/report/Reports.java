@@ -1,7 +1,7 @@
 package dev.waypost.cluster.membership.report;
 
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;

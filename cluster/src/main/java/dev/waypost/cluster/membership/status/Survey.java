@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.placement.Health;
@@ -102,7 +102,8 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
       return own;
     }
     int first = placement.slots().from();
-    for (GroupPlacement source : view.shardMap().overlapping(new SlotRange(0, first + 1)).reversed()) {
+    for (GroupPlacement source :
+        view.shardMap().overlapping(new SlotRange(0, first + 1)).reversed()) {
       Map<NodeId, NodeReport> unsplit = new HashMap<>(reports);
       unsplit
           .keySet()
@@ -315,7 +316,8 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     }
     return group.replicas().size() < GroupPlacement.SHARD_REPLICAS
         ? Optional.of(
-            "only %d of %d replicas".formatted(group.replicas().size(), GroupPlacement.SHARD_REPLICAS))
+            "only %d of %d replicas"
+                .formatted(group.replicas().size(), GroupPlacement.SHARD_REPLICAS))
         : Optional.empty();
   }
 }

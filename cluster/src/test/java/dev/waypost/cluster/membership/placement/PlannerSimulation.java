@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.Address;

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
 import java.util.HashMap;
@@ -39,7 +39,8 @@ class PlannerTest {
         .allMatch(member -> cluster.view.neighbours(member.id()).size() <= 24);
     assertThat(cluster.slotsMoved)
         .isLessThanOrEqualTo(4L * GroupPlacement.SHARD_REPLICAS * SlotRange.SLOTS);
-    assertThat(cluster.view.placement(GroupPlacement.CONTROL).replicas()).hasSize(nodes < 10 ? 3 : 5);
+    assertThat(cluster.view.placement(GroupPlacement.CONTROL).replicas())
+        .hasSize(nodes < 10 ? 3 : 5);
     assertEven(cluster);
   }
 
