@@ -43,7 +43,7 @@ final class ReferenceModel {
   /// A gap as it opened. Each of its positions refers to it.
   private static final class Missing {
     final int since;
-    final boolean outage;
+    boolean outage;
     boolean touched;
 
     Missing(int since, boolean outage) {
@@ -223,6 +223,7 @@ final class ReferenceModel {
     } else if (index > top.arrival.index()) {
       noteMissing(top, heard, now);
       noteFirstSteps(top, heard, now);
+      noteShortSpan(heard);
       boolean held = !waiting.isEmpty() || index > top.arrival.index() + 1;
       sweepSoon &= !held || heard.position().latE7() == 0;
     } else if (missing.get(index).outage) {
@@ -240,6 +241,23 @@ final class ReferenceModel {
     Missing gap = new Missing(now, isSilence(before, after, now) || isOutage(before, after));
     for (long index = before.arrival.index() + 1; index < after.arrival.index(); index++) {
       missing.put(index, gap);
+    }
+  }
+
+  /// A gap before positions with no fix is small after all, if the next with a time shows that.
+  private void noteShortSpan(Heard heard) {
+    if (last != null
+        && last.position().latE7() != 0
+        && heard.position().latE7() != 0
+        && !heard.leaps()
+        && heard.timeMillis() - last.timeMillis() < 20_000
+        && !waiting.isEmpty()
+        && heard.arrival.index() == waiting.firstKey() + waiting.size()
+        && waiting.values().stream().allMatch(each -> each.position().latE7() == 0)) {
+      Missing gap = missing.get(waiting.firstKey() - 1);
+      if (gap != null && !gap.touched) {
+        gap.outage = false;
+      }
     }
   }
 

@@ -44,7 +44,7 @@ class SimulationTest {
   }
 
   static void forEach(LongStream seeds, Trial trial) {
-    seeds.forEach(
+    seeds.parallel().forEach(
         seed -> {
           try {
             trial.run(seed);
