@@ -16,7 +16,6 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Mending;
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -224,9 +223,23 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("model-differs-on-late-visits")
-  void retriesAndPositionsWithNoFixAmidAnOutageAreTakenAsTheModelTakesThem() {
-    forEach(LongStream.of(760_112, 761_602), SimulationTest::compareWithModel);
+  void aGapBeforeAPositionWithNoFixIsSmallIfTheNextShowsAShortSpan() {
+    forEach(LongStream.of(760_112), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aRetryThatComesAtTheBeatLengthensNoWait() {
+    forEach(LongStream.of(761_602), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aWildTimeAtTheEndOfAWaitLeavesASlowBacklogInOrder() {
+    forEach(LongStream.of(760_516, 761_165), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aLateBacklogIsWholeDespiteAJumpAtItsEdge() {
+    forEach(LongStream.of(760_841), SimulationTest::compareWithModel);
   }
 
   @Test

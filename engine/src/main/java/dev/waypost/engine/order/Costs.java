@@ -136,7 +136,7 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
         && Trail.liesOnTheWay(before, lone, after);
   }
 
-  private static boolean isCounting(Link link) {
+  static boolean isCounting(Link link) {
     return link.kind() == Link.Kind.COUNTS_ON || link.kind() == Link.Kind.ROLLS_OVER;
   }
 

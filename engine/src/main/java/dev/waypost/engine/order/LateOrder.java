@@ -60,6 +60,7 @@ final class LateOrder {
     boolean estimated = after.byTime || rhythm.skips();
     boolean inStep =
         after.isFoundAfter(before)
+            || Trail.areInStep(before, after, rhythm)
             || before.metersTo(after) <= Trail.NOISE_METERS
             || (link.stepMillis() >= 0
                 && rhythm.missingIn(link.stepMillis()) == 0

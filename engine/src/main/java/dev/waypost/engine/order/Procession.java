@@ -34,7 +34,7 @@ final class Procession {
       return line;
     }
     long positions = line.stream().mapToLong(run -> run.size).sum();
-    if (positions < 2) {
+    if (positions < 2 || isPlainButForRetry(front, line, costs)) {
       return null;
     }
     // Where their own clock shows the beat, they may have come together.
@@ -52,6 +52,13 @@ final class Procession {
                 backlog)
         ? line
         : null;
+  }
+
+  /// Whether all go on from the front, but for one position with a number and a time that the
+  /// device has had before. A retry can come at the beat by chance.
+  private static boolean isPlainButForRetry(Run front, List<Run> line, Costs costs) {
+    List<Run> rest = line.stream().filter(run -> !run.seen || run.byTime || run.size > 1).toList();
+    return rest.size() == line.size() - 1 && Past.arePlain(front, rest, costs);
   }
 
   private static boolean keepsGait(Gait gait, List<Run> line, Rhythm rhythm, boolean backlog) {

@@ -142,7 +142,7 @@ final class Tangle {
   }
 
   /// Whether counter and clock agree on the order, but for one restart. A time that is far on can
-  /// pass for a wrap, or for that restart.
+  /// pass for a wrap, or for that restart, unless its number and its arrival put it there too.
   private boolean areInOrder(List<Leg> legs) {
     List<Leg> sorted =
         legs.stream().sorted(Comparator.comparingLong(leg -> leg.first().fromMillis)).toList();
@@ -151,9 +151,11 @@ final class Tangle {
       Run next = sorted.get(i).first();
       Link link = costs.rhythm().link(sorted.get(i - 1).last(), next);
       restarts += link.isPlain() ? 0 : 1;
+      boolean countsOn = Costs.isCounting(link) && link.missing() <= Limits.SMALL_GAP_POSITIONS;
       boolean wild =
           (link.kind() == Link.Kind.ROLLS_OVER && link.missing() > Recent.MOST)
               || (sorted.get(i).isOnePosition()
+                  && !(countsOn && next.lastTurn > sorted.get(i - 1).last().lastTurn)
                   && (costs.runsAhead(ledger.judged.getLast(), next)
                       || (i == sorted.size() - 1
                           && Doubts.isAstray(ledger, next, costs.rhythm()))));

@@ -89,7 +89,7 @@ final class Trail {
 
   /// Whether counter and clock both go on from one run to another, by the same number of steps. A
   /// jump between them is then a glitch, and says nothing of their order.
-  private static boolean areInStep(Run before, Run after, Rhythm rhythm) {
+  static boolean areInStep(Run before, Run after, Rhythm rhythm) {
     if (after.byTime || !before.isTimed() || !after.isTimed()) {
       return false;
     }
