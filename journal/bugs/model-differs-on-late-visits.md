@@ -56,12 +56,16 @@ The first `WildTimes` could date a position to before the front, where it was wi
 
 Rounds of fresh seeds, each after the fixes for the last, gave 6 of 5,000, 4 of 10,000 and 2 of 10,000. Hearing a tracker by its beat then made it 11 of 5,000, and the fixes for those 1 of 4,000.
 
-The next 3,000 gave three, of which two are open. No fix for them has been tried.
+The next 3,000 gave three, and three more of them differed after the search for the likeliest way came in. The last five were these.
 
-| Seed | What happens | To try |
-|---|---|---|
-| 760112 | A position with no fix opens an outage. The next shows its span to be under 20 s, and the wait ends at 3 s. The model waits on | Decide which the manual should promise |
-| 761602 | A retry of a wild time turns a small gap into an outage, so the engine waits longer | Keep a run that may be a copy out of the line |
+| Seed | Wrong side | What happened | The rule now |
+|---|---|---|---|
+| 760112 | Model | A position with no fix opened an outage. The next showed its span to be under 20 s, but the model waited on | 3 s, as the manual says |
+| 761602 | Engine | A retry of a wild time came at the beat and led a procession, which turned a small gap into an outage | There is no procession if all is plain but for one possible retry |
+| 760516, 761165 | Engine | The last position of a wait had a wild time, so a slow backlog was searched and two of its positions moved, although counter and clock agreed | A wild time starts no search if its number and its arrival put it in the same place |
+| 760841 | Engine | A whole late backlog with a jump at its edge did not seem whole. It was read 60 s later, when the device had been back in two of its zones | Places do not count where counter and clock are in step |
+
+The wrong guesses were a guard in `Placement.mayGo` for 761602, and `Timeline.takeNext` for 760516. That one seemed to be in order only because the trace printed a range by its two ends.
 
 `CompactionSimulationTest` differed on 6 of seeds 1,000 to 1,599, and the test was wrong each time. In four, as in 974, a chain of waits outlasted its horizon of 450 s, which it now checks.
 In 1408 a compaction ended an old `Retrace`, so the next gap got a new one and its straggler was mended rather than reviewed. In 1023 a late visit waited for a silent device's undecided stop, which the compaction decided.
