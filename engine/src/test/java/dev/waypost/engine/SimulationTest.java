@@ -43,14 +43,16 @@ class SimulationTest {
   }
 
   static void forEach(LongStream seeds, Trial trial) {
-    seeds.parallel().forEach(
-        seed -> {
-          try {
-            trial.run(seed);
-          } catch (AssertionError | IOException | RuntimeException e) {
-            throw new AssertionError("-Dseed=" + seed + " -Dseeds=1: " + e.getMessage(), e);
-          }
-        });
+    seeds
+        .parallel()
+        .forEach(
+            seed -> {
+              try {
+                trial.run(seed);
+              } catch (AssertionError | IOException | RuntimeException e) {
+                throw new AssertionError("-Dseed=" + seed + " -Dseeds=1: " + e.getMessage(), e);
+              }
+            });
   }
 
   /// A long run tries a tenth of its seeds again with jobs.
@@ -546,7 +548,10 @@ class SimulationTest {
         }
       }
       if (shared != null) {
-        assertThat(CompletableFuture.supplyAsync(() -> Replica.bytes(shared)).join())
+        assertThat(
+                CompletableFuture.supplyAsync(
+                        () -> Replica.bytes(shared), Thread::startVirtualThread)
+                    .join())
             .as("a snapshot that is written after the engine has gone on")
             .isEqualTo(before);
       }
