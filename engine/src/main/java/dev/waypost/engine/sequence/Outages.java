@@ -314,10 +314,11 @@ public final class Outages {
         .forEach(notes -> notes.renumber(zones, spill));
   }
 
+  /// Those of backlogs that are yet to be read. The others are kept only in case more comes.
   public int heldPositions() {
     int held = 0;
     for (Outage outage : active) {
-      held += outage.late.positions();
+      held += outage.hasUnread() ? outage.late.positions() : 0;
     }
     return held;
   }
