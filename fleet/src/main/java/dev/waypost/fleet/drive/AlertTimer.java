@@ -32,7 +32,9 @@ final class AlertTimer {
     for (AlertCursor group = AlertCursor.over(groups); group.next(); ) {
       AlertItems items = group.items();
       int decidedByPosition = 0;
+      boolean late = false;
       for (; items.next(); total++) {
+        late |= (items.flags() & Alert.LATE) != 0;
         boolean presumed = (items.flags() & Alert.PRESUMED) != 0;
         if ((items.flags() & Alert.ZONE_EDIT) == 0) {
           decidedByPosition += presumed ? 0 : 1;
@@ -41,18 +43,20 @@ final class AlertTimer {
         }
       }
       if (decidedByPosition > 0) {
-        timePosition(group, items.decidedSeq(), decidedByPosition, readMillis);
+        timePosition(group, items.decidedSeq(), late, decidedByPosition, readMillis);
       }
     }
     return total;
   }
 
-  private void timePosition(AlertCursor group, long seq, int alerts, long readMillis) {
+  /// A `late` alert has awaited a delayed position, even if the one that decided it has not.
+  private void timePosition(
+      AlertCursor group, long seq, boolean late, int alerts, long readMillis) {
     Load.Departure departure =
         load.departure(
             group.operator(), group.device(), seq, (long) (GAP_WAIT_MILLIS * pace.speed()));
     if (departure != null) {
-      Kind live = departure.inGap() ? Kind.GAP_ALERT : Kind.PROMPT_ALERT;
+      Kind live = (late || departure.inGap()) ? Kind.GAP_ALERT : Kind.PROMPT_ALERT;
       long scheduled = pace.scheduledMillis(departure.gateway(), departure.dueMillis());
       latencies.record(
           load.isBuffering(group.operator(), group.device()) ? Kind.STORM_ALERT : live,
