@@ -62,7 +62,7 @@ class CompactionSimulationTest {
   @Test
   void longWaitsStragglersAndUndecidedLateVisitsChangeNothingElse() {
     SimulationTest.forEach(
-        LongStream.of(974, 1_023, 1_408), CompactionSimulationTest::compareWithUncompacted);
+        LongStream.of(974, 1_023, 1_408), seed -> compareWithUncompacted(seed, true));
   }
 
   @Test
@@ -72,11 +72,15 @@ class CompactionSimulationTest {
     SimulationTest.forEach(Story.seeds(10), seed -> compareReplicas(seed, Trouble.EXTREMES));
   }
 
-  /// Devices report to the end, and are then silent for hours, in which the zones are redrawn
-  /// twice. Two things may differ, as neither changes the final visits: whether a straggler is
-  /// mended or left to a review, and a late visit that waits for a silent device until a
-  /// compaction.
+  /// Only a long run meets the two rare differences.
   private static void compareWithUncompacted(long seed) throws IOException {
+    compareWithUncompacted(seed, System.getProperty("seeds") != null);
+  }
+
+  /// Devices report to the end, and are then silent for hours, in which the zones are redrawn
+  /// twice. If `lenient`, two things may differ: whether a straggler is mended or left to a review,
+  /// and a late visit that waits for a silent device until a compaction.
+  private static void compareWithUncompacted(long seed, boolean lenient) throws IOException {
     Story story = story(seed, Trouble.LATENESS);
     Set<String> lasting =
         story.arrivals.stream()
@@ -114,7 +118,9 @@ class CompactionSimulationTest {
       step = second < LAST_SECOND ? 1 : 100;
       if (second < LAST_SECOND - 100
           && random.nextInt(60) == 0
-          && lasting.stream().noneMatch(device -> isHeldUpBefore(horizonMillis, plain, device))) {
+          && !(lenient
+              && lasting.stream()
+                  .anyMatch(device -> isHeldUpBefore(horizonMillis, plain, device)))) {
         compacted.compact(horizonMillis, horizonMillis);
       } else if (second >= 7_200 && second % 3_600 == 0) {
         int before = compacted.log.alerts();
@@ -130,8 +136,9 @@ class CompactionSimulationTest {
     assertThat(mendedUnlike).hasSizeLessThan(2);
     Predicate<Alert> comparable =
         alert ->
-            !hastened.contains(alert)
-                && !mendedUnlike.contains(alert.operator() + "/" + alert.device());
+            !lenient
+                || (!hastened.contains(alert)
+                    && !mendedUnlike.contains(alert.operator() + "/" + alert.device()));
     List<Alert> alerts = compacted.finish();
     SimulationTest.checkPromises(alerts);
     SimulationTest.assertSamePairs(
