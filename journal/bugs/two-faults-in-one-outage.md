@@ -2,13 +2,14 @@
 - **Found by:** `JourneyTest`, written by a model.
 - **How it showed:** of 20,000 seeded trips, 436 had a position with no alert, or judged out of order or twice. Nearly all had a wrong clock and a counter that restarts, skips, sticks or is absent.
 - **Cause:** two clocks' times overlap, and only arrivals and places say which run comes first. A run is judged on part of the evidence, and cannot be taken back.
-- **Fix:** in part, by [one model](../runs-and-holes.md), by [places and strides](../what-places-say-of-order.md), by [deciding later](../deciding-at-a-batchs-end.md), by look-ups and by [a search](../the-likeliest-way.md). Of 20,000, 7 are left, or 12 on the streets. None of those is shown to be undecidable. These kinds have a fix left to try:
+- **Fix:** in part, by [one model](../runs-and-holes.md), by [places and strides](../what-places-say-of-order.md), by [deciding later](../deciding-at-a-batchs-end.md), by look-ups and by [a search](../the-likeliest-way.md). Of 20,000, those left 7, or 12 on the streets. Each fix that we then knew of has been tried:
   - Closed: a retry of a batch passed for new positions (13004850, 15017541, 15009957, 15013423, 15005459). It had [four causes](../three-kinds-settled-by-look-ups.md).
-  - Live positions are put before the device's first, and stay there (13001762). Search that backlog too, and let a run come back from it.
+  - Closed: live positions were put before the device's first (13001762). They now [have to fit that one](../first-runs-hidden-outages-and-corners.md).
   - Closed: one or two live positions with judged times were dropped when an outage followed (13003787, 15013380 and 15018976 on the streets). They are now looked up when it ends.
-  - An outage is not remembered, or its first positions are judged amid their batch (13001360, 13008080). Doubt a step by the device's own stride, which the row does not keep.
+  - Closed: an outage was not remembered, or its first positions were judged amid their batch (13001360, 13008080, 15000467, 15013757). Our clock and the time for a restart show both, with nothing more in the row.
   - Closed: with no `seq`, the positions after a wild time were lost (13015814, 15018165). A look-up of a part of them took them all for a replay.
-  - Two clocks are crossed at a corner (11013306, 1003728 on the streets). Weigh the changes of speed over a whole way.
+  - Open, with no fix left that we know of: two clocks are crossed at a corner (1003728 on the streets). Weighing changes of speed made it worse. The streets' grid took the hardest 1,978 from 11 wrong to 5.
+  - Open, with no cause found: a few single seeds, such as 13007741 and 15014721.
 - **Wrong guesses:** that most could not be decided. See also the two accounts.
 - **Cost:** A moving vehicle's short backlog with no `seq` waits 0.5 s more. A device whose counter skips keeps its ledger.
 - **Test:** `JourneyTest.noJourneyGoesWrong` and `WrongClockTest.alsoIfTheTruckIsBackAtTheVerySamePlace` are marked as known bugs, and `fewJourneysWithSeveralGoWrong` bounds the rate.

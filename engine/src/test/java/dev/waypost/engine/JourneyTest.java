@@ -29,7 +29,7 @@ class JourneyTest {
   private static final int MOST_WRONG_PERCENT = 3;
 
   /// One of each kind.
-  private static final long[] STILL_WRONG = {13_001_762, 13_001_360, 13_008_080};
+  private static final long[] STILL_WRONG = {13_007_741, 15_014_721};
 
   /// From best to worst.
   enum Outcome {
@@ -131,6 +131,21 @@ class JourneyTest {
   @CsvSource({"11017395", "13003787", "15013380"})
   void oneOrTwoPositionsByANewClockOutlastAnOutage(long seed) {
     assertThat(wrong(Variant.STREETS, seed)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource({
+    "13001762, STRAIGHT, live positions are not put before the very first",
+    "13001360, STRAIGHT, a wild time hides no outage before a restart",
+    "13008080, STRAIGHT, the next number waits for its batch if there was time for a restart",
+    "15013757, STRAIGHT, our clock shows the outage that a restart and a step hide",
+    "15001856, STREETS, a backlog dates no wild time that is out of its reach",
+    "1007779, STREETS, a run that took too long for its numbers waits for its batch",
+    "13017694, STREETS, a slow vehicle's missing number is not taken from far away",
+    "11013306, STREETS, the grid of the streets tells two clocks apart at a corner",
+  })
+  void whatOnlySeemsToFitMisleadsNoJourney(long seed, Variant variant, String rule) {
+    assertThat(wrong(variant, seed)).as(rule).isEmpty();
   }
 
   /// With no `seq`, a clock is set back by four intervals within a shuffled backlog. The vehicle

@@ -101,12 +101,13 @@ final class Doubts {
             || (run != last && Math.abs(run.arrivedAt - last.arrivedAt) < Rhythm.BURST_MILLIS);
     boolean moves =
         Math.max(meters, Math.max(front.metersTo(last), last.metersTo(last))) > JITTER_METERS;
+    boolean hasRoom = !link.isClosed() && link.stepMillis() <= Limits.WILD_TIME_MILLIS;
     if ((offBeat || !link.keepsEpoch())
         && inBatch
         && last.arrivedAt - Math.max(front.arrivedAt, run.arrivedAt) < Limits.SMALL_GAP_WAIT_MILLIS
         && meters > 0
         && moves
-        && (!alone || hurried)) {
+        && (!alone || hurried || hasRoom)) {
       return true;
     }
     if (ledger.held.count() == 1 && rhythm.isNext(front, run)) {
@@ -117,9 +118,12 @@ final class Doubts {
     }
     if (!run.byTime) {
       double strideMeters = Trail.movingMeters(last);
-      return ledger.fillMillis < Rhythm.BURST_MILLIS
-          && strideMeters > 0
-          && Trail.isBreak(meters, strideMeters);
+      // A run that took too long for its numbers may have passed from one count to another.
+      boolean stretched = run.intervalMillis() > 4 * rhythm.intervalMillis() / 3;
+      return (stretched && inBatch && moves)
+          || (ledger.fillMillis < Rhythm.BURST_MILLIS
+              && strideMeters > 0
+              && Trail.isBreak(meters, strideMeters));
     }
     if (alone
         && run.size == 2

@@ -72,13 +72,16 @@ public final class LateVisits implements Timeline.OutageListener {
 
   @Override
   public void givenUp(Device device, Mark after, Fix next, Link link) {
-    // A clock that was set back hides some of an outage, which ours saw in full.
+    // A clock that was set back hides some of an outage, which ours saw in full. Where the counter
+    // may have restarted, ours is asked whatever the device's pace, which one wild time upsets.
+    boolean mayHide =
+        !link.keepsEpoch()
+            || (!next.byTime
+                && Habits.rhythm(device)
+                    .hasTimeToCountTo(next.seq, next.arrivedAt - device.heardAt()))
+            || ((next.byTime || link.stepMillis() < 0) && Pace.isLive(device.pace()));
     long hiddenMillis =
-        (next.byTime || link.stepMillis() < 0 || !link.keepsEpoch())
-                && world.hasTrueClock
-                && Pace.isLive(device.pace())
-            ? next.arrivedAt - device.heardAt() - link.stepMillis()
-            : 0;
+        mayHide && world.hasTrueClock ? next.arrivedAt - device.heardAt() - link.stepMillis() : 0;
     boolean small =
         link.hole() == Link.Hole.NONE
             && (hiddenMillis <= 2 * device.usualIntervalMillis()

@@ -117,7 +117,12 @@ final class Legs {
         meters.length > 0 ? meters[(meters.length - 1) / 2] : leastMeters(),
         Math.abs(sent) >= 1 + 0.6 * together ? Long.signum(sent) : 0,
         positions.stream().mapToLong(run -> run.lastTurn).max().orElse(0),
-        setMillis(judged));
+        setMillis(judged),
+        StreetGrid.of(Arrays.stream(paired).mapToObj(this::shiftToNext).toList()));
+  }
+
+  private Shift shiftToNext(int from) {
+    return Shift.between(positions.get(from).toPlace, positions.get(next[from]).toPlace);
   }
 
   /// How far the clock was set among the judged runs, or else after them. A live position comes

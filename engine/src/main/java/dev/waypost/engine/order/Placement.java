@@ -274,6 +274,12 @@ final class Placement {
               costs.inThePast(
                   i == 0 ? before : strand.get(i - 1), strand.get(i), requireNonNull(after)));
     }
+    // A live run gains nothing from others that are put before the very first with it.
+    for (Run run : slot.before == null ? strand : List.<Run>of()) {
+      if (!run.byTime && costs.isCurrent(run)) {
+        live = Math.max(live, costs.inThePast(null, run, slot.after));
+      }
+    }
     cost += live + costs.beyondHole(slot.before, strand.getLast(), slot.after);
     return slot.before == null ? cost + costs.beforeFirst(strand.getFirst(), slot.after) : cost;
   }

@@ -23,6 +23,11 @@ record Shift(double east, double north) {
     return new Shift(east - other.east, north - other.north);
   }
 
+  /// Its direction, anticlockwise from the east.
+  double radians() {
+    return StrictMath.atan2(north, east);
+  }
+
   double meters() {
     return Math.sqrt(east * east + north * north);
   }

@@ -18,7 +18,14 @@ import org.jspecify.annotations.Nullable;
 /// @param sending 1 if its backlog comes oldest first, -1 if newest first, and otherwise 0
 /// @param lastTurn that of the position which came last, and so may be live
 /// @param setMillis how far its clock has been set on, as live positions show, or 0
-record Steps(Rhythm rhythm, double strideMeters, int sending, long lastTurn, long setMillis) {
+/// @param grid that of the streets which it drives on, if they have one
+record Steps(
+    Rhythm rhythm,
+    double strideMeters,
+    int sending,
+    long lastTurn,
+    long setMillis,
+    @Nullable StreetGrid grid) {
   private static final double LOSS = 5;
   private static final double RESTART = 4;
   private static final double WILD_NUMBER = 14;
@@ -38,7 +45,7 @@ record Steps(Rhythm rhythm, double strideMeters, int sending, long lastTurn, lon
   private static final double CAME_BEFORE_TAKEN = 10;
 
   /// How much a receiver's noise changes one step.
-  private static final double JITTER_METERS = 6;
+  static final double JITTER_METERS = 6;
 
   /// The likeliest account of what lies between two legs.
   ///
@@ -150,7 +157,8 @@ record Steps(Rhythm rhythm, double strideMeters, int sending, long lastTurn, lon
             + (leaving == null ? turning : density(shift.minus(leaving.times(count)), spread))
             + (reaching == null ? turning : density(shift.minus(reaching.times(count)), spread))
             + 0.02 * density(shift, 3 * reach);
-    return Math.min(OFF_THE_WAY, -StrictMath.log(likelihood / 3));
+    double ofGrid = grid == null ? 0 : grid.cost(shift);
+    return Math.min(OFF_THE_WAY, ofGrid - StrictMath.log(likelihood / 3));
   }
 
   /// That of a normal distribution in the plane, scaled so that an ordinary step has about 1.

@@ -134,7 +134,8 @@ final class Trail {
   /// Whether the device moved between two runs, and a position is several times as far from one.
   static boolean liesOffTheWay(Run before, Run position, Run after) {
     double meters = before.metersTo(after);
-    return meters > NOISE_METERS / 2 && isBreak(furtherMeters(before, position, after), meters);
+    double furtherMeters = furtherMeters(before, position, after);
+    return meters > 0 && furtherMeters > NOISE_METERS && isBreak(furtherMeters, meters);
   }
 
   private static double furtherMeters(Run before, Run position, Run after) {

@@ -98,6 +98,7 @@ final class WildTimes {
     if ((link.kind() != Link.Kind.COUNTS_ON && link.kind() != Link.Kind.ROLLS_OVER)
         || dueMillis <= ledger.judged.getLast().toMillis
         || dueMillis >= after.fromMillis
+        || !(costs.isCurrent(after) || Trail.isInReach(wild, after, steps * intervalMillis))
         || Math.abs(cameMillis - dueMillis) > Pace.slackMillis(intervalMillis)) {
       return false;
     }
