@@ -56,7 +56,27 @@ They are no proof, since a replay is bunched as well, and five must still come o
 | On a winding road with arrivals up to 4 s late, with retries | 2,000 from 1,500,000 | 2 | 2 |
 | The same with stalls | 2,000 from 9,000,000 | 1 | 1 |
 
-The last three are not traced. 1500727 and 1500905 have no times, and have a position judged twice. 9001569 has one judged out of order, also with no stall.
+## Three on a winding road
+
+Those last three had two causes.
+
+In 1500727 and 1500905, a tracker with no times, whose counter skips by habit, restarted at 1 and at once sent its last few positions again. For such a tracker any higher number adjoins.
+So `Hearing` took 1 and the retried 280 for a bunch, and on a road that turns back the old place did lie further on. Now a bunched position with no time that lies in a judged run must have the very next number.
+We first asked that only of what lies in the front, which mended both too, but a retry can reach further back. The price is that `Hearing` passes over the bunched positions of a count that restarts and goes on skipping.
+
+In 9001569, positions 73 and 74 had one `seq` and one time, and were held in a run with 75 and 76. `Tangle` spared a run only if all its times were the same, so it took this one apart and left 73 behind.
+It now leaves the runs alone if one has such a pair, since only the run knows their order.
+
+| Trackers | Seeds | Wrong before | After |
+|---|---|---|---|
+| Winding, with retries | 2,000 from 1,500,000 | 2 | 0 |
+| Winding, with no retries, and with stalls | 2,000 each from 9,000,000 | 1 each | 0 |
+| Winding, marks that differ when we stall | 2,000 from 9,000,000 | 0 | 0 |
+| Straight, with no retries, and with retries | 3,000 each from 3,000,000 and 1,500,000 | 0 | 0 |
+| Straight, marks that differ when we stall, and when we lag | 8,000 from 9,000,000 and 2,000 from 2,000,000 | 0 | 0 |
+| Hard journeys, on both kinds of road | 1,471 each | 0 and 3 | 0 and the same 3 |
+
+Each change alone mends its own seeds and not the other's. We mended by these seeds and ran no fresh ones, so the rate on winding roads is not known to be zero.
 
 ## Parked, and in batches
 

@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.Erratic.Road;
 import dev.waypost.engine.Erratic.Sent;
 import dev.waypost.engine.tick.Delay;
 import dev.waypost.geo.shape.Shape;
@@ -89,6 +90,19 @@ class DeafnessTest {
     checkStalls(9_005_092, 9_007_269);
   }
 
+  @Test
+  void aRetryAcrossARestartIsNoStepAlongAWindingRoad() {
+    assertThat(
+            LongStream.of(1_500_727, 1_500_905)
+                .mapToObj(seed -> fault(seed, Road.WINDING, Replays.ON_THE_WAY)))
+        .containsOnly("");
+  }
+
+  @Test
+  void positionsWithOneNumberAndOneTimeStayInOrderThere() {
+    assertThat(fault(9_001_569, Road.WINDING, Replays.NONE)).isEmpty();
+  }
+
   private static void checkStalls(long... seeds) {
     for (long seed : seeds) {
       assertThat(marks(seed, Replays.NONE_WHILE_WE_STALL))
@@ -117,14 +131,14 @@ class DeafnessTest {
   private static void check(Replays replays) {
     List<String> faults =
         LongStream.concat(Story.seeds(120), LongStream.of(RARE_SEEDS))
-            .mapToObj(seed -> fault(seed, replays))
+            .mapToObj(seed -> fault(seed, Road.STRAIGHT, replays))
             .filter(fault -> !fault.isEmpty())
             .toList();
     assertThat(faults).isEmpty();
   }
 
-  private static String fault(long seed, Replays replays) {
-    Erratic tracker = new Erratic(seed);
+  private static String fault(long seed, Road road, Replays replays) {
+    Erratic tracker = new Erratic(seed, road);
     List<Integer> judged =
         play(tracker, replays, new Random(seed)).stream()
             .filter(alert -> alert.type() == Alert.Type.ENTER)
@@ -147,7 +161,9 @@ class DeafnessTest {
   static List<Alert> play(Erratic tracker, Replays replays, Random random) {
     Trip trip = new Trip().strict();
     trip.edit(
-        IntStream.range(0, Erratic.POSITIONS).mapToObj(DeafnessTest::zone).toArray(Zone[]::new));
+        IntStream.range(0, Erratic.POSITIONS)
+            .mapToObj(number -> zone(number, tracker.road.place(number)))
+            .toArray(Zone[]::new));
     int stallAt = replays == Replays.NONE_WHILE_WE_STALL ? random.nextInt(80) : -1;
     for (Sent each : tracker.sent) {
       if (replays == Replays.NONE_WHILE_WE_LAG) {
@@ -176,8 +192,7 @@ class DeafnessTest {
     return alerts;
   }
 
-  private static Zone zone(int number) {
-    Trip.Place place = Erratic.place(number);
+  private static Zone zone(int number, Trip.Place place) {
     return Trip.zone(
         Integer.toString(number), Shape.circle(place.lon(), place.lat(), Erratic.STEP_METERS / 3));
   }

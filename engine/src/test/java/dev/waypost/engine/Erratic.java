@@ -36,18 +36,41 @@ final class Erratic {
     COARSE
   }
 
+  enum Road {
+    STRAIGHT,
+    /// It turns back at every third position, and arrivals are up to 4 s late.
+    WINDING;
+
+    Trip.Place place(int number) {
+      if (this == STRAIGHT) {
+        return Erratic.place(number);
+      }
+      int row = number / 3;
+      int north = row % 2 == 0 ? number % 3 : 2 - number % 3;
+      Trip.Place foot = Erratic.place(row);
+      return new Trip.Place(foot.lon(), foot.lat() + north * STEP_METERS / 111_200);
+    }
+  }
+
   /// Its `number`th position, and when it came.
   record Sent(int number, Position position, long arrivalMillis, String spell) {}
 
   final List<Sent> sent = new ArrayList<>();
   final long intervalMillis;
+  final Road road;
   private final Random random;
   private long seq;
   private long clockMillis;
 
   Erratic(long seed) {
+    this(seed, Road.STRAIGHT);
+  }
+
+  Erratic(long seed, Road road) {
+    this.road = road;
     random = new Random(Digest.mix(seed, 0));
     intervalMillis = 1_000L * new int[] {1, 5, 5, 30, 600}[random.nextInt(5)];
+    int lateMillis = road == Road.STRAIGHT ? 200 : (int) Math.min(4_000, intervalMillis / 2);
     int fields = random.nextInt(5);
     boolean counted = fields != 0;
     boolean timed = fields != 1;
@@ -70,10 +93,10 @@ final class Erratic {
         clockMillis += intervalMillis;
         step(count, i);
         long millis = read(clock, i);
-        Trip.Place place = place(sent.size());
+        Trip.Place place = road.place(sent.size());
         Position position = Trip.at(place, counted ? seq : ABSENT, timed ? millis : ABSENT);
         String spell = (counted ? count : "no seq") + ", " + (timed ? clock : "no time");
-        sent.add(new Sent(sent.size(), position, now + random.nextInt(200), spell));
+        sent.add(new Sent(sent.size(), position, now + random.nextInt(lateMillis), spell));
       }
     }
   }

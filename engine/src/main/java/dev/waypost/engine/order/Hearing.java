@@ -38,7 +38,7 @@ final class Hearing {
     }
     long gapMillis = device.wallAt(fix) - unheard.heardMillis;
     boolean bunched = gapMillis < Rhythm.BURST_MILLIS || fix.arrivedAt == front.arrivedAt;
-    if ((bunched || unheard.alone == 0) && !goesOn(device, unheard, front, Run.of(fix, true))) {
+    if ((bunched || unheard.alone == 0) && !goesOn(device, ledger, front, Run.of(fix, true))) {
       if (bunched) {
         return false;
       }
@@ -62,14 +62,21 @@ final class Hearing {
 
   /// Whether a position is the next after those noted, and further from the front. A first one must
   /// be a step from the front, and no retry of that.
-  private static boolean goesOn(Device device, Unheard unheard, Run front, Run position) {
+  private static boolean goesOn(Device device, Ledger ledger, Run front, Run position) {
+    Unheard unheard = ledger.unheard;
     Rhythm rhythm = Habits.rhythm(device);
     if (unheard.fixes.isEmpty()) {
       return !front.spans(position) && Trail.isInReach(front, position, rhythm.intervalMillis());
     }
     Run before = Run.of(unheard.fixes.getLast(), true);
+    // With no times, any higher number adjoins where a counter skips. So does a retry.
+    boolean mayBeRetry =
+        position.timeless
+            && position.firstSeq > before.lastSeq + 1
+            && ledger.judged.stream().anyMatch(run -> run.spans(position));
     return unheard.fixes.size() < MOST_KEPT
         && rhythm.adjoins(before, position)
+        && !mayBeRetry
         && front.metersTo(position) > front.metersTo(before);
   }
 

@@ -215,7 +215,19 @@ final class Tangle {
               },
               world.spill);
     }
-    return positions.stream().allMatch(Tangle::hasEnd);
+    return positions.stream().allMatch(Tangle::hasEnd) && !anyStuck();
+  }
+
+  /// Where counter and clock both stuck, only the run knows the order of its positions.
+  private boolean anyStuck() {
+    for (int i = 1; i < positions.size(); i++) {
+      Run before = positions.get(i - 1);
+      Run position = positions.get(i);
+      if (!position.byTime && before.tiesWith(position) && wereOne(before, position)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /// Positions that the way leads through by short steps are no copies.
