@@ -11,7 +11,7 @@ import dev.waypost.fleet.bench.FileLoad;
 import dev.waypost.fleet.bench.OverlapBench;
 import dev.waypost.fleet.bench.OverloadBench;
 import dev.waypost.fleet.drive.Bystander;
-import dev.waypost.fleet.drive.Disturbance;
+import dev.waypost.fleet.drive.Pace;
 import dev.waypost.fleet.drive.HttpUplink;
 import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.fleet.drive.Via;
@@ -48,6 +48,7 @@ import picocli.CommandLine.Parameters;
       "",
       "Examples:",
       "  waypost bench day --scale 0.1",
+      "  waypost bench day --gateways 1000 --fault kill",
       "  waypost bench port --engine",
       "  waypost bench day --overload 1.5,3,10 --timeline goodput.svg",
       "  waypost bench --files data/day --search"
@@ -64,6 +65,9 @@ final class BenchCommand implements Callable<Integer> {
 
   /// Half-way through the time in which the storm's backlog is offered.
   private static final Duration FAULT_AFTER_EVENT = Duration.ofSeconds(5);
+
+  /// A fault also delays the alerts of positions that were sent this long before it.
+  private static final Duration UNDER_WAY = Duration.ofSeconds(5);
 
   @Parameters(
       arity = "0..1",
@@ -246,10 +250,7 @@ final class BenchCommand implements Callable<Integer> {
             start == null ? null : start.toEpochMilli(),
             skipAudit ? 0 : DEVICES_AUDITED,
             readerPerShard,
-            inflicted == null && !disturbed,
-            disturbedBetween.isEmpty()
-                ? null
-                : new ClusterBench.Trouble(disturbedBetween.getFirst(), disturbedBetween.getLast()),
+            !disturbed && (inflicted == null || !has(Workload.STORM)),
             timelines);
     Duration event = Duration.ofMillis(Math.min(10_000, measured.toMillis() / 4));
     BenchSubject subject = subject(plan.timetableMillis(), plan.timetableInLastStage(event));
@@ -260,7 +261,7 @@ final class BenchCommand implements Callable<Integer> {
           plan,
           given,
           fleet.slice().index() == 0 ? CpuMeter.of(given) : CpuMeter.none(),
-          Disturbance.NONE);
+          _ -> statedTrouble());
     }
     try (TestBed bed =
         local.build(
@@ -276,16 +277,31 @@ final class BenchCommand implements Callable<Integer> {
           bed.cluster().clientOptions(),
           cpu,
           inflicted == null
-              ? Disturbance.NONE
+              ? _ -> statedTrouble()
               : pace -> {
                 pace.sleepUntil(
                     plan.stageMillis(plan.speeds().size() - 1)
                         + event.plus(FAULT_AFTER_EVENT).toMillis());
                 cpu.seconds(); // A last look at the victim's.
-                new Saboteur(bed, fleet.seed, pace, System.err::println)
-                    .inflict(inflicted, faultLength);
+                return inflict(inflicted, bed, pace);
               });
     }
+  }
+
+  private ClusterBench.@Nullable Trouble statedTrouble() {
+    return disturbedBetween.isEmpty()
+        ? null
+        : new ClusterBench.Trouble(disturbedBetween.getFirst(), disturbedBetween.getLast());
+  }
+
+  /// The trouble lasts until the cluster itself says that it is healthy.
+  private ClusterBench.Trouble inflict(Fault kind, TestBed bed, Pace pace)
+      throws IOException, InterruptedException {
+    Duration from = Duration.ofMillis(Math.max(0, pace.nowMillis() - UNDER_WAY.toMillis()));
+    new Saboteur(bed, fleet.seed, pace, System.err::println).inflict(kind, faultLength);
+    bed.cluster().awaitHealthy();
+    System.err.println("The cluster is healthy again at " + pace.nowMillis() / 1000 + " s");
+    return new ClusterBench.Trouble(from, Duration.ofMillis(pace.nowMillis()));
   }
 
   private ClientOptions givenCluster() {
@@ -343,12 +359,12 @@ final class BenchCommand implements Callable<Integer> {
       ClusterBench.Plan plan,
       ClientOptions options,
       CpuMeter cpu,
-      Disturbance disturbance)
+      ClusterBench.Mishap mishap)
       throws IOException, InterruptedException {
     try (WaypostClient client = WaypostClient.connect(options)) {
       loadZones(subject, client);
       return new ClusterBench(subject, plan, cpu, System.err::println)
-              .run(client, uplinks(client, options), fleet.webhookHost, disturbance, System.out)
+              .run(client, uplinks(client, options), fleet.webhookHost, mishap, System.out)
           ? 0
           : 1;
     }
@@ -422,6 +438,9 @@ final class BenchCommand implements Callable<Integer> {
     refuseIf(
         fault != null && local.clusterIsGiven(),
         "--fault needs a local cluster; with --url, break it yourself and pass --disturbed");
+    refuseIf(
+        fault != null && !disturbedBetween.isEmpty(),
+        "--disturbed-between is for faults from outside, and --fault knows its own times");
     refuseIf(
         fault == Fault.CLOCK || fault == Fault.RESIZE,
         "only the faults command can inflict " + fault);

@@ -44,6 +44,16 @@ class FleetIT {
   }
 
   @Test
+  void benchTestsTheFifthPromiseOutsideItsOwnFault() throws Exception {
+    List<String> report =
+        shell.lines(
+            "waypost bench day --scale 0.001 --gateways 100 --warm-up 5s --duration 30s --fault kill --fault-for 2s");
+
+    assertThat(report.getLast()).matches("bench day: .* p99_outside_ms=[1-9]\\d* .* promises=held");
+    assertThat(report).filteredOn(line -> line.matches("held +promise [1235].*")).hasSize(4);
+  }
+
+  @Test
   void benchPrintsItsFiguresLast() throws Exception {
     List<String> report =
         shell.lines(

@@ -4,7 +4,6 @@ import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.check.Checker;
 import dev.waypost.fleet.check.Checker.Verdict;
 import dev.waypost.fleet.check.Evidence;
-import dev.waypost.fleet.drive.Disturbance;
 import dev.waypost.fleet.drive.Latencies;
 import dev.waypost.fleet.drive.Latencies.Kind;
 import dev.waypost.fleet.drive.RunClocks;
@@ -50,7 +49,6 @@ public final class ClusterBench {
   /// @param devicesAudited about how many devices have their positions read back
   /// @param readerPerShard whether each shard's alerts are read by themselves, from its owner
   /// @param healthy whether promise 5 applies
-  /// @param trouble when it does not, all the same
   /// @param timelines where to write each second's latencies: as a plot if the name ends in `.svg`,
   ///   else as CSV
   public record Plan(
@@ -63,7 +61,6 @@ public final class ClusterBench {
       int devicesAudited,
       boolean readerPerShard,
       boolean healthy,
-      @Nullable Trouble trouble,
       List<Path> timelines) {
     /// How much of the timetable the run may need.
     public long timetableMillis() {
@@ -90,8 +87,14 @@ public final class ClusterBench {
     }
   }
 
-  /// A stretch of the run, counted from its start, in which someone else breaks the cluster.
+  /// A stretch of the run, counted from its start, to which promise 5 does not apply.
   public record Trouble(Duration from, Duration until) {}
+
+  /// Whatever breaks the cluster during a run.
+  public interface Mishap {
+    /// Says when that was, if at all.
+    @Nullable Trouble happen(Pace pace) throws IOException, InterruptedException;
+  }
 
   private record Reading(long realMillis, long acknowledged, long alerts, double cpuSeconds) {}
 
@@ -99,6 +102,7 @@ public final class ClusterBench {
   private final Plan plan;
   private final CpuMeter cpu;
   private final Consumer<String> progress;
+  private volatile @Nullable Trouble trouble;
 
   public ClusterBench(BenchSubject subject, Plan plan, CpuMeter cpu, Consumer<String> progress) {
     this.subject = subject;
@@ -115,7 +119,7 @@ public final class ClusterBench {
       WaypostClient client,
       Supplier<Uplink> uplinks,
       String webhookHost,
-      Disturbance disturbance,
+      Mishap mishap,
       PrintStream out)
       throws IOException, InterruptedException {
     SlotRange followed = subject.slice().asSlots().slots();
@@ -142,7 +146,7 @@ public final class ClusterBench {
       // Played fast, the devices' clocks run ahead. Dated back, they would be metered as backlog.
       long datedFromMillis = pace.startEpochMillis();
       trial.start(pace, datedFromMillis, checksWebhooks ? webhooks::expect : _ -> {});
-      crew.start("disturbance", () -> disturbance.run(pace));
+      crew.start("mishap", () -> trouble = mishap.happen(pace));
       measure(trial, pace, 0, plan.warmUp().toMillis(), true);
       List<Stage> stages = plan.search() ? search(trial, pace) : climb(trial, pace);
       long endMillis = trial.driver().endAt(pace.timetableAt(pace.nowMillis() + NOTICE_MILLIS));
@@ -273,7 +277,7 @@ public final class ClusterBench {
             .whole(
                 "warm_up_max_ms",
                 latencies.between(0, plan.warmUp().toMillis(), Kind.PROMPT_ALERT).getMaxValue());
-    if (plan.trouble() != null) {
+    if (trouble != null) {
       figures.whole(
           "p99_outside_ms",
           outsideTrouble(latencies, best, Set.of(Kind.PROMPT_ALERT)).getValueAtPercentile(99));
@@ -290,7 +294,6 @@ public final class ClusterBench {
   }
 
   private Histogram outsideTrouble(Latencies latencies, Stage stage, Set<Kind> kinds) {
-    Trouble trouble = plan.trouble();
     if (trouble == null) {
       return latencies.between(stage.fromMillis(), stage.toMillis(), kinds);
     }
@@ -304,7 +307,6 @@ public final class ClusterBench {
   private void writeTimelines(Latencies latencies, RunClocks pace, long endMillis)
       throws IOException {
     pace.note(plan.warmUp().toMillis(), "warm");
-    Trouble trouble = plan.trouble();
     if (trouble != null) {
       pace.note(trouble.from().toMillis(), "disturbed");
       pace.note(trouble.until().toMillis(), "left alone");
