@@ -45,6 +45,14 @@ final class ClusterOptions {
       description = "Certificates to trust for https URLs. Default: $WAYPOST_CA, else the JVM's.")
   private @Nullable Path authority;
 
+  @Option(
+      names = "--from-rack",
+      paramLabel = "NAME",
+      order = 94,
+      defaultValue = "${env:WAYPOST_FROM_RACK}",
+      description = "This machine's rack, whose nodes then relay its alerts and positions. Default: $WAYPOST_FROM_RACK.")
+  private @Nullable String rack;
+
   private final AtomicLong nextNoticeNanos = new AtomicLong(System.nanoTime());
 
   /// Whether a cluster was named at all.
@@ -58,6 +66,9 @@ final class ClusterOptions {
           "set WAYPOST_URL and WAYPOST_KEY. After 'waypost cluster up --dir DIR', run: source DIR/env");
     }
     ClientOptions options = ClientOptions.of(urls, key.strip()).withOnRetry(this::notice);
+    if (rack != null) {
+      options = options.withRack(rack);
+    }
     if (authority != null) {
       options = options.trusting(authority);
     }

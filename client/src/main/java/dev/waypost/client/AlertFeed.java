@@ -1,5 +1,10 @@
 package dev.waypost.client;
 
+import dev.waypost.client.protocol.BinaryAddress;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.Stream;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.AlertTypes;
 import dev.waypost.model.SlotRange;
@@ -11,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// One thread reads. Another may close the feed to end its wait.
 public final class AlertFeed implements AutoCloseable {
+  /// How often a feed that reads through another rack looks for a node of its own.
+  private static final Duration HOMESICK = Duration.ofSeconds(3);
+
   private final ClientOptions options;
   private final @Nullable String operator;
   private final SlotRange slots;
@@ -18,6 +26,8 @@ public final class AlertFeed implements AutoCloseable {
   private @Nullable Connection connection;
   private @Nullable String cursor;
   private boolean failed;
+  private List<BinaryAddress> best = List.of();
+  private long chosenNanos;
   private AlertTypes types = AlertTypes.USUAL;
 
   AlertFeed(
@@ -68,26 +78,44 @@ public final class AlertFeed implements AutoCloseable {
   }
 
   /// A feed of some slots goes to the owner of the first, which spreads readers over the cluster.
+  /// If it has those of other shards too, a node of the reader's own rack is better still.
   private Connection choose() {
+    chosenNanos = System.nanoTime();
     boolean afterFailure = failed;
     failed = true;
-    if (slots.equals(SlotRange.ALL) || afterFailure) {
+    if (afterFailure || (slots.equals(SlotRange.ALL) && options.rack().isEmpty())) {
       return nodes.next();
     }
-    return Retries.await(nodes.askLayout()).shards().stream()
-        .filter(shard -> shard.slots().contains(slots.from()))
-        .findFirst()
-        .map(Message.Shard::owner)
-        .map(nodes::healthy)
-        .orElseGet(nodes::next);
+    best = bestOf(Retries.await(nodes.askLayout()));
+    return best.stream().flatMap(node -> Stream.ofNullable(nodes.healthy(node))).findFirst().orElseGet(nodes::next);
   }
 
-  /// Stays with a node for as long as it answers.
+  private List<BinaryAddress> bestOf(Message.Layout layout) {
+    List<BinaryAddress> owners =
+        layout.shards().stream()
+            .filter(shard -> shard.slots().overlaps(slots))
+            .flatMap(shard -> Stream.ofNullable(shard.owner()))
+            .toList();
+    if ((owners.size() == 1 && !slots.equals(SlotRange.ALL)) || layout.nearby().isEmpty()) {
+      return owners.stream().limit(slots.equals(SlotRange.ALL) ? 0 : 1).toList();
+    }
+    List<BinaryAddress> nearby = new ArrayList<>(layout.nearby());
+    Collections.shuffle(nearby);
+    return nearby;
+  }
+
+  private boolean isTimeToLeave(Connection node) {
+    return !options.rack().isEmpty()
+        && !best.contains(node.address)
+        && System.nanoTime() - chosenNanos > HOMESICK.toNanos();
+  }
+
+  /// Stays with a node for as long as it answers, unless it only stands in for a nearer one.
   private Message.Alerts read(Duration wait) {
     var request =
         new Message.ReadAlerts(
             operator, slots, cursor, Math.clamp(wait.toMillis(), 0, Integer.MAX_VALUE), types);
-    Connection node = connection != null ? connection : choose();
+    Connection node = connection != null && !isTimeToLeave(connection) ? connection : choose();
     connection = null;
     var answer = node.request(request, Message.Alerts.class);
     node.flush();

@@ -1,5 +1,7 @@
 package dev.waypost.client;
 
+import java.util.Set;
+import java.util.stream.Stream;
 import dev.waypost.client.protocol.BinaryAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +43,14 @@ final class CarrierChoice {
 
   void heard(BinaryAddress node, int loadPercent, long nowNanos) {
     loads.put(node, new Load(loadPercent, nowNanos));
+  }
+
+  /// A column's `nodes`, beginning with those of the sender's rack, if any is `nearby`. From a
+  /// carrier elsewhere, most batches would pass between racks a second time.
+  List<BinaryAddress> inOrder(int column, List<BinaryAddress> nodes, Set<BinaryAddress> nearby, long nowNanos) {
+    List<BinaryAddress> near = nodes.stream().filter(nearby::contains).toList();
+    List<BinaryAddress> first = inOrder(column, near.isEmpty() ? nodes : near, nowNanos);
+    return Stream.concat(first.stream(), nodes.stream()).distinct().toList();
   }
 
   /// A column's `nodes`, of which there are some, beginning with the chosen one.

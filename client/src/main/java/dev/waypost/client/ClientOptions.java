@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// @param linger the least time between two batches to one shard
 /// @param windowBytes how much a sender holds unacknowledged before `send` blocks
 /// @param onRetry told the cause of each retry; must neither block nor throw
+/// @param rack the `--rack` of the nodes that are beside this client, or empty
 public record ClientOptions(
     List<URI> urls,
     String key,
@@ -33,13 +34,19 @@ public record ClientOptions(
     Duration patience,
     Duration linger,
     int windowBytes,
-    Consumer<WaypostException> onRetry) {
+    Consumer<WaypostException> onRetry,
+    String rack) {
 
   public ClientOptions {
     urls = List.copyOf(urls);
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("no cluster URL was given");
     }
+  }
+
+  /// For a client in no rack.
+  public ClientOptions(List<URI> urls, String key, @Nullable SSLContext tls, Duration patience, Duration linger, int windowBytes, Consumer<WaypostException> onRetry) {
+    this(urls, key, tls, patience, linger, windowBytes, onRetry, "");
   }
 
   /// Returns the defaults for comma-separated `urls`, as `WAYPOST_URL` holds them.
@@ -55,7 +62,7 @@ public record ClientOptions(
   }
 
   public ClientOptions withTls(SSLContext tls) {
-    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry, rack);
   }
 
   /// Trusts only the certificates in a PEM file: a private authority's, or the nodes' own.
@@ -77,27 +84,33 @@ public record ClientOptions(
   }
 
   public ClientOptions withUrls(List<URI> urls) {
-    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry, rack);
   }
 
   public ClientOptions withKey(String key) {
-    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry, rack);
   }
 
   public ClientOptions withPatience(Duration patience) {
-    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry, rack);
   }
 
   public ClientOptions withLinger(Duration linger) {
-    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry, rack);
   }
 
   public ClientOptions withWindowBytes(int windowBytes) {
-    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry, rack);
   }
 
   public ClientOptions withOnRetry(Consumer<WaypostException> onRetry) {
-    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry);
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry, rack);
+  }
+
+  /// Has whatever needs a node to relay it go through one of this rack, while one answers. It then
+  /// passes between racks once at most.
+  public ClientOptions withRack(String rack) {
+    return new ClientOptions(urls, key, tls, patience, linger, windowBytes, onRetry, rack);
   }
 
   SendPolicy sendPolicy() {

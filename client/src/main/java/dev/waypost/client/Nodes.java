@@ -50,7 +50,7 @@ final class Nodes implements AutoCloseable {
 
   CompletableFuture<Message.Layout> askLayout() {
     Connection node = next();
-    var layout = node.request(new Message.GetLayout(), Message.Layout.class);
+    var layout = node.request(new Message.GetLayout(options.rack()), Message.Layout.class);
     node.flush();
     return layout;
   }

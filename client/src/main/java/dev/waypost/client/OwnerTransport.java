@@ -1,5 +1,6 @@
 package dev.waypost.client;
 
+import java.util.Set;
 import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.Transport;
@@ -38,13 +39,14 @@ final class OwnerTransport implements Transport {
   private record View(
       List<SlotRange> ranges,
       Map<SlotRange, BinaryAddress> owners,
+      Set<BinaryAddress> nearby,
       Columns<BinaryAddress> columns) {}
 
   private final Nodes nodes;
   private final long sender = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final long startNanos = System.nanoTime();
   private final AtomicLong askedNanos = new AtomicLong(System.nanoTime());
-  private volatile View view = viewOf(List.of(), Map.of());
+  private volatile View view = viewOf(List.of(), Map.of(), List.of());
   private final CarrierChoice choice = new CarrierChoice(new SplittableRandom());
   private boolean carried;
   private volatile boolean lastWasBacklog;
@@ -100,7 +102,7 @@ final class OwnerTransport implements Transport {
     }
     List<BinaryAddress> carriers =
         choice.inOrder(
-            known.columns().columnOf(owner), known.columns().carriers(owner), System.nanoTime());
+            known.columns().columnOf(owner), known.columns().carriers(owner), known.nearby(), System.nanoTime());
     for (int i = 0; i < carriers.size(); i++) {
       BinaryAddress node = carriers.get((passedOver + i) % carriers.size());
       Connection carrier = carried || !node.equals(owner) ? nodes.healthy(node) : null;
@@ -111,10 +113,10 @@ final class OwnerTransport implements Transport {
     return null;
   }
 
-  private View viewOf(List<SlotRange> ranges, Map<SlotRange, BinaryAddress> owners) {
+  private View viewOf(List<SlotRange> ranges, Map<SlotRange, BinaryAddress> owners, List<BinaryAddress> nearby) {
     return new View(
         ranges,
-        owners,
+        owners, Set.copyOf(nearby),
         new Columns<>(owners.values(), ranges.size(), BinaryAddress::toString, sender));
   }
 
@@ -138,7 +140,7 @@ final class OwnerTransport implements Transport {
     List<SlotRange> known = view.ranges();
     // Shards only split, so a layout with fewer of them comes from a node that is behind.
     if (ranges.size() >= known.size()) {
-      view = viewOf(ranges.equals(known) ? known : ranges, owners);
+      view = viewOf(ranges.equals(known) ? known : ranges, owners, layout.nearby());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.client;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.client.protocol.BinaryAddress;
@@ -13,6 +14,20 @@ import org.junit.jupiter.api.Test;
 
 class CarrierChoiceTest {
   private static final int SENDERS = 100;
+
+  @Test
+  void aSenderKeepsToTheCarriersOfItsRackAndHasTheOthersAsSpares() {
+    List<BinaryAddress> column =
+        IntStream.range(0, 4).mapToObj(i -> new BinaryAddress("host", i)).toList();
+    Set<BinaryAddress> nearby = Set.of(column.get(2), new BinaryAddress("other-column", 9));
+    var choice = new CarrierChoice(new Random(1));
+    for (int second = 0; second < 120; second++) {
+      long nowNanos = Duration.ofSeconds(second).toNanos();
+      choice.heard(column.get(2), 90, nowNanos);
+      assertThat(choice.inOrder(0, column, nearby, nowNanos)).extracting(BinaryAddress::port).containsExactly(2, 0, 1, 3);
+    }
+    assertThat(choice.inOrder(1, column, Set.of(), 0)).isEqualTo(column);
+  }
 
   @Test
   void sendersLeaveASlowCarrierWithoutSwampingAnother() {

@@ -27,6 +27,7 @@ public final class FakeShards implements ShardAccess {
   private final List<Position> saved = new ArrayList<>();
   private List<SlotRange> ranges = SlotRange.ALL.split(3);
   volatile List<BinaryAddress> owners = List.of();
+  volatile Map<String, List<BinaryAddress>> racks = Map.of();
   volatile long clockCorrectionMillis;
   volatile double faultRate;
   volatile int leastDelayMillis;
@@ -67,11 +68,11 @@ public final class FakeShards implements ShardAccess {
   }
 
   @Override
-  public synchronized Message.Layout layout() {
+  public synchronized Message.Layout layout(String rack) {
     return new Message.Layout(
         ranges.stream()
             .map(slots -> new Message.Shard(slots, owners.get(slots.from() % owners.size())))
-            .toList());
+            .toList(), racks.getOrDefault(rack, List.of()));
   }
 
   @Override

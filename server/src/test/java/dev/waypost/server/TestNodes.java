@@ -61,6 +61,7 @@ final class TestNodes implements AutoCloseable {
   volatile boolean clocksAgree = true;
   final List<Integer> ports = new ArrayList<>();
   volatile ChannelPipeline lastMqttPipeline;
+  volatile int lastFeedNode;
   volatile Consumer<Duration> onAlertWait = _ -> {};
 
   private final Vertx vertx = Vertx.vertx();
@@ -154,6 +155,7 @@ final class TestNodes implements AutoCloseable {
             keys,
             shards,
             (operator, _, cursor, wait, _) -> {
+              lastFeedNode = node;
               onAlertWait.accept(wait);
               return new Message.Alerts(operator + ">" + cursor, true, new byte[0]);
             },

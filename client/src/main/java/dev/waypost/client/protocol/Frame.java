@@ -51,8 +51,13 @@ public record Frame(long request, Message message) {
     switch (message) {
       case Hello(int version, String key) -> out.u8(HELLO).varint(version).text(key);
       case Welcome(String operator) -> out.u8(WELCOME).text(orEmpty(operator));
-      case GetLayout() -> out.u8(GET_LAYOUT);
-      case Layout(List<Shard> shards) -> writeLayout(shards, out.u8(LAYOUT));
+      case GetLayout(String rack) -> {
+        out.u8(GET_LAYOUT);
+        if (!rack.isEmpty()) {
+          out.text(rack);
+        }
+      }
+      case Layout layout -> writeLayout(layout, out.u8(LAYOUT));
       case Append(
               SlotRange slots,
               long stream,
@@ -95,7 +100,7 @@ public record Frame(long request, Message message) {
         switch (type) {
           case HELLO -> new Hello(in.count(), in.text());
           case WELCOME -> new Welcome(orNull(in.text()));
-          case GET_LAYOUT -> new GetLayout();
+          case GET_LAYOUT -> new GetLayout(in.hasMore() ? in.text() : "");
           case LAYOUT -> readLayout(in);
           case APPEND -> readAppend(in);
           case SAVED -> new Saved(in.bool(), in.u8(), in.hasMore() && in.bool());
@@ -122,10 +127,14 @@ public record Frame(long request, Message message) {
     return new Append(slots, stream, batch, origin, in.blob(), in.hasMore() ? in.varint() : 0);
   }
 
-  private static void writeLayout(List<Shard> shards, ByteWriter out) {
-    for (Shard shard : shards) {
+  private static void writeLayout(Layout layout, ByteWriter out) {
+    for (Shard shard : layout.shards()) {
       BinaryAddress owner = Objects.requireNonNullElse(shard.owner(), new BinaryAddress("", 0));
       out.varint(shard.slots().to()).text(owner.host()).varint(owner.port());
+    }
+    if (!layout.nearby().isEmpty()) {
+      out.varint(layout.nearby().size());
+      layout.nearby().forEach(node -> out.text(node.host()).varint(node.port()));
     }
   }
 
@@ -136,7 +145,11 @@ public record Frame(long request, Message message) {
       var owner = new BinaryAddress(in.text(), in.count());
       shards.add(new Shard(slots, owner.host().isEmpty() ? null : owner));
     }
-    return new Layout(shards);
+    List<BinaryAddress> nearby = new ArrayList<>();
+    for (int left = in.hasMore() ? in.count() : 0; left > 0; left--) {
+      nearby.add(new BinaryAddress(in.text(), in.count()));
+    }
+    return new Layout(shards, nearby);
   }
 
   private static String orEmpty(@Nullable String text) {

@@ -16,11 +16,20 @@ public sealed interface Message {
   /// Names the key's operator; null for the admin key.
   record Welcome(@Nullable String operator) implements Message {}
 
-  /// Asks who owns what. Answered by [Layout].
-  record GetLayout() implements Message {}
+  /// Asks who owns what, and which nodes are in a rack, unless that is empty. Answered by [Layout].
+  record GetLayout(String rack) implements Message {
+    public GetLayout() {
+      this("");
+    }
+  }
 
   /// The shards in slot order, covering every slot, as the answering node last heard of them.
-  record Layout(List<Shard> shards) implements Message {}
+  /// `nearby` are the members in the rack that was asked about, whether or not they run.
+  record Layout(List<Shard> shards, List<BinaryAddress> nearby) implements Message {
+    public Layout(List<Shard> shards) {
+      this(shards, List.of());
+    }
+  }
 
   /// One line of a [Layout]; the owner is null while the node knows of none.
   record Shard(SlotRange slots, @Nullable BinaryAddress owner) {}

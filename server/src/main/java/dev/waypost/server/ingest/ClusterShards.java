@@ -1,5 +1,6 @@
 package dev.waypost.server.ingest;
 
+import dev.waypost.cluster.control.Member;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
@@ -51,10 +52,11 @@ public record ClusterShards(Shards shards, Control control, LongSupplier clockMi
   }
 
   @Override
-  public Message.Layout layout() {
+  public Message.Layout layout(String rack) {
     ControlView view = control.view();
     return new Message.Layout(
-        ranges().stream().map(slots -> new Message.Shard(slots, owner(view, slots))).toList());
+        ranges().stream().map(slots -> new Message.Shard(slots, owner(view, slots))).toList(),
+        view.members().stream().filter(member -> !rack.isEmpty() && member.rack().equals(rack)).map(ClusterShards::address).toList());
   }
 
   @Override
@@ -84,8 +86,11 @@ public record ClusterShards(Shards shards, Control control, LongSupplier clockMi
 
   private @Nullable BinaryAddress owner(ControlView view, SlotRange slots) {
     return view.member(shards.owner(slots))
-        .map(member -> new BinaryAddress(member.address().host(), member.address().binaryPort()))
-        .orElse(null);
+        .map(ClusterShards::address).orElse(null);
+  }
+
+  private static BinaryAddress address(Member member) {
+    return new BinaryAddress(member.address().host(), member.address().binaryPort());
   }
 
   private static WaypostException refusal(Throwable failure) {

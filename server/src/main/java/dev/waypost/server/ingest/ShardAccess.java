@@ -10,7 +10,8 @@ public interface ShardAccess {
   /// Returns the shards' ranges in slot order. The same list is returned until they change.
   List<SlotRange> ranges();
 
-  Message.Layout layout();
+  /// With the nodes of this rack, unless it is empty.
+  Message.Layout layout(String rack);
 
   /// The time of day: by this node's clock, unless the others overrule it.
   long nowMillis();
