@@ -1,5 +1,7 @@
 package dev.waypost.fleet.truth;
 
+import dev.waypost.fleet.sim.JobSites;
+import dev.waypost.fleet.world.Dispatch;
 import dev.waypost.fleet.sim.Firmware;
 import dev.waypost.fleet.sim.RadioLink;
 import dev.waypost.fleet.sim.Route;
@@ -25,7 +27,7 @@ public final class Explanation {
       throw new IllegalArgumentException(
           pair + " is not the OPERATOR/DEVICE/ZONE of a simulated device");
     }
-    Fence fence = fence(world, device.district(), names[2]);
+    Fence fence = fence(world, device, names[2]);
     StringBuilder text =
         new StringBuilder(
             String.format(
@@ -64,9 +66,14 @@ public final class Explanation {
     return text.toString();
   }
 
-  private static Fence fence(Territory world, District district, String zone) {
+  private static Fence fence(Territory world, Vehicle device, String zone) {
+    District district = device.district();
     List<Fence> fences = new ArrayList<>(List.of(world.serviceArea(district.town())));
     district.forEachLot(lot -> fences.add(district.fence(lot)));
+    Dispatch dispatch = world.dispatch();
+    if (dispatch != null) {
+      dispatch.jobsOf(device).forEach(job -> fences.add(JobSites.fence(dispatch, job)));
+    }
     return fences.stream()
         .filter(fence -> fence.zone().equals(zone))
         .findFirst()
