@@ -60,11 +60,25 @@ That can happen, so the log's end is now read once more, and deliveries are matc
 Why the larger runs start so slowly is not known. Their devices' first positions raise most of their 118,000 alerts, each a request of its own, and the compiler was the busiest thread of the node that was looked at.
 Run `day` at scale 0.02 beside it, which has as many devices and no webhooks, to tell. If it is the webhooks, then a burst of deliveries can starve saving.
 
+A later run at scale 0.002 with a kill, on a quieter machine, kept promises 1 to 4: promise 2 in 203,604 cases, the webhooks' among them. So the failure had been the checker's.
+Its start was as slow, with 40 s until it had caught up, and that broke promise 5. Afterwards p99 was 140 to 520 ms, but for 1.8 s as the killed node came back.
+
+## Quotas
+
+The largest operator has 3.7M devices, about 1.1 GB of zones, and 184 edits a second. On a real cluster a job zone and its deletion count 238 bytes, so it adds 1.9 GB a day, and passed the default `zone_bytes` of 4 GiB on its second day.
+
+| Option | Outcome |
+|---|---|
+| A default that grows with the operator's devices | An operator can make devices up, so it is no better a guard than its ceiling |
+| Not counting what is deleted | One key could fill every disk |
+| 16 GiB | Chosen. It holds eight days, and the catalog itself holds only about five of the whole workload |
+
+The price is that any operator may now put 16 GiB on every node. With no retention nothing is dropped, and no default could suit this workload.
+
 ## What remains
 
-- No run above scale 0.0003 has passed its check on a cluster. `simulate platform` against a cluster, slices and `--webhook-host` were never run.
+- No run above scale 0.0003 has kept promise 5 on a cluster, and none above 0.002 was tried. `simulate platform` against a cluster, slices and `--webhook-host` were never run.
 - A run ends up to five minutes after its last position, since a slow device's last step may be held for three intervals.
-- At scale 1 the largest operator makes 184 edits a second, which would reach the default `zone_bytes` in about two days. No default can suit it without a short retention, so its administrator must raise it.
 - Webhooks are not timed, and a slice cannot tell whether all its alerts were delivered.
 - All of a run's edits are written out before it starts, which is about 300 bytes each. `--search` and `--overload` are refused, since their timetables are days long.
 - A job's id and truck carry the run's device suffix, so `--skip-zones` works only with the suffix of the run that loaded the zones.

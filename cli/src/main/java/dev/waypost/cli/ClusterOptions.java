@@ -50,7 +50,8 @@ final class ClusterOptions {
       paramLabel = "NAME",
       order = 94,
       defaultValue = "${env:WAYPOST_FROM_RACK}",
-      description = "This machine's rack, whose nodes then relay its alerts and positions. Default: $WAYPOST_FROM_RACK.")
+      description =
+          "This machine's rack, whose nodes then relay its alerts and positions. Default: $WAYPOST_FROM_RACK.")
   private @Nullable String rack;
 
   private final AtomicLong nextNoticeNanos = new AtomicLong(System.nanoTime());

@@ -1,15 +1,15 @@
 package dev.waypost.client;
 
 import dev.waypost.client.protocol.BinaryAddress;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Stream;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.model.AlertTypes;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the alert log in pages: every alert once, each device's in order, across failovers.
@@ -87,7 +87,10 @@ public final class AlertFeed implements AutoCloseable {
       return nodes.next();
     }
     best = bestOf(Retries.await(nodes.askLayout()));
-    return best.stream().flatMap(node -> Stream.ofNullable(nodes.healthy(node))).findFirst().orElseGet(nodes::next);
+    return best.stream()
+        .flatMap(node -> Stream.ofNullable(nodes.healthy(node)))
+        .findFirst()
+        .orElseGet(nodes::next);
   }
 
   private List<BinaryAddress> bestOf(Message.Layout layout) {

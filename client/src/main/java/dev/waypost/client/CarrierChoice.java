@@ -1,7 +1,5 @@
 package dev.waypost.client;
 
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.waypost.client.protocol.BinaryAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,8 +8,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /// Which node of each column carries one sender's batches.
 ///
@@ -47,7 +47,8 @@ final class CarrierChoice {
 
   /// A column's `nodes`, beginning with those of the sender's rack, if any is `nearby`. From a
   /// carrier elsewhere, most batches would pass between racks a second time.
-  List<BinaryAddress> inOrder(int column, List<BinaryAddress> nodes, Set<BinaryAddress> nearby, long nowNanos) {
+  List<BinaryAddress> inOrder(
+      int column, List<BinaryAddress> nodes, Set<BinaryAddress> nearby, long nowNanos) {
     List<BinaryAddress> near = nodes.stream().filter(nearby::contains).toList();
     List<BinaryAddress> first = inOrder(column, near.isEmpty() ? nodes : near, nowNanos);
     return Stream.concat(first.stream(), nodes.stream()).distinct().toList();

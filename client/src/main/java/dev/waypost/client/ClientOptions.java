@@ -45,7 +45,14 @@ public record ClientOptions(
   }
 
   /// For a client in no rack.
-  public ClientOptions(List<URI> urls, String key, @Nullable SSLContext tls, Duration patience, Duration linger, int windowBytes, Consumer<WaypostException> onRetry) {
+  public ClientOptions(
+      List<URI> urls,
+      String key,
+      @Nullable SSLContext tls,
+      Duration patience,
+      Duration linger,
+      int windowBytes,
+      Consumer<WaypostException> onRetry) {
     this(urls, key, tls, patience, linger, windowBytes, onRetry, "");
   }
 

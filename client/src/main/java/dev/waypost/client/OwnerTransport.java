@@ -1,6 +1,5 @@
 package dev.waypost.client;
 
-import java.util.Set;
 import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.client.send.Transport;
@@ -10,6 +9,7 @@ import dev.waypost.model.SlotRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -102,7 +102,10 @@ final class OwnerTransport implements Transport {
     }
     List<BinaryAddress> carriers =
         choice.inOrder(
-            known.columns().columnOf(owner), known.columns().carriers(owner), known.nearby(), System.nanoTime());
+            known.columns().columnOf(owner),
+            known.columns().carriers(owner),
+            known.nearby(),
+            System.nanoTime());
     for (int i = 0; i < carriers.size(); i++) {
       BinaryAddress node = carriers.get((passedOver + i) % carriers.size());
       Connection carrier = carried || !node.equals(owner) ? nodes.healthy(node) : null;
@@ -113,10 +116,12 @@ final class OwnerTransport implements Transport {
     return null;
   }
 
-  private View viewOf(List<SlotRange> ranges, Map<SlotRange, BinaryAddress> owners, List<BinaryAddress> nearby) {
+  private View viewOf(
+      List<SlotRange> ranges, Map<SlotRange, BinaryAddress> owners, List<BinaryAddress> nearby) {
     return new View(
         ranges,
-        owners, Set.copyOf(nearby),
+        owners,
+        Set.copyOf(nearby),
         new Columns<>(owners.values(), ranges.size(), BinaryAddress::toString, sender));
   }
 

@@ -1,6 +1,5 @@
 package dev.waypost.client;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.client.protocol.BinaryAddress;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +24,9 @@ class CarrierChoiceTest {
     for (int second = 0; second < 120; second++) {
       long nowNanos = Duration.ofSeconds(second).toNanos();
       choice.heard(column.get(2), 90, nowNanos);
-      assertThat(choice.inOrder(0, column, nearby, nowNanos)).extracting(BinaryAddress::port).containsExactly(2, 0, 1, 3);
+      assertThat(choice.inOrder(0, column, nearby, nowNanos))
+          .extracting(BinaryAddress::port)
+          .containsExactly(2, 0, 1, 3);
     }
     assertThat(choice.inOrder(1, column, Set.of(), 0)).isEqualTo(column);
   }

@@ -47,8 +47,10 @@ class FleetIT {
   @Test
   void benchTestsTheFifthPromiseOutsideItsOwnFault() throws Exception {
     String report =
-        shell.run(
-            "waypost bench day --scale 0.001 --gateways 50 --punctual --warm-up 1s --duration 16s --fault kill --fault-for 2s").out();
+        shell
+            .run(
+                "waypost bench day --scale 0.001 --gateways 50 --punctual --warm-up 1s --duration 16s --fault kill --fault-for 2s")
+            .out();
 
     assertThat(report).containsPattern("(held|BROKEN) +promise 5");
     assertThat(report.lines()).filteredOn(line -> line.matches("held +promise [123].*")).hasSize(3);

@@ -72,7 +72,8 @@ public final class FakeShards implements ShardAccess {
     return new Message.Layout(
         ranges.stream()
             .map(slots -> new Message.Shard(slots, owners.get(slots.from() % owners.size())))
-            .toList(), racks.getOrDefault(rack, List.of()));
+            .toList(),
+        racks.getOrDefault(rack, List.of()));
   }
 
   @Override

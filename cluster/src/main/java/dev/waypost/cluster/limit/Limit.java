@@ -5,14 +5,14 @@ import java.util.Arrays;
 import java.util.Locale;
 
 /// What one operator may have, over the whole cluster unless it says otherwise. Each default lies
-/// above what an operator with 2M devices and 10M zones needs.
+/// above what an operator with 4M devices, 10M zones and a week of 184 edits a second needs.
 public enum Limit {
   DEVICES(5_000_000, "devices"),
   OPEN_PAIRS(100_000_000, "open episodes"),
   HELD_POSITIONS(200_000_000, "positions that are yet to be judged"),
   OPEN_GAPS(5_000_000, "open gaps"),
   ZONES(25_000_000, "zones"),
-  ZONE_BYTES(4L << 30, "bytes of zone revisions"),
+  ZONE_BYTES(16L << 30, "bytes of zone revisions"),
   ZONE_DATES(100_000, "different seconds at which zone revisions are yet to take effect"),
   READERS(1_000, "exports, queries and feed readers on one node");
 

@@ -1,11 +1,11 @@
 package dev.waypost.fleet.truth;
 
-import dev.waypost.fleet.sim.JobSites;
-import dev.waypost.fleet.world.Dispatch;
 import dev.waypost.fleet.sim.Firmware;
+import dev.waypost.fleet.sim.JobSites;
 import dev.waypost.fleet.sim.RadioLink;
 import dev.waypost.fleet.sim.Route;
 import dev.waypost.fleet.sim.SimulatedTracker;
+import dev.waypost.fleet.world.Dispatch;
 import dev.waypost.fleet.world.District;
 import dev.waypost.fleet.world.Fence;
 import dev.waypost.fleet.world.Outline;

@@ -1,11 +1,11 @@
 package dev.waypost.server.ingest;
 
-import dev.waypost.cluster.control.Member;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.report.CpuLoad;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.route.Shards;
@@ -56,7 +56,10 @@ public record ClusterShards(Shards shards, Control control, LongSupplier clockMi
     ControlView view = control.view();
     return new Message.Layout(
         ranges().stream().map(slots -> new Message.Shard(slots, owner(view, slots))).toList(),
-        view.members().stream().filter(member -> !rack.isEmpty() && member.rack().equals(rack)).map(ClusterShards::address).toList());
+        view.members().stream()
+            .filter(member -> !rack.isEmpty() && member.rack().equals(rack))
+            .map(ClusterShards::address)
+            .toList());
   }
 
   @Override
@@ -85,8 +88,7 @@ public record ClusterShards(Shards shards, Control control, LongSupplier clockMi
   }
 
   private @Nullable BinaryAddress owner(ControlView view, SlotRange slots) {
-    return view.member(shards.owner(slots))
-        .map(ClusterShards::address).orElse(null);
+    return view.member(shards.owner(slots)).map(ClusterShards::address).orElse(null);
   }
 
   private static BinaryAddress address(Member member) {
