@@ -12,7 +12,7 @@ import dev.waypost.fleet.bench.OverlapBench;
 import dev.waypost.fleet.bench.OverloadBench;
 import dev.waypost.fleet.drive.Bystander;
 import dev.waypost.fleet.drive.HttpUplink;
-import dev.waypost.fleet.drive.Pace;
+import dev.waypost.fleet.drive.RunClocks;
 import dev.waypost.fleet.drive.Uplink;
 import dev.waypost.fleet.drive.Via;
 import dev.waypost.fleet.drive.Zones;
@@ -295,7 +295,7 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   /// The trouble lasts until the cluster itself says that it is healthy.
-  private ClusterBench.Trouble inflict(Fault kind, TestBed bed, Pace pace)
+  private ClusterBench.Trouble inflict(Fault kind, TestBed bed, RunClocks pace)
       throws IOException, InterruptedException {
     Duration from = Duration.ofMillis(Math.max(0, pace.nowMillis() - UNDER_WAY.toMillis()));
     new Saboteur(bed, fleet.seed, pace, System.err::println).inflict(kind, faultLength);

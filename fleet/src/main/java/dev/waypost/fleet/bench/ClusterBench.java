@@ -93,7 +93,7 @@ public final class ClusterBench {
   /// Whatever breaks the cluster during a run.
   public interface Mishap {
     /// Says when that was, if at all.
-    @Nullable Trouble happen(Pace pace) throws IOException, InterruptedException;
+    @Nullable Trouble happen(RunClocks pace) throws IOException, InterruptedException;
   }
 
   private record Reading(long realMillis, long acknowledged, long alerts, double cpuSeconds) {}
