@@ -67,5 +67,11 @@ The next 3,000 gave three, and three more of them differed after the search for 
 
 The wrong guesses were a guard in `Placement.mayGo` for 761602, and `Timeline.takeNext` for 760516. That one seemed to be in order only because the trace printed a range by its two ends.
 
+Seed 1021 with zone limits gave another `silent` after a split. A forced sweep came back each second for a device that was held up, and set the timers of others too.
+So one of those met a shortened limit sooner if it shared that device's shard. The retry now leaves alone the timers of those that are held up or have been heard since. The second alone did not fix that seed.
+It can still set that of a silent device, so just when a shortened limit begins to count for such a one may depend on others.
+
+Seeds 1,000 to 1,499 of all simulations take 24 CPU-minutes with `-Dquick`, and none of them loops. Stack samples of those with nonsense and extreme values were mostly in `Placement` and `Tangle`.
+
 `CompactionSimulationTest` differed on 6 of seeds 1,000 to 1,599, and the test was wrong each time. In four, as in 974, a chain of waits outlasted its horizon of 450 s, which it now checks.
 In 1408 a compaction ended an old `Retrace`, so the next gap got a new one and its straggler was mended rather than reviewed. In 1023 a late visit waited for a silent device's undecided stop, which the compaction decided.

@@ -320,6 +320,11 @@ class SimulationTest {
   }
 
   @Test
+  void aForcedSweepThatWaitsForOneDeviceChangesNoSilenceOfAnother() throws IOException {
+    compareReplicas(new Story(1_021, Trouble.NONSENSE).withZoneLimits(), 1_021);
+  }
+
+  @Test
   void replicasAgreeOnSilenceAndSpeedUnderStrain() {
     forEach(
         jobSeeds(5),

@@ -99,6 +99,10 @@ public final class Sweep {
       return reach == Reach.FORCED;
     }
 
+    boolean isRetry() {
+      return forced() && isRemainder();
+    }
+
     void writeTo(ByteWriter out) {
       out.varint(operator).signed(dueAt).signed(firstAt).signed(lastAt);
       out.varint(version).signed(wallMillis).u8(reach.ordinal());
@@ -270,7 +274,7 @@ public final class Sweep {
       if (!order.forced()) {
         operator.endGrace(order.version, order.wallMillis);
       }
-      if (order.forced() && order.isRemainder()) {
+      if (order.isRetry()) {
         pass.put(order.operator, order);
       } else if (order.forced() || world.clock >= operator.sweptDeepAt + DEEP_PASS_MILLIS) {
         operator.sweptDeepAt = world.clock;
@@ -337,8 +341,11 @@ public final class Sweep {
       putOff(order);
       world.meter.putOff(device);
     } else {
+      boolean stillHeld = order.isRetry() && device.isHeldUp();
       carryOut(device, order);
-      waits.attend(device);
+      if (!stillHeld) {
+        waits.attend(device);
+      }
       world.meter.chargePriced(device, Meter.WAKE_WORK);
     }
   }
@@ -368,6 +375,7 @@ public final class Sweep {
     return device.has(Device.PLACED)
         && (order.reach != Reach.SHALLOW
             || device.now() - device.heardAt() < Limits.LONG_SILENCE_MILLIS)
+        && !(order.isRetry() && device.heardAt() > order.lastAt)
         && isBehind(device, order);
   }
 
@@ -385,9 +393,6 @@ public final class Sweep {
 
   /// Positions that are held came before the order, and so are judged before it.
   private void visitForced(Device device, Order order) {
-    if (order.isRemainder() && device.heardAt() > order.lastAt) {
-      return;
-    }
     if (device.isHeldUp()) {
       unfinished.merge(order.operator, order, Order::and);
     } else {
