@@ -67,6 +67,8 @@ The next 3,000 gave three, and three more of them differed after the search for 
 
 The wrong guesses were a guard in `Placement.mayGo` for 761602, and `Timeline.takeNext` for 760516. That one seemed to be in order only because the trace printed a range by its two ends.
 
+Two later seeds are open, and no fix has been tried. In 780165 the engine lacks two late visits. In 780826 it waits for positions from 128 on, which have come but are no longer held.
+
 Seed 1021 with zone limits gave another `silent` after a split. A forced sweep came back each second for a device that was held up, and set the timers of others too.
 So one of those met a shortened limit sooner if it shared that device's shard. The retry now leaves alone the timers of those that are held up or have been heard since. The second alone did not fix that seed.
 It can still set that of a silent device, so just when a shortened limit begins to count for such a one may depend on others.

@@ -16,6 +16,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Mending;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -237,6 +238,12 @@ class SimulationTest {
   @Test
   void aWildTimeAtTheEndOfAWaitLeavesASlowBacklogInOrder() {
     forEach(LongStream.of(760_516, 761_165), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  @KnownBug("model-differs-on-late-visits")
+  void everyBacklogIsTakenAsTheModelTakesIt() {
+    forEach(LongStream.of(780_165, 780_826), SimulationTest::compareWithModel);
   }
 
   @Test
