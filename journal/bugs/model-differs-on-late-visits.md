@@ -67,7 +67,15 @@ The next 3,000 gave three, and three more of them differed after the search for 
 
 The wrong guesses were a guard in `Placement.mayGo` for 761602, and `Timeline.takeNext` for 760516. That one seemed to be in order only because the trace printed a range by its two ends.
 
-Two later seeds are open, and no fix has been tried. In 780165 the engine lacks two late visits. In 780826 it waits for positions from 128 on, which have come but are no longer held.
+Two of seeds 780,000 to 781,499 differed after that.
+
+| Seed | Wrong side | What happened | The rule now |
+|---|---|---|---|
+| 780165 | Engine | As in 760841, but the backlog began with no fix. Its step was counted by the clock and not by the counter, so the two seemed out of step | Both are counted between the positions that have a time |
+| 780826 | Engine | Among 39 legs, the beam skipped position 157 and took it last. That chained 156 to 158, so no order had room for 157, and 42 positions were let go as late | After the search, each single position that is left out, or reached by no short step, moves to where the whole way costs least |
+
+The wrong guess for 780826 was that 156 and 157 had the very same place. `JourneyTest`'s seeds 1 to 4,000 gave 1, 2 and 3 wrong in its three variants, both before and after.
+None of those 1,500 seeds differs now, nor any of 1,000 to 1,499. No fresh round was run, and each earlier one found a few, so expect more.
 
 Seed 1021 with zone limits gave another `silent` after a split. A forced sweep came back each second for a device that was held up, and set the timers of others too.
 So one of those met a shortened limit sooner if it shared that device's shard. The retry now leaves alone the timers of those that are held up or have been heard since. The second alone did not fix that seed.

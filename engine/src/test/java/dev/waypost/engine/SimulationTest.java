@@ -16,7 +16,6 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Mending;
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -241,9 +240,13 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("model-differs-on-late-visits")
-  void everyBacklogIsTakenAsTheModelTakesIt() {
-    forEach(LongStream.of(780_165, 780_826), SimulationTest::compareWithModel);
+  void aBacklogIsWholeDespiteNoFixAndAJumpAtItsEdge() {
+    forEach(LongStream.of(780_165), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aPositionThatTheSearchSkippedGoesBackBetweenItsNeighbours() {
+    forEach(LongStream.of(780_826), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -93,7 +93,7 @@ final class Trail {
     if (after.byTime || !before.isTimed() || !after.isTimed()) {
       return false;
     }
-    double steps = (double) after.firstSeq - before.lastSeq;
+    double steps = (double) after.fromSeq - before.toSeq;
     double beats = (double) (after.fromMillis - before.toMillis) / rhythm.intervalMillis();
     return steps > 0 && Math.abs(beats - steps) <= steps * BEAT_TOLERANCE;
   }

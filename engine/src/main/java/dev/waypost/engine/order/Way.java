@@ -2,6 +2,7 @@ package dev.waypost.engine.order;
 
 import dev.waypost.engine.order.Steps.Step;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,6 +25,8 @@ final class Way {
   private static final double COPY = 3;
   private static final double LIVE_COPY = 8;
   private static final double WILD = 45;
+
+  private static final Start ORIGIN = new Start(1, 0, 1, 0, null);
 
   /// A leg of the way, and whether it is a short step from the one before.
   record Stop(Leg leg, boolean isNear) {}
@@ -59,7 +62,7 @@ final class Way {
         least[to] = from == to ? least[to] : Math.min(least[to], step(from, from, to).cost());
       }
     }
-    List<Start> starts = List.of(new Start(1, 0, 1, 0, null));
+    List<Start> starts = List.of(ORIGIN);
     Start best = starts.getFirst();
     double bestCost = Double.MAX_VALUE;
     for (; !starts.isEmpty(); starts = extend(starts, bestCost + MARGIN / 2)) {
@@ -71,6 +74,9 @@ final class Way {
         }
       }
     }
+    for (int leg = judged; leg < legs.size(); leg++) {
+      best = isStray(best, leg) ? withBestPlace(best, leg) : best;
+    }
     List<Stop> way = new ArrayList<>();
     for (Start at = best; at != null; at = at.before) {
       way.add(new Stop(legs.get(at.last), at.before != null && step(at.before, at.last).isShort()));
@@ -78,19 +84,65 @@ final class Way {
     return way.reversed();
   }
 
+  /// Whether a way leaves out one position, or reaches it by no short step. The beam favours a way
+  /// that skips an awkward one, since that is paid for only at the end.
+  private boolean isStray(Start way, int leg) {
+    if (!legs.get(leg).isOnePosition()) {
+      return false;
+    }
+    for (Start at = way; at.before != null; at = at.before) {
+      if (at.last == leg) {
+        return !step(at.before, leg).isShort();
+      }
+    }
+    return true;
+  }
+
+  /// Moves a leg to where the whole way costs least.
+  private Start withBestPlace(Start way, int leg) {
+    IntArrayList others = new IntArrayList();
+    for (Start at = way; at.before != null; at = at.before) {
+      others.add(0, at.last);
+    }
+    others.rem(leg);
+    Start best = way;
+    Start head = ORIGIN;
+    for (int place = 0; place <= others.size(); place++) {
+      head = place == 0 ? head : onTo(head, others.getInt(place - 1));
+      if (hasRoom(head)) {
+        Start moved = onTo(head, leg);
+        for (int i = place; i < others.size(); i++) {
+          moved = onTo(moved, others.getInt(i));
+        }
+        best = ofEnding(moved) < ofEnding(best) ? moved : best;
+      }
+    }
+    return best;
+  }
+
+  /// Whether a held leg may come next, ahead of the judged ones that are left.
+  private boolean hasRoom(Start start) {
+    return start.judged == judged || legs.get(start.judged).first().outage != 0;
+  }
+
+  private Start onTo(Start start, int next) {
+    double cost = start.cost + step(start, next).cost() - least[next];
+    long passed = start.passed | 1L << next;
+    return new Start(passed, next, start.judged + (next < judged ? 1 : 0), cost, start);
+  }
+
   private List<Start> extend(List<Start> starts, double bound) {
     List<Start> longer = new ArrayList<>();
     double most = bound;
     for (Start start : starts) {
-      boolean hasRoom = start.judged == judged || legs.get(start.judged).first().outage != 0;
+      boolean hasRoom = hasRoom(start);
       for (int next = start.judged; next < legs.size(); next++) {
         boolean isJudged = next < judged;
         if (isJudged ? next == start.judged : hasRoom && (start.passed >> next & 1) == 0) {
-          double cost = start.cost + step(start, next).cost() - least[next];
-          most = Math.min(most, cost + MARGIN);
-          if (cost < most) {
-            long passed = start.passed | 1L << next;
-            longer.add(new Start(passed, next, start.judged + (isJudged ? 1 : 0), cost, start));
+          Start further = onTo(start, next);
+          most = Math.min(most, further.cost + MARGIN);
+          if (further.cost < most) {
+            longer.add(further);
           }
         }
       }
