@@ -9,7 +9,7 @@
   - Closed: an outage was not remembered, or its first positions were judged amid their batch (13001360, 13008080, 15000467, 15013757). Our clock and the time for a restart show both, with nothing more in the row.
   - Closed: with no `seq`, the positions after a wild time were lost (13015814, 15018165). A look-up of a part of them took them all for a replay.
   - Open, with no fix left that we know of: two clocks are crossed at a corner (1003728 on the streets). Weighing changes of speed made it worse. The streets' grid took the hardest 1,978 from 11 wrong to 5.
-  - Open, with no cause found: a few single seeds, such as 13007741 and 15014721.
+  - Closed: one wild time soon after a restart passed for a copy, or had the counter given up (15014721, 13007741). [Its number and its arrival](../a-wild-time-in-a-young-count.md) now speak for it.
 - **Wrong guesses:** that most could not be decided. See also the two accounts.
 - **Cost:** A moving vehicle's short backlog with no `seq` waits 0.5 s more. A device whose counter skips keeps its ledger.
 - **Test:** `JourneyTest.noJourneyGoesWrong` and `WrongClockTest.alsoIfTheTruckIsBackAtTheVerySamePlace` are marked as known bugs, and `fewJourneysWithSeveralGoWrong` bounds the rate.

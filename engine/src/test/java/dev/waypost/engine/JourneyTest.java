@@ -28,8 +28,8 @@ class JourneyTest {
   private static final int SEEDS = 1_000;
   private static final int MOST_WRONG_PERCENT = 3;
 
-  /// One of each kind.
-  private static final long[] STILL_WRONG = {13_007_741, 15_014_721};
+  /// Two clocks are crossed at a corner.
+  private static final long[] STILL_WRONG = {1_003_728};
 
   /// From best to worst.
   enum Outcome {
@@ -84,6 +84,9 @@ class JourneyTest {
     "1016210, two stretches of road with the same times",
     "1010830, a live position that has the next time of a backlog",
     "1010007, our clock against a step that hides an outage",
+    "13002294, our clock against a new count that has nearly the next number and time",
+    "13007741, a young count that goes on through a time just before it",
+    "15014721, a look-up of the next number when its wild time fits an earlier count",
     "1003221, the memory of a wild time",
     "9016300, the place of a late run's last position when it comes again",
     "7019851, the distance to a live position that a backlog reaches early",
@@ -172,7 +175,7 @@ class JourneyTest {
   @Test
   @KnownBug("two-faults-in-one-outage")
   void noJourneyGoesWrong() {
-    assertThat(wrong(Variant.STRAIGHT, STILL_WRONG)).isEmpty();
+    assertThat(wrong(Variant.STREETS, STILL_WRONG)).isEmpty();
   }
 
   private static long[] seeds(Predicate<Journey> wanted) {

@@ -420,6 +420,11 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
         && Math.abs(run.beatsMillis() - (run.size - 1) * intervalMillis) <= slackMillis;
   }
 
+  /// Whether a position has the next number of a live front, and came at its beat.
+  boolean isNextInTurn(Run position) {
+    return front != null && rhythm.isNext(front, position) && cameInTurn(front, position);
+  }
+
   /// Whether a live run leaps ahead of a live front, by its clock or else by its counter, while our
   /// clock saw no time for an outage between them.
   boolean leapsAtOnce(Run before, Link link, Run run) {

@@ -65,15 +65,18 @@ final class UselessCounter {
     return false;
   }
 
-  /// Whether a lone position has the number before a run that is timed before it.
   private static boolean hasWildTime(Run lone, List<Run> runs, Rhythm rhythm) {
-    return lone.size == 1
-        && runs.stream()
-            .anyMatch(
-                run ->
-                    run.firstSeq < run.lastSeq
-                        && run.fromMillis < lone.fromMillis
-                        && rhythm.isNext(lone, run));
+    return lone.size == 1 && runs.stream().anyMatch(run -> isMistimedBeside(lone, run, rhythm));
+  }
+
+  /// Whether a position has the number before a run that is timed before it, or came and is
+  /// numbered just after one that is timed after it.
+  private static boolean isMistimedBeside(Run lone, Run run, Rhythm rhythm) {
+    return rhythm.isNext(lone, run)
+        ? run.firstSeq < run.lastSeq && run.fromMillis < lone.fromMillis
+        : rhythm.isNext(run, lone)
+            && lone.firstTurn == run.lastTurn + 1
+            && run.toMillis > lone.fromMillis;
   }
 
   private static boolean cameNext(Run before, Run run, Rhythm rhythm) {

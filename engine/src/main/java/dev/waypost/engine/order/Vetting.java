@@ -50,7 +50,7 @@ final class Vetting {
         || source.endsWith(position)) {
       return false;
     }
-    if (mayStartAfresh(ledger, source, position, costs)) {
+    if (mayStartAfresh(ledger, source, position, costs) || costs.isNextInTurn(position)) {
       return true;
     }
     Run front = requireNonNull(ledger.front());
