@@ -160,6 +160,17 @@ class JourneyTest {
     assertThat(againstTruthIfSwapped(11_013_306, 46, 50)).isFinite().isLessThan(-10);
   }
 
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "1007779, two counts that meet at the next number",
+    "7022843, a wild time beside a corner",
+    "11015689, a live position that has the time of a lost one",
+    "13000098, the first of a late batch after four live positions by a new clock",
+  })
+  void aBacklogOnTheStreetsKeepsItsOrderDespite(long seed, String trap) {
+    assertThat(wrong(Variant.STREETS, seed)).as(trap).isEmpty();
+  }
+
   private static double againstTruthIfSwapped(long seed, int one, int other) {
     Journey journey = new Journey(seed, Journey.Route.STREETS);
     return new Likelihood(journey)

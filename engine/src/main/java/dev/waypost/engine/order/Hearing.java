@@ -3,6 +3,7 @@ package dev.waypost.engine.order;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Unheard;
@@ -37,6 +38,9 @@ final class Hearing {
       return false;
     }
     long gapMillis = device.wallAt(fix) - unheard.heardMillis;
+    if (beginsBacklog(device, ledger, Run.of(fix, true), gapMillis)) {
+      return false;
+    }
     boolean bunched = gapMillis < Rhythm.BURST_MILLIS || fix.arrivedAt == front.arrivedAt;
     if ((bunched || unheard.alone == 0) && !goesOn(device, ledger, front, Run.of(fix, true))) {
       if (bunched) {
@@ -58,6 +62,22 @@ final class Hearing {
         && !Past.liesInHole(
             ledger, Run.of(fix, true), new Costs(Habits.rhythm(device), front, false, 0))
         && leadsOn(ledger, front, device.wallAt(fix));
+  }
+
+  /// Whether a position cuts in on those noted, off the device's beat, with a time that lies in an
+  /// outage. The first of a late batch comes as alone as a live one does.
+  private static boolean beginsBacklog(Device device, Ledger ledger, Run position, long gapMillis) {
+    List<Run> judged = ledger.judged;
+    long beatMillis = device.usualIntervalMillis();
+    return !ledger.unheard.fixes.isEmpty()
+        && Math.abs(gapMillis - beatMillis) > Pace.slackMillis(beatMillis)
+        && !goesOn(device, ledger, judged.getLast(), position)
+        && IntStream.range(1, judged.size())
+            .anyMatch(
+                i ->
+                    judged.get(i).outage != 0
+                        && judged.get(i - 1).toMillis < position.fromMillis
+                        && position.toMillis < judged.get(i).fromMillis);
   }
 
   /// Whether a position is the next after those noted, and further from the front. A first one must

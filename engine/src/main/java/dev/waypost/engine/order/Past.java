@@ -95,6 +95,12 @@ final class Past {
         ledger.unsettledAt = Limits.NEVER;
         continue;
       }
+      if (procession != null && procession.size() == 1 && doubted && !combed) {
+        // That a run fills a silence says nothing of the order within it.
+        combed = true;
+        Tangle.undo(world, device, ledger);
+        continue;
+      }
       if (procession != null) {
         return procession;
       }
