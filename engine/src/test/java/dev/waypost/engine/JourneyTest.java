@@ -74,6 +74,16 @@ class JourneyTest {
 
   @ParameterizedTest(name = "{1}")
   @CsvSource({
+    "13004191, the lag of the live positions after it",
+    "15002771, the likeliest way through a short backlog",
+    "15017789, the position that its wild time was found to follow",
+  })
+  void aLonePositionIsBorneOutBy(long seed, String evidence) {
+    assertThat(wrong(Variant.STREETS, seed)).as(evidence).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
     "7016310, the very same place in a late backlog that is sent again",
     "7007557, a young count that goes on past a wild time",
     "7019324, our clock against a new count that has the next number",

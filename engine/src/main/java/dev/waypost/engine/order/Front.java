@@ -58,7 +58,9 @@ final class Front {
           fix.epoch = run.epoch;
           Run position = runOf(device, fix, fix.serial);
           position.loose = run.loose;
-          take(device, ledger, fix, position, rows.size() + 1 < run.size);
+          boolean within = rows.size() + 1 < run.size;
+          position.follows = within ? Run.NOWHERE : run.follows;
+          take(device, ledger, fix, position, within);
           world.meter.chargeHeld(device);
         },
         world.spill);

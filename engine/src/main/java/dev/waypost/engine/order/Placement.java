@@ -235,6 +235,7 @@ final class Placement {
             && (countsOn(before, strand.getFirst())
                 || (slot.after == null && costs.goesOn(before, strand.getFirst()))))
         || (slot.after == null && costs.isAmidRestart(before, strand.getFirst(), after))
+        || (slot.after == null && costs.keepsPace(strand.getLast(), after))
         || countsOn(strand.getLast(), after);
   }
 
