@@ -85,6 +85,36 @@ class ManoeuvreTest {
   }
 
   @Test
+  void norDoesOneAtTheSecondPositionOfTheStop() {
+    trip.stepMillis = 80_000;
+    stand(2_000, 0, NO_SPEED);
+    report(1_400, 0, NO_SPEED);
+    arriveWithAGlitch();
+    trip.expect("enter A 33");
+  }
+
+  @Test
+  void norIfCornersHaveHiddenTheReceiversNoiseSoFar() {
+    trip.stepMillis = 80_000;
+    for (int i = 9; i > 1; i--) {
+      report(700 * i, 500 * (i % 3), NO_SPEED);
+    }
+    arriveWithAGlitch();
+    trip.expect("enter A 10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 80})
+  void norOneThatFollowsALostPosition(int intervalS) {
+    trip.stepMillis = intervalS * 1000L;
+    stand(-60, 0, NO_SPEED);
+    trip.record(EDGE, 1);
+    report(90, 40, NO_SPEED);
+    stand(-60, 0, NO_SPEED);
+    trip.seconds(100).expect("enter A 1 first_seen");
+  }
+
+  @Test
   void aLongTripThatIsTypedAtThatRateAlertsAtOnce() {
     trip.stepMillis = 30_000;
     for (int i = 10; i > 0; i--) {
@@ -158,6 +188,13 @@ class ManoeuvreTest {
 
   private static Zone corridor(Shape shape) {
     return Trip.zone("road", shape).withRules(ZoneRules.DEFAULT.withCrossings(true));
+  }
+
+  private void arriveWithAGlitch() {
+    report(700, 0, NO_SPEED);
+    report(-60, 0, NO_SPEED);
+    report(60, 90, NO_SPEED);
+    stand(-60, 0, NO_SPEED);
   }
 
   private void stand(double east, double north, double speedMps) {

@@ -29,6 +29,17 @@ final class Glitches {
 
   private static final float SPURT_MPS = 10;
 
+  /// Or unless the vehicle may have stood throughout: the step is no longer than glitches are, and
+  /// the receiver reports no such speed.
+  private static final float LONGEST_METERS = 520;
+
+  private static final int UNDER_WAY_DMPS = 50;
+
+  /// It did stand if the next position is back within this share of that step, and within a creep.
+  private static final float BACK_SHARE = 0.3f;
+
+  private static final float CREEP_METERS = 45;
+
   /// Speeding up and then braking can also end where a steady track would, having strayed by this.
   private static final float SWING_MPS2 = 0.5f;
 
@@ -76,6 +87,11 @@ final class Glitches {
     }
     if (!driving) {
       return last || ahead.size > longest ? 0 : UNDECIDED;
+    }
+    if (mayHaveStopped(track, step)
+        && length(ahead.east[1], ahead.north[1])
+            < Math.min(CREEP_METERS, BACK_SHARE * root(step.squared))) {
+      return 1;
     }
     boolean mayYetReturn = steady && ahead.size <= longest && !reportsNewSpeed(window);
     boolean must = last || ahead.size > longest + 1;
@@ -175,21 +191,47 @@ final class Glitches {
 
   /// The longest step that may begin a glitch. A longer one ends a silence.
   private static int slowestMillis(Track track) {
-    return track.intervalMillis > SLOWEST_MILLIS && (track.isLive() || track.isAllButLive())
+    return (track.intervalMillis > SLOWEST_MILLIS && (track.isLive() || track.isAllButLive()))
+            || (isSlowReceiver(track) && track.samples > 0)
         ? SLOWEST_NOISY_MILLIS
         : SLOWEST_MILLIS;
+  }
+
+  /// Whether a track that does not look typed is so slow that only its noise can show glitches.
+  static boolean isSlowReceiver(Track track) {
+    return track.intervalMillis > SLOWEST_MILLIS
+        && track.intervalMillis <= SLOWEST_NOISY_MILLIS
+        && !StaleFixes.looksRounded(track.latE7, track.lonE7);
   }
 
   /// Whether a noisy receiver has gone on reporting. One that wakes is believed at once.
   private static boolean isDriving(Track track, Step step) {
     long elapsedMillis = step.elapsedMillis;
     boolean goesOn =
-        (track.standing > 0 || track.intervalMillis <= SLOWEST_DRIVING_MILLIS || isSpurt(step))
+        (track.standing > 0
+                || track.intervalMillis <= SLOWEST_DRIVING_MILLIS
+                || isSpurt(step)
+                || mayHaveStopped(track, step))
             && (track.has(Track.UNBROKEN)
+                || stoodThroughALoss(track, step)
                 || elapsedMillis <= Math.min(3L * track.intervalMillis, slowestMillis(track)));
     return (track.isLive() || track.isAllButLive())
         && (elapsedMillis <= MAX_SPAN_MILLIS
             || (goesOn && !StaleFixes.looksRounded(track.latE7, track.lonE7)));
+  }
+
+  /// At one position a minute, that is more often a short call at a dead end.
+  private static boolean mayHaveStopped(Track track, Step step) {
+    return isSlowReceiver(track)
+        && step.squared < square(LONGEST_METERS)
+        && step.speedDmps < UNDER_WAY_DMPS;
+  }
+
+  /// One missing position is no sleep.
+  private static boolean stoodThroughALoss(Track track, Step step) {
+    return track.standing > 0
+        && track.intervalMillis <= slowestMillis(track)
+        && step.isUsual(track);
   }
 
   private static boolean isSpurt(Step step) {

@@ -154,7 +154,13 @@ final class StepNoise {
   /// These samples count half at most, and their outliers, which are mostly corners, hardly at all.
   private static void learnOnTheMove(Track track, Step step, boolean slow) {
     float sample = ACROSS_GAIN * step.acrossSquared(step.lastEast, step.lastNorth);
-    if (isSample(sample) && sample <= square(LARGEST_SAMPLE_METERS)) {
+    if (!track.isLive()
+        && !slow
+        && sample >= square(LARGEST_SAMPLE_METERS / 2)
+        && Glitches.isSlowReceiver(track)) {
+      // Each of its steps has a corner, so it would show no noise until well into its first stop.
+      track.samples++;
+    } else if (isSample(sample) && sample <= square(LARGEST_SAMPLE_METERS)) {
       float share = 1 / (1 + square(square(step.seconds * (1 / BENDS_SECONDS))));
       float ceiling = CEILING * track.stepVariance + 1;
       boolean counts =
