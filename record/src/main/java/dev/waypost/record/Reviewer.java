@@ -20,6 +20,7 @@ public final class Reviewer {
   private static final Logger LOG = LoggerFactory.getLogger(Reviewer.class);
   private static final String EVERYONE = "";
   private static final int MOST_COUNTED = 10_000;
+  private static final int LINES_PER_MINUTE = 3;
 
   /// A shard between two entries.
   ///
@@ -54,6 +55,8 @@ public final class Reviewer {
   private final Agenda agenda = new Agenda();
   private final Set<String> hurried = ConcurrentHashMap.newKeySet();
   private @Nullable Triage triage;
+  private long nextLinesMillis = Long.MIN_VALUE;
+  private int linesLeft;
 
   public Reviewer(Host host) {
     this.host = host;
@@ -146,7 +149,7 @@ public final class Reviewer {
           .filter(verdict -> verdict.changes(dossier))
           .map(verdict -> new Result(Outcome.JUDGED, verdict));
     } catch (UnreviewableException e) {
-      LOG.debug("The visits of {} stay as they are: {}", device, e.getMessage());
+      logGivenUp(device, e, nowMillis);
     } catch (IllegalStateException e) {
       LOG.error("The visits of {} stay as they are, because judging it failed", device, e);
     }
@@ -156,6 +159,21 @@ public final class Reviewer {
     ReviewVerdict verdict = ReviewVerdict.of(left, findings.corrections());
     return Optional.of(
         new Result(Outcome.GIVEN_UP, verdict.givenUp(Present.judgedMillis(present.status()))));
+  }
+
+  private void logGivenUp(Case device, UnreviewableException cause, long nowMillis) {
+    if (nowMillis >= nextLinesMillis) {
+      nextLinesMillis = nowMillis + Limits.MINUTE;
+      linesLeft = LINES_PER_MINUTE;
+    }
+    if (linesLeft > 0) {
+      linesLeft--;
+      LOG.info(
+          "Gave up the review of device {} of operator {}, whose visits stay as they are: {}",
+          device.device,
+          device.operator,
+          cause.getMessage());
+    }
   }
 
   private Triage triage() {
