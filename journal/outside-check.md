@@ -31,7 +31,8 @@ Each has 20,000 bulk positions a second. From 2711 on, the nodes and the load sh
 | 2712 | The same | 7 | All held |
 | 2713 | With 2 and part of 1 mended | 6 | 57 devices never settled, and 23 had wrong visits (fault 3) |
 | 2714 | With 1 and 2 mended | 10 | Two devices had wrong alerts (fault 4). The p99 before the first fault was 7.1 s, against 1.0 to 2.2 s in the three runs before. That was not looked into |
-| 2715 | With all four mended | 7 | 89 of 90 checks held, and all visits that have a truth were right. One review in 440 was given up. Which is not known: the saved rows of six operators, run through one shard without edits or retirements, do not repeat it |
+| 2715 | With all four mended | 7 | 89 of 90 checks held, and all visits that have a truth were right. One review in 440 was given up (fault 5) |
+| 2716 | Later that day | 8 | One review was given up (fault 5). A node ended with 26 reviews due, four operators never settled, and 11 devices had wrong visits. Three retired devices had a page again, with held positions, after their old rows were sent again |
 
 ## The product's faults
 
@@ -49,6 +50,14 @@ so a stall of 5 s there stops corrections for 150 s. No thread dump was taken, s
 **4. Places outvoted a sound counter and clock.** A backlog that three gateways shared was cut into runs wherever its places jumped, and some runs became a false epoch or were left out. In `replay`, of 1,500 such devices that jump often and
 1,500 that drive with 1% of glitches, 19 and 1 had wrong alerts. Release 0.3.0 had none. A newer search for the likeliest way got the first example right by chance, and still had 17 and 1.
 Runs are now never parted if counter and clock go on by the same number of steps, to within a tenth. That gives 0 and 0. Devices that report at uneven intervals were not tried.
+
+**5. The review of a retired device was given up if it was back and had no place yet.** A review takes only the positions that the engine has judged, and went by the time of the device's place.
+While its first new position waited for a gap, or had no fix, there was none, so the whole track was dropped and its visits were never corrected. Such a device now counts as judged up to its retirement.
+Waiting for a place would have been simpler, but a device may never have a fix again, and its operator would never settle.
+
+I had guessed that the operator `wild` sends wrong clocks, and that the checker was wrong to demand that no review be given up. But it only restarts counters, so the check stays.
+The saved rows of six operators, without retirements, had not repeated it. Those of all twelve with their retirements did, for `wild` alone. With six rhythms of reviews,
+one device of 2715 and three of 2716 were given up, all in this state, and none with the fix. That these were the reviews that the cluster gave up is an inference, since a node did not log them. It does now.
 
 ## A second reading of changed tests
 

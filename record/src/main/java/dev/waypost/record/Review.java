@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -171,18 +172,24 @@ final class Review {
     this.window = window;
     this.mayStayCold = mayStayCold;
     dossier = present.dossier();
-    liveMillis = Present.judgedMillis(present.status());
     ClockDoubts.Doubt doubt = present.doubt();
     long doubtMillis =
         doubt != null && doubt.stamp() >= window.fromStamp()
             ? doubt.stamp() / 1000
             : Long.MIN_VALUE;
     SavedTrack saved = SavedTrack.of(window, doubtMillis);
+    // A retired device that is back, but has no place yet, has been judged up to its retirement.
+    OptionalLong retiredMillis =
+        present.status() != null && present.place() == null && !present.isEnd()
+            ? saved.lastMillisBeforeRetirement()
+            : OptionalLong.empty();
+    liveMillis = retiredMillis.orElse(Present.judgedMillis(present.status()));
     isOvertaken =
         archive.history().lastStamp() > present.stamp()
             && saved.rows().stream().anyMatch(this::mayBeNewer);
     boolean isAllJudged =
         window.isToPresent()
+            && retiredMillis.isEmpty()
             && (present.isEnd() || (Present.isDecided(present.status()) && !isOvertaken));
     track = isAllJudged ? saved : saved.only(row -> row.timeMillis() <= liveMillis);
     leavesSomeOut =
@@ -192,7 +199,8 @@ final class Review {
                     .rows()
                     .size()
                 < saved.rows().size();
-    ending = !isAllJudged ? Ending.CUT : present.isEnd() ? Ending.END_OF_FILE : Ending.SILENCE;
+    boolean isCut = !isAllJudged && retiredMillis.isEmpty();
+    ending = isCut ? Ending.CUT : present.isEnd() ? Ending.END_OF_FILE : Ending.SILENCE;
   }
 
   /// Release 0.3.0 noted arrivals only to the second.

@@ -4,11 +4,13 @@ import static dev.waypost.model.Position.ABSENT;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.ClusterEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -111,6 +113,20 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
     return rows.getLast().arrivalMillis() - first.arrivalMillis() > SavedRow.JITTER_MILLIS
         && !hasDelays()
         && rows.stream().filter(SavedRow::hasFix).allMatch(first::keepsPaceWith);
+  }
+
+  /// The latest time of the positions that had come when the device was last retired.
+  OptionalLong lastMillisBeforeRetirement() {
+    int retirement =
+        events.stream()
+            .filter(row -> row.event() == ClusterEvent.RETIRED)
+            .mapToInt(SavedRow::number)
+            .max()
+            .orElse(Integer.MIN_VALUE);
+    return rows.stream()
+        .filter(row -> row.number() < retirement)
+        .mapToLong(SavedRow::timeMillis)
+        .max();
   }
 
   SavedTrack only(Predicate<SavedRow> kept) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A van reports every 10 s, and leaves its depot in an outage. Its backlog is late.
 class GatewaysTest {
@@ -77,6 +78,35 @@ class GatewaysTest {
     shard.passUntil(shard.nowMillis() + 1_000);
 
     assertThat(shard.reviewer.unsettled(OPERATOR)).isZero();
+    assertTheStayEndsWhenItLeft();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRetiredVanIsReviewedThoughItIsBackAndHasNoPlaceYet(boolean hasFix) throws IOException {
+    shard.reviewing = false;
+    send(IntStream.range(0, 25));
+    send(IntStream.range(40, 60));
+    send(IntStream.range(25, 40));
+    shard.retire("van");
+    Position back = hasFix ? position(61) : Position.of(OPERATOR, "van", 61, timeOf(60), 0, 0);
+    shard.deliver(List.of(new Delivery(back, back.timeMillis())));
+
+    Reviewer.Result result =
+        shard
+            .reviewer
+            .review(new Reviewer.Case(OPERATOR, "van"), shard.nowMillis(), false)
+            .orElseThrow();
+    shard.record.log(result.verdict());
+
+    assertThat(result.outcome()).isEqualTo(Reviewer.Outcome.JUDGED);
+    assertTheStayEndsWhenItLeft();
+
+    shard.reviewing = true;
+    send(IntStream.range(62, 80));
+    shard.settle();
+
+    assertThat(shard.reviews).doesNotContainKey(Reviewer.Outcome.GIVEN_UP);
     assertTheStayEndsWhenItLeft();
   }
 
