@@ -155,10 +155,12 @@ public final class Engine implements ShardEngine {
     int alerts = out.alerts();
     world.alerts = out;
 
+    pipeline.table.beginTick();
     schedule.advance(tick);
     arrivals.take(batch, batch.end() - tick.backlog().rowBytes());
     catchUp.run();
     recalls.settle(batch, catchUp);
+    pipeline.table.endTick();
     world.count(Counter.ALERTS, out.alerts() - alerts);
   }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetirementTest {
@@ -44,6 +45,39 @@ class RetirementTest {
     trip.send(sent).seconds(100).expect("enter A 3", "exit A 5");
     assertThat(trip.engine.queries().device(OPERATOR, TRUCK)).isEmpty();
     assertThat(trip.count(Counter.DEVICES)).isZero();
+  }
+
+  private List<Position> drive(boolean counted, long fromMillis) {
+    return IntStream.rangeClosed(1, 60)
+        .mapToObj(i -> Trip.at(IN.east(i), counted ? i : Position.ABSENT, fromMillis + 5_000L * i))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true"})
+  void aReplayThatIsLookedUpBringsNothingBackMeanwhileOrAfter(boolean counted, boolean answered)
+      throws IOException {
+    List<Position> sent = drive(counted, trip.wallMillis);
+    trip.live(sent);
+    List<Alert> before = List.copyOf(retire(TRUCK).seconds(100).alerts());
+    trip.answerNone().send(sent.subList(2, 9)).seconds(1).send(sent.subList(9, 16));
+    assertThat(trip.engine.recalls().areAwaited() || !counted).isTrue();
+    assertThat(trip.engine.queries().device(OPERATOR, TRUCK)).isEmpty();
+
+    (answered ? trip.restart() : trip.answerNone()).seconds(1_000).engine.audit();
+    assertThat(trip.engine.queries().has(OPERATOR, TRUCK)).isFalse();
+    assertThat(trip.alerts()).isEqualTo(before);
+  }
+
+  @Test
+  void aNewPositionBehindAReplayThatIsLookedUpIsHeard() throws IOException {
+    List<Position> sent = trip.record(IN, 60);
+    trip.live(sent);
+    retire(TRUCK).seconds(100).answerNone().send(sent.subList(2, 16)).stay(IN, 1);
+    assertThat(trip.engine.queries().has(OPERATOR, TRUCK)).as("it can be retired").isTrue();
+    trip.restart().seconds(100);
+    trip.expect("enter A 1 first_seen", "exit A 60", "enter A 61 first_seen");
+    assertThat(trip.engine.queries().device(OPERATOR, TRUCK)).isPresent();
   }
 
   @Test

@@ -62,7 +62,6 @@ public final class Recalls {
   private void take(Recall recall) {
     if (findsWaiting(new Asker(recall.operator(), recall.device()))) {
       try {
-        pipeline.table.retireUnlessHeard(device);
         pipeline.inquiries.take(device, recall);
       } catch (RuntimeException e) {
         pipeline.onFault(device, e);
@@ -87,7 +86,6 @@ public final class Recalls {
       given.forEach(this::take);
       given.clear();
       catchUp.run();
-      pipeline.table.retireUnheard();
     }
     KeptTracks kept = askers.kept;
     if (kept == null) {
@@ -99,7 +97,6 @@ public final class Recalls {
         lookUpOf(asker).map(kept::answer).ifPresent(this::take);
       }
       catchUp.run();
-      pipeline.table.retireUnheard();
     }
   }
 }

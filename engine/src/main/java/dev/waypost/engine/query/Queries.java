@@ -1,5 +1,6 @@
 package dev.waypost.engine.query;
 
+import dev.waypost.engine.order.Inquiries;
 import dev.waypost.engine.order.LateVisits;
 import dev.waypost.engine.pipeline.Pipeline;
 import dev.waypost.engine.query.DeviceStatus.Wait;
@@ -45,7 +46,7 @@ public final class Queries implements EngineQuestions {
 
   @Override
   public Optional<DeviceStatus> device(String operator, String name) {
-    if (!find(operator, name)) {
+    if (!find(operator, name) || isRetiredPendingLookUp()) {
       return Optional.empty();
     }
     int held = device.heldPositions() + (hasSuspects() ? device.suspectCount() : 0);
@@ -161,6 +162,12 @@ public final class Queries implements EngineQuestions {
   private boolean find(String operator, String name) {
     byte[] key = DeviceKey.of(operator, name);
     return pipeline.table.find(key, device);
+  }
+
+  private boolean isRetiredPendingLookUp() {
+    return device.has(Device.BUSY)
+        && device.ledger().ofRetired
+        && (device.ledger().doubted != null || Inquiries.isAwaited(device));
   }
 
   private boolean hasSuspects() {

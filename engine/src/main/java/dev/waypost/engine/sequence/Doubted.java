@@ -32,9 +32,6 @@ public final class Doubted {
   /// How many have left, which tells one question from the next.
   public long gone;
 
-  /// Their device was retired when they came.
-  public boolean ofRetired;
-
   public Fix first() {
     return entries.getFirst().fix;
   }
@@ -47,7 +44,7 @@ public final class Doubted {
   void writeTo(StateWriter out) {
     out.each(entries, entry -> entry.writeTo(out));
     out.each(verdicts, verdict -> out.bytes.u8(verdict.ordinal()));
-    out.bytes.varint(gone).bool(ofRetired);
+    out.bytes.varint(gone);
   }
 
   static Doubted readFrom(StateReader in) {
@@ -55,7 +52,6 @@ public final class Doubted {
     in.each(() -> doubted.entries.add(Entry.readFrom(in)));
     in.each(() -> doubted.verdicts.add(Verdict.values()[in.bytes().u8()]));
     doubted.gone = in.bytes().varint();
-    doubted.ofRetired = in.bytes().bool();
     return doubted;
   }
 }

@@ -48,6 +48,9 @@ public final class Ledger {
 
   public @Nullable Inquiry inquiry;
 
+  /// Its device is retired, and has a row only until what it holds proves old or new.
+  public boolean ofRetired;
+
   /// It is never empty.
   public @Nullable Doubted doubted;
 
@@ -191,7 +194,8 @@ public final class Ledger {
         .varint(untangledTurns)
         .signed(filledAt)
         .signed(fillMillis)
-        .bool(mayBeLate);
+        .bool(mayBeLate)
+        .bool(ofRetired);
     out.bytes.u8(awaited.ordinal()).signed(awaitedSeq);
     out.bytes
         .signed(retriesUntil)
@@ -233,6 +237,7 @@ public final class Ledger {
     ledger.filledAt = bytes.signed();
     ledger.fillMillis = bytes.signed();
     ledger.mayBeLate = bytes.bool();
+    ledger.ofRetired = bytes.bool();
     ledger.awaited = Awaited.values()[bytes.u8()];
     ledger.awaitedSeq = bytes.signed();
     ledger.retriesUntil = bytes.signed();

@@ -4,7 +4,6 @@ import static dev.waypost.model.Halves.high;
 import static dev.waypost.model.Halves.low;
 import static dev.waypost.model.Halves.pair;
 
-import dev.waypost.engine.sequence.Doubted;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.search.ZoneProbe;
@@ -13,6 +12,8 @@ import dev.waypost.model.PositionBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /// Numbers a shard's devices in the order first heard, and finds them by key. A new device takes
@@ -35,6 +36,12 @@ public final class DeviceTable {
   private record Resumed(int index, Mark last) {}
 
   private final List<Resumed> resumed = new ArrayList<>();
+
+  /// Those that keep their rows while their positions wait, by number. Their ledgers say so too,
+  /// and the first tick after a restore finds them by that.
+  private final Map<Integer, Resumed> undecided = new TreeMap<>();
+
+  private boolean ticked;
 
   /// Devices and vacant rows together.
   private int size;
@@ -136,23 +143,47 @@ public final class DeviceTable {
   /// Frees the rows that [#findOrAdd] gave to retired devices, unless they have sent something new.
   public void retireUnheard() {
     for (Resumed each : resumed) {
-      boolean unheard = found.moveTo(each.index).lastMark().compareTo(each.last) == 0;
-      if (unheard && !found.has(Device.GAPS | Device.WAITING)) {
-        found.operator().retired.add(found);
-        remove(found);
-      } else if (unheard && found.has(Device.BUSY) && found.ledger().doubted != null) {
-        found.ledger().doubted.ofRetired = true;
-      }
+      decide(each);
     }
     resumed.clear();
   }
 
-  /// Has [#retireUnheard] look again at a retired device that has its row only for a look-up.
-  public void retireUnlessHeard(Device device) {
-    Doubted doubted = device.ledger().doubted;
-    if (doubted != null && doubted.ofRetired) {
-      doubted.ofRetired = false;
-      resumed.add(new Resumed(device.index(), device.lastMark()));
+  public void beginTick() {
+    for (int index = 0; !ticked && index < size; index++) {
+      if (found.moveTo(index).has(Device.BUSY) && found.ledger().ofRetired) {
+        undecided.put(index, new Resumed(index, found.lastMark()));
+      }
+    }
+    ticked = true;
+  }
+
+  /// Frees the rows of retired devices whose waits have ended, in whatever way, with nothing new.
+  public void endTick() {
+    if (!undecided.isEmpty()) {
+      List.copyOf(undecided.values()).forEach(this::decide);
+    }
+  }
+
+  private void decide(Resumed each) {
+    boolean waits = found.moveTo(each.index).has(Device.GAPS | Device.WAITING);
+    boolean busy = found.has(Device.BUSY);
+    boolean sendsBacklog = waits && (!busy || found.lateCount() > 0);
+    if (sendsBacklog || found.lastMark().compareTo(each.last) != 0) {
+      strikeOff(found);
+    } else if (waits || (busy && found.ledger().doubted != null)) {
+      found.ledger().ofRetired = true;
+      undecided.put(each.index, each);
+    } else {
+      found.operator().arrears.overdue.clear(each.index);
+      found.operator().retired.add(found);
+      remove(found);
+    }
+  }
+
+  private void strikeOff(Device device) {
+    undecided.remove(device.index());
+    if (device.has(Device.LEDGER)) {
+      device.ledger().ofRetired = false;
     }
   }
 
@@ -171,6 +202,7 @@ public final class DeviceTable {
 
   /// Forgets a device, and leaves its row vacant.
   public void remove(Device device) {
+    strikeOff(device);
     int index = device.index();
     Operator operator = device.operator();
     Extras extras = rows.extras[index];
