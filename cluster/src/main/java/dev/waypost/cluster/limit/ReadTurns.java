@@ -21,7 +21,8 @@ import java.util.concurrent.locks.LockSupport;
 /// reads little never waits, however much the others read. The rate falls while the node is busy,
 /// which is how reading yields to positions.
 public final class ReadTurns {
-  private static final Duration BURST = Duration.ofMillis(150);
+  /// A caller that waits looks at the rate again this often.
+  private static final Duration LONGEST_SLEEP = Duration.ofMillis(500);
 
   /// Whoever asked has given up by then.
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);
@@ -38,14 +39,14 @@ public final class ReadTurns {
   private final class Account {
     final Semaphore running = new Semaphore(Math.max(1, cores / 2), true);
     volatile boolean lastWasLong;
-    long paidUntilNanos = System.nanoTime() - BURST.toNanos();
+    final ReadDebt debt = new ReadDebt(System.nanoTime());
 
-    /// Returns how long the work that was booked before this still takes.
-    synchronized long book(long cpuNanos) {
-      long now = System.nanoTime();
-      long waitNanos = Math.max(paidUntilNanos - now, -BURST.toNanos());
-      paidUntilNanos = now + waitNanos + (long) (cpuNanos / coresEach);
-      return waitNanos;
+    long book(long cpuNanos) {
+      return debt.book(cpuNanos, System.nanoTime(), coresEach);
+    }
+
+    long waitNanos(long ticket) {
+      return debt.waitNanos(ticket, System.nanoTime(), coresEach);
     }
   }
 
@@ -61,11 +62,12 @@ public final class ReadTurns {
 
   /// Waits until an operator may use about this much processor time on the calling thread.
   public void pay(String operator, long cpuNanos) {
-    long until = System.nanoTime() + account(operator).book(cpuNanos);
-    for (long left = until - System.nanoTime();
+    Account account = account(operator);
+    long ticket = account.book(cpuNanos);
+    for (long left = account.waitNanos(ticket);
         left > 0 && !Thread.currentThread().isInterrupted();
-        left = until - System.nanoTime()) {
-      LockSupport.parkNanos(left);
+        left = account.waitNanos(ticket)) {
+      LockSupport.parkNanos(Math.min(left, LONGEST_SLEEP.toNanos()));
     }
   }
 
@@ -129,7 +131,10 @@ public final class ReadTurns {
   /// Returns the part of the full rate that it is. For one thread.
   public double adjust(double load) {
     share = load > BUSY ? Math.max(LEAST_SHARE, share / 2) : Math.min(1, share + 0.05);
-    long waiting = accounts.values().stream().filter(account -> account.book(0) > 0).count();
+    long waiting =
+        accounts.values().stream()
+            .filter(account -> account.waitNanos(account.book(0)) > 0)
+            .count();
     coresEach = share * cores / Math.max(1, waiting);
     return share;
   }
