@@ -47,6 +47,9 @@ So the outer two must now be nearer to each other than they are, on average, to 
 
 **3. A node stopped reviewing.** It had made 25 reviews to the others' 91 and 336, and its gauge stood at 7 due. The pause after listing what is due was 30 times the listing's length on the wall,
 so a stall of 5 s there stops corrections for 150 s. No thread dump was taken, so that this was the cause is an inference. The pause now goes by the shorter of the last two listings, and is 30 s at most.
+That inference was wrong, as runs 2716 and 2717 showed. So was the next: that a debt for reading, from a cold and busy moment, was slept off at that moment's rate. It could be, and `ReadDebt` mends it, but four
+shorter runs (2721 to 2724, with one restart of all nodes each) all settled without that. Thread dumps of 2717 had the cause. After a retirement, a review asked for a step of no time, the subtraction overflowed, and a timer
+that sets itself again ran for 9e18 ms. `RerunTest` has it. Two runs of five minutes were lost to not taking a dump at the end of each.
 
 **4. Places outvoted a sound counter and clock.** A backlog that three gateways shared was cut into runs wherever its places jumped, and some runs became a false epoch or were left out. In `replay`, of 1,500 such devices that jump often and
 1,500 that drive with 1% of glitches, 19 and 1 had wrong alerts. Release 0.3.0 had none. A newer search for the likeliest way got the first example right by chance, and still had 17 and 1.

@@ -81,7 +81,7 @@ public final class Rerun {
   }
 
   private void tick(long millis, long catalogVersion) {
-    long elapsed = nowMillis == ABSENT ? 0 : Math.max(0, millis - nowMillis);
+    long elapsed = nowMillis == ABSENT ? 0 : Math.max(millis, nowMillis) - nowMillis;
     nowMillis = Math.max(nowMillis, millis);
     version = Math.max(version, catalogVersion);
     pipeline.world.undatedLimit = foreseenVersion > 0 ? version : Long.MAX_VALUE;
