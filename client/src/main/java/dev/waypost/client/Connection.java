@@ -36,7 +36,8 @@ final class Connection {
   /// Silence is counted in ticks, so that a pause of this process is not blamed on the node.
   private static final int SILENT_TICKS = 10;
 
-  /// A handshake may take this many times longer: the first one loads TLS on both sides.
+  /// A handshake may take this many times longer: the first one loads TLS on both sides, and a
+  /// repeated one queues behind those of all other clients that gave the node up.
   private static final int HANDSHAKE_ALLOWANCE = 3;
 
   private static final long HELLO_REQUEST = 1;
@@ -50,19 +51,21 @@ final class Connection {
   private final Map<Long, CompletableFuture<Message>> pending = new HashMap<>();
   private final ByteWriter unsent = new ByteWriter();
   private long lastRequest = HELLO_REQUEST;
+  private @Nullable CompletableFuture<Message.Layout> layout;
   private volatile long lastSaved;
   private final AtomicLong readsDone = new AtomicLong();
   private volatile long failedNanos;
   private volatile @Nullable WaypostException failure;
 
-  Connection(BinaryAddress address, ClientOptions options) {
+  /// `repeated` says that an earlier connection to this node has failed.
+  Connection(BinaryAddress address, ClientOptions options, boolean repeated) {
     this.address = address;
     this.options = options;
     var answer = new CompletableFuture<Message>();
     pending.put(HELLO_REQUEST, answer);
     welcome = answer.thenApply(Message.Welcome.class::cast);
     start(this::connectAndWrite);
-    start(this::watch);
+    start(() -> watch(repeated || options.secure()));
   }
 
   /// Describes a broken exchange with `peer`. Only a certificate that is not trusted is final.
@@ -101,6 +104,14 @@ final class Connection {
       new Frame(lastRequest, message).write(unsent);
     }
     return answer.thenApply(answerType::cast);
+  }
+
+  /// Asks for the layout, unless the node owes one. Stuck senders ask ten times a second.
+  synchronized CompletableFuture<Message.Layout> askLayout() {
+    if (layout == null || layout.isDone()) {
+      layout = request(new Message.GetLayout(options.rack()), Message.Layout.class);
+    }
+    return layout.copy();
   }
 
   synchronized long lastRequest() {
@@ -225,7 +236,7 @@ final class Connection {
     }
   }
 
-  private void watch() throws IOException, InterruptedException {
+  private void watch(boolean slowHandshake) throws IOException, InterruptedException {
     long heard = 0;
     for (int silentTicks = 0; !failed(); ) {
       Thread.sleep(SILENCE.dividedBy(SILENT_TICKS));
@@ -233,7 +244,7 @@ final class Connection {
         silentTicks = pending.isEmpty() || heard != readsDone.get() ? 0 : silentTicks + 1;
       }
       heard = readsDone.get();
-      boolean handshaking = options.secure() && !welcome.isDone();
+      boolean handshaking = slowHandshake && !welcome.isDone();
       if (silentTicks >= SILENT_TICKS * (handshaking ? HANDSHAKE_ALLOWANCE : 1)) {
         throw new IOException("it does not answer");
       }

@@ -50,7 +50,7 @@ final class Nodes implements AutoCloseable {
 
   CompletableFuture<Message.Layout> askLayout() {
     Connection node = next();
-    var layout = node.request(new Message.GetLayout(options.rack()), Message.Layout.class);
+    var layout = node.askLayout();
     node.flush();
     return layout;
   }
@@ -112,7 +112,7 @@ final class Nodes implements AutoCloseable {
   private Connection open(BinaryAddress node) {
     Connection connection = connections.get(node);
     if (connection == null || connection.failed()) {
-      connection = new Connection(node, options);
+      connection = new Connection(node, options, connection != null);
       var _ = connection.welcome.thenRun(() -> learn(node));
       connections.put(node, connection);
       if (closed) {

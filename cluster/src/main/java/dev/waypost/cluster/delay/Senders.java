@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -50,6 +51,9 @@ public final class Senders {
 
   /// Further senders count as anonymous.
   private static final int MAX_KNOWN = 65_536;
+
+  /// More hold up everyone. Naming their operators in every entry would make the shard later still.
+  private static final int MOST_LATE_GATEWAYS = Holdup.MOST_NAMED / 2;
 
   /// Half of what one command may hold.
   private static final int MAX_ROSTER_BYTES = 128 << 10;
@@ -166,6 +170,10 @@ public final class Senders {
       return mixed.cardinality() > names && carried.cardinality() > names / gateways.size();
     }
 
+    private boolean isLateGateway(long nowNanos) {
+      return nowNanos - loggedUpToNanos > PROMPT.toNanos() && isGateway() && isSeenLive(this);
+    }
+
     private boolean wasLate() {
       return heardNanos - loggedUpToNanos > PROMPT.toNanos();
     }
@@ -263,24 +271,49 @@ public final class Senders {
     return roster;
   }
 
-  /// When the newest batch that has been logged for an operator, everyone or the [#CROWD] was
+  /// When the newest batch that has been logged for each operator, everyone or the [#CROWD] was
   /// closed. Waits begin from there, so another operator's prompt batches must not count.
-  synchronized long newestNanos(String operator, long nowNanos) {
-    if (operator.equals(EVERYONE)) {
-      return newestNanos;
-    }
-    BitSet theirs = operator.equals(CROWD) ? crowdAt(nowNanos) : new BitSet();
-    if (!operator.equals(CROWD)) {
-      theirs.set(operators.numberOf(operator));
-    }
-    long newest = nowNanos - Holdup.LONGEST.toNanos();
-    for (Sender gateway : gateways) {
-      if (gateway.carried.intersects(theirs)) {
-        newest = later(newest, gateway.newestSentNanos);
+  synchronized Map<String, Long> newestNanos(Set<String> names, long nowNanos) {
+    Map<String, Long> newest = new HashMap<>();
+    Int2LongMap byOperator = null;
+    for (String name : names) {
+      if (name.equals(EVERYONE)) {
+        newest.put(name, newestNanos);
+        continue;
       }
+      byOperator = byOperator == null ? newestOfEachOperator() : byOperator;
+      int[] numbers =
+          name.equals(CROWD)
+              ? crowdAt(nowNanos).stream().toArray()
+              : new int[] {operators.numberOf(name)};
+      long nanos = nowNanos - Holdup.LONGEST.toNanos();
+      for (int number : numbers) {
+        nanos = later(nanos, byOperator.getOrDefault(number, nanos));
+      }
+      newest.put(name, nanos);
     }
-    for (int number = theirs.nextSetBit(0); number >= 0; number = theirs.nextSetBit(number + 1)) {
-      newest = later(newest, newestByOperator.getOrDefault(number, newest));
+    return newest;
+  }
+
+  /// One pass serves all operators. A pass for each would keep a shard that is late from catching
+  /// up.
+  private Int2LongMap newestOfEachOperator() {
+    Int2LongMap newest = new Int2LongOpenHashMap(newestByOperator);
+    List<Sender> newestFirst = new ArrayList<>(gateways);
+    newestFirst.sort(Comparator.comparingLong(gateway -> newestNanos - gateway.newestSentNanos));
+    BitSet unmet = new BitSet();
+    unmet.set(0, operators.size());
+    for (Sender gateway : newestFirst) {
+      if (gateway.carried.intersects(unmet)) {
+        BitSet met = (BitSet) gateway.carried.clone();
+        met.and(unmet);
+        unmet.andNot(met);
+        met.stream()
+            .forEach(
+                number ->
+                    newest.mergeLong(
+                        number, gateway.newestSentNanos, (LongBinaryOperator) Senders::later));
+      }
     }
     return newest;
   }
@@ -336,9 +369,13 @@ public final class Senders {
             nowNanos);
       }
     }
+    boolean manyLate =
+        busy.stream().filter(sender -> sender.isLateGateway(nowNanos)).count() > MOST_LATE_GATEWAYS;
     for (Sender sender : busy) {
       long delayNanos = nowNanos - sender.loggedUpToNanos;
-      if (isSeenLive(sender)) {
+      if (manyLate && sender.isLateGateway(nowNanos)) {
+        found.add(new Holdup(Kind.LATE, EVERYONE, delayNanos, nowNanos));
+      } else if (isSeenLive(sender)) {
         holdUp(sender, Kind.LATE, delayNanos, found, nowNanos);
       } else if (delayNanos > Holdup.BACKLOG_PROMPT.toNanos()) {
         holdUp(sender, Kind.BACKLOG, 0, found, nowNanos);

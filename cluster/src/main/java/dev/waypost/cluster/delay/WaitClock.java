@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /// Counts the time that a shard's waits run on, which leaves out our own delay.
@@ -141,14 +142,24 @@ public final class WaitClock {
     long elapsedMillis = elapsedMillis();
     countedNanos -= elapsedMillis * 1_000_000;
     Map<String, Delay> delays = new HashMap<>();
-    delays.put(EVERYONE, delay(EVERYONE, 0, common.lagNanos(), nowNanos));
+    Set<String> lagging = new HashSet<>(Set.of(EVERYONE));
+    trails.forEach(
+        (operator, trail) -> {
+          if (trail.lagNanos() != 0) {
+            lagging.add(operator);
+          }
+        });
+    Map<String, Long> newest = senders.newestNanos(lagging, nowNanos);
+    ToLongFunction<String> ageNanos = name -> nowNanos - newest.getOrDefault(name, nowNanos);
+    delays.put(EVERYONE, delay(0, common.lagNanos(), ageNanos.applyAsLong(EVERYONE)));
     for (String operator :
         Stream.concat(trails.keySet().stream(), stoodNanos.keySet().stream()).toList()) {
       DelayTrail trail = trails.get(operator);
       long stoodMillis = Math.ceilDiv(stoodNanos.getOrDefault(operator, 0L), 1_000_000);
       long lagNanos = trail == null ? 0 : trail.lagNanos();
       delays.putIfAbsent(
-          operator, delay(operator, Math.min(elapsedMillis, stoodMillis), lagNanos, nowNanos));
+          operator,
+          delay(Math.min(elapsedMillis, stoodMillis), lagNanos, ageNanos.applyAsLong(operator)));
     }
     delays.values().removeIf(Delay.NONE::equals);
     Set<String> paused =
@@ -199,11 +210,10 @@ public final class WaitClock {
         Math.max(one.leadMillis(), other.leadMillis()));
   }
 
-  private Delay delay(String operator, long stoodMillis, long lagNanos, long nowNanos) {
-    long newestAgeNanos = lagNanos == 0 ? 0 : nowNanos - senders.newestNanos(operator, nowNanos);
+  private static Delay delay(long stoodMillis, long lagNanos, long newestAgeNanos) {
     return new Delay(
         stoodMillis,
         NANOSECONDS.toMillis(lagNanos),
-        NANOSECONDS.toMillis(Math.max(0, lagNanos - newestAgeNanos)));
+        lagNanos == 0 ? 0 : NANOSECONDS.toMillis(Math.max(0, lagNanos - newestAgeNanos)));
   }
 }

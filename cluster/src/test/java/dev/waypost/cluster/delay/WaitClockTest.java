@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,6 +97,20 @@ class WaitClockTest {
     WaitTime time = run(2_000, () -> report(Kind.LATE, "flood", 5_000, 400));
     assertThat(counted("flood", time)).isZero();
     assertThat(counted("quiet", time)).isEqualTo(2_000);
+  }
+
+  @Test
+  void aThousandLateGatewaysStopWaitsWithoutNamingEachOperator() {
+    send(5_000, "quiet", 0);
+    List<byte[]> rows = IntStream.range(0, 1_000).mapToObj(i -> rowsOf("of-" + i, 2)).toList();
+    run(1_000, () -> {});
+    WaitTime time =
+        run(
+            1_000,
+            () -> IntStream.range(0, 1_000).forEach(i -> carry(1 + i, rows.get(i), false, 5_000)));
+
+    assertThat(counted("shared", time)).isZero();
+    assertThat(time.delays().keySet()).hasSize(1).containsExactly(EVERYONE);
   }
 
   @Test
