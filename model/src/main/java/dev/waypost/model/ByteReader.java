@@ -94,6 +94,21 @@ public final class ByteReader {
     return (int) value;
   }
 
+  /// Reads a [#count] if `present` is 1, and gives -1 if it is 0. One of up to two bytes takes no
+  /// branch on that, for fields that some rows have and others lack.
+  int countIf(int present) {
+    int at = position;
+    if (limit - at >= Integer.BYTES) {
+      int word = LittleEndian.getInt(bytes, at) & -present;
+      if ((word & 0x8080) != 0x8080) {
+        int more = word >>> 7 & 1;
+        position = at + present + more;
+        return (word & 0x7f) | (word >>> 1 & 0x3f80 & -more) | (present - 1);
+      }
+    }
+    return present == 0 ? -1 : count();
+  }
+
   public long signed() {
     long zigzag = varint();
     return (zigzag >>> 1) ^ -(zigzag & 1);

@@ -82,13 +82,50 @@ public final class DeviceKey {
 
   /// Whether the keys at two offsets belong to one operator.
   public static boolean sameOperator(byte[] bytes, int a, int b) {
+    return sameOperator(bytes, a, bytes, b);
+  }
+
+  public static boolean sameOperator(byte[] one, int a, byte[] other, int b) {
     return Arrays.equals(
-        bytes,
+        one,
         a + HEADER_BYTES,
-        deviceOffset(bytes, a),
-        bytes,
+        deviceOffset(one, a),
+        other,
         b + HEADER_BYTES,
-        deviceOffset(bytes, b));
+        deviceOffset(other, b));
+  }
+
+  /// Whether two rows are of one device.
+  public static boolean same(byte[] one, int a, byte[] other, int b) {
+    int length = length(one, a);
+    if (length < Long.BYTES || length > 2 * Long.BYTES) {
+      return Arrays.equals(one, a, a + length, other, b, b + length(other, b));
+    }
+    int last = length - Long.BYTES;
+    return LittleEndian.getLong(one, a) == LittleEndian.getLong(other, b)
+        && LittleEndian.getLong(one, a + last) == LittleEndian.getLong(other, b + last);
+  }
+
+  /// A number that stands for the key's operator in memory, like a [#tableHash]. A name of up to
+  /// eight bytes is its own number, since none holds a zero.
+  public static long operatorCode(byte[] bytes, int offset) {
+    return code(bytes, offset + HEADER_BYTES, operatorLength(bytes, offset));
+  }
+
+  public static long operatorCode(String operator) {
+    byte[] name = operator.getBytes(UTF_8);
+    return code(name, 0, name.length);
+  }
+
+  private static long code(byte[] bytes, int from, int length) {
+    if (length > Long.BYTES) {
+      return SECRET.hashBytesToLong(bytes, from, length);
+    }
+    long word =
+        from + Long.BYTES <= bytes.length
+            ? LittleEndian.getLong(bytes, from)
+            : LittleEndian.getLong(Arrays.copyOfRange(bytes, from, from + Long.BYTES), 0);
+    return word & (-1L >>> (Long.SIZE - Byte.SIZE * length));
   }
 
   public static long hash(byte[] bytes, int offset) {

@@ -1,7 +1,6 @@
 package dev.waypost.model;
 
 import static dev.waypost.model.Position.ABSENT;
-import static dev.waypost.model.Position.UNKNOWN;
 
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +49,8 @@ public final class PositionCursor {
     lonE7 = LittleEndian.getInt(bytes, fixed + 1 + Integer.BYTES);
     seq = (has & PositionRow.SEQ) != 0 ? in.varint() : ABSENT;
     timeMillis = (has & PositionRow.TIME) != 0 ? in.signed() : ABSENT;
-    accuracyDm = (has & PositionRow.ACCURACY) != 0 ? in.count() : UNKNOWN;
-    speedDmps = (has & PositionRow.SPEED) != 0 ? in.count() : UNKNOWN;
+    accuracyDm = in.countIf(has / PositionRow.ACCURACY & 1);
+    speedDmps = in.countIf(has / PositionRow.SPEED & 1);
     epoch = (has & PositionRow.EPOCH) != 0 ? in.varint() : ABSENT;
     floor = (has & PositionRow.FLOOR) != 0 ? in.varint() : ABSENT;
     receivedAtMillis = (has & PositionRow.RECEIVED_AT) != 0 ? in.signed() : ABSENT;

@@ -9,8 +9,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/// Each operator's [Hindrance] at each batch of a [RowLog], kept as changes. One thread adds to it,
-/// and any may read what is there for the batches that have been added.
+/// Each operator's own [Hindrance] at each batch of a [RowLog], kept as changes. One thread adds to
+/// it, and any may read what is there for the batches that have been added.
 final class HindranceLog {
   private final Map<String, NavigableMap<Integer, Hindrance>> changes = new ConcurrentHashMap<>();
   private Map<String, Hindrance> last = Map.of();
@@ -33,17 +33,20 @@ final class HindranceLog {
   }
 
   private void put(String operator, int batch, Hindrance now) {
-    changes.computeIfAbsent(operator, _ -> new ConcurrentSkipListMap<>()).put(batch, now);
+    if (!operator.equals(Hindrance.EVERYONE)) {
+      changes.computeIfAbsent(operator, _ -> new ConcurrentSkipListMap<>()).put(batch, now);
+    }
   }
 
-  /// By batch, for the operator of the device with this key.
+  /// That of [Hindrance#EVERYONE] at present. For the thread that adds.
+  Hindrance ofEveryone() {
+    return last.getOrDefault(Hindrance.EVERYONE, Hindrance.NONE);
+  }
+
+  /// By batch, that which the operator of the device with this key had besides everyone's.
   IntFunction<Hindrance> of(byte[] key) {
-    if (changes.isEmpty()) {
-      return _ -> Hindrance.NONE;
-    }
-    var shared = changes.get(Hindrance.EVERYONE);
-    var own = changes.get(DeviceKey.operator(key, 0));
-    return batch -> at(shared, batch).and(at(own, batch));
+    var own = changes.isEmpty() ? null : changes.get(DeviceKey.operator(key, 0));
+    return batch -> at(own, batch);
   }
 
   private static Hindrance at(@Nullable NavigableMap<Integer, Hindrance> changes, int batch) {

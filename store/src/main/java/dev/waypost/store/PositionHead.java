@@ -6,11 +6,10 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -29,16 +28,14 @@ final class PositionHead implements Head {
   private final SegmentSizes sizes;
   private final RowLog log;
 
-  /// Only readers need each operator's [TrackSorter#keyOf] rows, so they fill this in, under its
-  /// own lock.
-  private final Map<String, RowKeys> byOperator = new HashMap<>();
+  /// Filled in when it is first needed. Its lock covers the next three fields too.
+  private final RowKeys keys = new RowKeys();
 
-  private record Listing(byte[] operator, RowKeys keys) {}
+  /// Only those who read a whole operator need these, so they fill them in.
+  private final Long2ObjectMap<LongArrayList> keysByOperator = new Long2ObjectOpenHashMap<>(0);
 
-  /// Some of those, by a hash of the operator's name.
-  private final Int2ObjectMap<Listing> recent = new Int2ObjectOpenHashMap<>(0);
-
-  private int indexedBatches;
+  private final SortedSet<String> operators = new TreeSet<>();
+  private int listedKeys;
 
   PositionHead(long afterStamp, SegmentSizes sizes, long expectedBytes) {
     this.afterStamp = afterStamp;
@@ -86,45 +83,45 @@ final class PositionHead implements Head {
 
   /// In order of name.
   SortedSet<String> operators() {
-    synchronized (byOperator) {
-      index();
-      return new TreeSet<>(byOperator.keySet());
+    synchronized (keys) {
+      listByOperator(rows());
+      return new TreeSet<>(operators);
     }
   }
 
   /// As [PositionSegment#forEach].
   boolean forEach(String operator, long fromRank, long toRank, CodedTrack.Visitor visitor)
       throws IOException {
+    if (toRank - fromRank == 1) {
+      return forEachOfRank(operator, fromRank, visitor);
+    }
     RowLog.Rows rows;
-    long[] keys;
+    long[] own;
     int count;
-    synchronized (byOperator) {
-      rows = index();
-      RowKeys known = byOperator.get(operator);
-      if (known == null) {
+    synchronized (keys) {
+      rows = rows();
+      listByOperator(rows);
+      if (!operators.contains(operator)) {
         return true;
       }
-      LongArrayList listed = toRank - fromRank == 1 ? known.ofRank(fromRank) : known.all;
-      keys = listed.elements();
+      LongArrayList listed = keysByOperator.get(DeviceKey.operatorCode(operator));
+      own = listed.elements();
       count = listed.size();
     }
     var sorter = new TrackSorter(afterStamp, rows);
     var picked = new LongArrayList();
     // Ranks are even within a shard, but a reader may ask for more than it has.
-    long step =
-        toRank - fromRank == 1
-            ? 1
-            : Math.max(1, TrackSorter.rankSpan(keys, count) / (1 + count / ROWS_PER_READ));
+    long step = Math.max(1, TrackSorter.rankSpan(own, count) / (1 + count / ROWS_PER_READ));
     for (long from = fromRank, next; from < toRank; from = next) {
       long to = Math.min(from + step, toRank);
       next = toRank;
       picked.clear();
       for (int i = 0; i < count; i++) {
-        long rank = TrackSorter.rankOf(keys[i]);
+        long rank = TrackSorter.rankOf(own[i]);
         if (rank >= to) {
           next = Math.min(next, rank);
         } else if (rank >= from) {
-          picked.add(keys[i]);
+          picked.add(own[i]);
         }
       }
       if (!sorter.forEach(picked.elements(), 0, picked.size(), visitor)) {
@@ -134,34 +131,38 @@ final class PositionHead implements Head {
     return true;
   }
 
-  private RowLog.Rows index() {
-    RowLog.Rows rows = rows();
-    rows.forEach(
-        indexedBatches,
-        address ->
-            keysOf(rows.keyBytes(address), rows.keyOffset(address))
-                .all
-                .add(TrackSorter.keyOf(rows, address)));
-    indexedBatches = rows.batchCount();
-    return rows;
+  private boolean forEachOfRank(String operator, long rank, CodedTrack.Visitor visitor)
+      throws IOException {
+    RowLog.Rows rows;
+    LongArrayList found;
+    synchronized (keys) {
+      rows = rows();
+      keys.catchUp(rows);
+      found = keys.ofRank(rank);
+    }
+    byte[] name = operator.getBytes(UTF_8);
+    found.removeIf(
+        (long key) ->
+            !DeviceKey.hasOperator(rows.keyBytes((int) key), rows.keyOffset((int) key), name));
+    return found.isEmpty()
+        || new TrackSorter(afterStamp, rows).forEach(found.elements(), 0, found.size(), visitor);
   }
 
-  /// The list for the operator of a [DeviceKey], mostly without making a string of its name.
-  private RowKeys keysOf(byte[] bytes, int offset) {
-    int hash = 0;
-    for (int i = offset + DeviceKey.HEADER_BYTES, end = DeviceKey.deviceOffset(bytes, offset);
-        i < end;
-        i++) {
-      hash = 31 * hash + bytes[i];
+  private void listByOperator(RowLog.Rows rows) {
+    keys.catchUp(rows);
+    for (; listedKeys < rows.count(); listedKeys++) {
+      long key = keys.all.getLong(listedKeys);
+      byte[] bytes = rows.keyBytes((int) key);
+      int offset = rows.keyOffset((int) key);
+      long code = DeviceKey.operatorCode(bytes, offset);
+      LongArrayList own = keysByOperator.get(code);
+      if (own == null) {
+        own = new LongArrayList();
+        keysByOperator.put(code, own);
+        operators.add(DeviceKey.operator(bytes, offset));
+      }
+      own.add(key);
     }
-    Listing listing = recent.get(hash);
-    if (listing == null || !DeviceKey.hasOperator(bytes, offset, listing.operator)) {
-      String name = DeviceKey.operator(bytes, offset);
-      listing =
-          new Listing(name.getBytes(UTF_8), byOperator.computeIfAbsent(name, _ -> new RowKeys()));
-      recent.put(hash, listing);
-    }
-    return listing.keys;
   }
 
   @Override
@@ -169,7 +170,12 @@ final class PositionHead implements Head {
     RowLog.Rows rows = rows();
     return out -> {
       var segment = new PositionSegment.Writer(out);
-      new TrackSorter(afterStamp, rows).forAll(segment::add);
+      long[] all;
+      synchronized (keys) {
+        keys.catchUp(rows);
+        all = keys.all.elements();
+      }
+      new TrackSorter(afterStamp, rows).forAll(all, rows.count(), segment::add);
       segment.finish();
     };
   }

@@ -6,9 +6,10 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -99,20 +100,28 @@ final class PositionSegment {
   /// Takes tracks by rank, of any operators.
   static final class Writer {
     private final PageWriter out;
-    private final Map<String, Blocks> operators = new HashMap<>();
+    private final Map<String, Blocks> operators = new TreeMap<>();
+    private final Long2ObjectMap<Blocks> byCode = new Long2ObjectOpenHashMap<>();
 
     Writer(PageWriter out) {
       this.out = out;
     }
 
     boolean add(CodedTrack track) throws IOException {
-      operators.computeIfAbsent(DeviceKey.operator(track.key(), 0), _ -> new Blocks()).add(track);
+      long code = DeviceKey.operatorCode(track.key(), 0);
+      Blocks blocks = byCode.get(code);
+      if (blocks == null) {
+        blocks = new Blocks();
+        byCode.put(code, blocks);
+        operators.put(DeviceKey.operator(track.key(), 0), blocks);
+      }
+      blocks.add(track);
       return true;
     }
 
     void finish() throws IOException {
       var directory = new SegmentDirectory();
-      for (Map.Entry<String, Blocks> operator : new TreeMap<>(operators).entrySet()) {
+      for (Map.Entry<String, Blocks> operator : operators.entrySet()) {
         operator.getValue().endBlock();
         directory.add(operator.getKey(), operator.getValue().index, 0, out);
       }

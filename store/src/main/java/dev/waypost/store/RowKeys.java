@@ -4,11 +4,15 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.security.SecureRandom;
 
-/// The [TrackSorter#keyOf] each of one operator's rows in a head. Finding one device's takes about
-/// as long however many others there are. For one thread at a time.
+/// The [TrackSorter#keyOf] each row of a head, in order of arrival. Finding one device's takes
+/// about as long however many others there are. For one thread at a time.
 final class RowKeys {
   private static final int KEYS_PER_CHAIN = 64;
+
+  /// Keeps one operator from choosing ids that lengthen the chains of another's devices.
+  private static final long SALT = new SecureRandom().nextLong();
 
   final LongArrayList all = new LongArrayList();
 
@@ -16,6 +20,17 @@ final class RowKeys {
   // are made only once they are needed.
   private final IntArrayList previous = new IntArrayList();
   private int[] newest = new int[1];
+
+  private int batches;
+
+  /// Adds those of the rows that it has not seen.
+  void catchUp(RowLog.Rows rows) {
+    if (all.isEmpty()) {
+      all.ensureCapacity(rows.count());
+    }
+    rows.forEach(batches, address -> all.add(TrackSorter.keyOf(rows, address)));
+    batches = Math.max(batches, rows.batchCount());
+  }
 
   LongArrayList ofRank(long rank) {
     if (all.size() / KEYS_PER_CHAIN > newest.length) {
@@ -38,6 +53,6 @@ final class RowKeys {
   }
 
   private int chainOf(long rank) {
-    return (int) HashCommon.mix(rank) & (newest.length - 1);
+    return (int) HashCommon.mix(rank ^ SALT) & (newest.length - 1);
   }
 }

@@ -11,13 +11,18 @@ import java.util.function.IntConsumer;
 /// [#rows] needs too.
 ///
 /// ```
-/// batch = i64 [Arrival] | i32 rows | i32 offset of each row from the first | rows
+/// batch = i32 rows | i32 offset of each row from the first | rows
 /// ```
 ///
 /// Batches lie in blocks that never move. An address is a block's number and an offset in it, and
 /// rises with the order of arrival.
 final class RowLog {
-  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  /// What the rows of a batch share.
+  ///
+  /// @param hindrance that which every operator had
+  record Batch(long arrival, long version, Hindrance hindrance) {}
+
+  private static final int HEADER_BYTES = Integer.BYTES;
   private static final int OFFSET_BITS = 25;
   private static final int FIRST_BLOCK_BYTES = 16 << 10;
 
@@ -30,16 +35,14 @@ final class RowLog {
   /// An address has room for 64 blocks, so those after this many are as large as it allows.
   private static final int USUAL_BLOCKS = 40;
 
+  private static final int NEAR_BATCHES = 4;
   private static final int MOST_BYTES = 192 << 20;
 
   private final LongKeys longKeys = new LongKeys();
   private final HindranceLog hindrances = new HindranceLog();
   private byte[][] blocks = new byte[0][];
   private int[] batches = new int[16];
-
-  /// The catalog version of each batch. In its header, it would change [#bytes].
-  private long[] versions = new long[16];
-
+  private Batch[] shared = new Batch[16];
   private int batchCount;
   private int rowCount;
   private int used;
@@ -72,8 +75,7 @@ final class RowLog {
       addBlock(length);
     }
     byte[] block = blocks[blocks.length - 1];
-    LittleEndian.putLong(block, used, arrival);
-    LittleEndian.putInt(block, used + Long.BYTES, count);
+    LittleEndian.putInt(block, used, count);
     for (int row = 0; row < count; row++) {
       LittleEndian.putInt(
           block, used + HEADER_BYTES + row * Integer.BYTES, batch.offset(row) - first);
@@ -81,12 +83,12 @@ final class RowLog {
     System.arraycopy(batch.array(), first, block, used + rowsAt, length - rowsAt);
     if (batchCount == batches.length) {
       batches = Arrays.copyOf(batches, 2 * batchCount);
-      versions = Arrays.copyOf(versions, 2 * batchCount);
+      shared = Arrays.copyOf(shared, 2 * batchCount);
     }
-    versions[batchCount] = version;
+    shared[batchCount] = new Batch(arrival, version, hindrances.ofEveryone());
     batches[batchCount++] = (blocks.length - 1) << OFFSET_BITS | used;
     used += length;
-    bytes += rowsAt + arrived.end() - arrived.offset(0);
+    bytes += Long.BYTES + rowsAt + arrived.end() - arrived.offset(0);
     rowCount += count;
   }
 
@@ -105,7 +107,8 @@ final class RowLog {
     return rowCount;
   }
 
-  /// With every key in full, as each release counts them, so that all replicas cut alike.
+  /// With every key in full and each [Arrival], as each release counts them, so that all replicas
+  /// cut alike.
   long bytes() {
     return bytes;
   }
@@ -115,7 +118,7 @@ final class RowLog {
   }
 
   Rows rows() {
-    return new Rows(blocks, longKeys.keys(), batches, versions, hindrances, batchCount, rowCount);
+    return new Rows(blocks, longKeys.keys(), batches, shared, hindrances, batchCount, rowCount);
   }
 
   /// The log as it was at one moment. Reading it takes no lock.
@@ -123,7 +126,7 @@ final class RowLog {
     private final byte[][] blocks;
     private final byte[][] longKeys;
     private final int[] batches;
-    private final long[] versions;
+    private final Batch[] shared;
     final HindranceLog hindrances;
     private final int batchCount;
     private final int rowCount;
@@ -132,14 +135,14 @@ final class RowLog {
         byte[][] blocks,
         byte[][] longKeys,
         int[] batches,
-        long[] versions,
+        Batch[] shared,
         HindranceLog hindrances,
         int batchCount,
         int rowCount) {
       this.blocks = blocks;
       this.longKeys = longKeys;
       this.batches = batches;
-      this.versions = versions;
+      this.shared = shared;
       this.hindrances = hindrances;
       this.batchCount = batchCount;
       this.rowCount = rowCount;
@@ -168,18 +171,22 @@ final class RowLog {
 
     /// The batch that holds a row, which is `earliest` or a later one.
     int batchOf(int address, int earliest) {
-      if (earliest + 1 == batchCount || batches[earliest + 1] >= address) {
-        return earliest;
+      int last = batchCount - 1;
+      int batch = earliest;
+      // It is mostly one of the next few, and which of them cannot be predicted.
+      for (int step = 1; step <= NEAR_BATCHES; step++) {
+        batch += (batches[Math.min(earliest + step, last)] - address) >>> 31;
       }
-      return ~Arrays.binarySearch(batches, earliest + 1, batchCount, address) - 1;
+      if (batch >= last) {
+        return last;
+      }
+      return batch < earliest + NEAR_BATCHES
+          ? batch
+          : ~Arrays.binarySearch(batches, batch, batchCount, address) - 1;
     }
 
-    long arrival(int batch) {
-      return LittleEndian.getLong(block(batches[batch]), offset(batches[batch]));
-    }
-
-    long version(int batch) {
-      return versions[batch];
+    Batch batch(int number) {
+      return shared[number];
     }
 
     byte[] block(int address) {

@@ -18,6 +18,7 @@ import java.util.function.IntFunction;
 /// processor's cache. One instance serves one thread.
 final class TrackSorter {
   private static final int ROWS_PER_BIN = 1_024;
+  private static final int ROWS_AHEAD = 96;
   private static final int DIGIT_BITS = 10;
 
   /// Fewer keys are sorted by comparing.
@@ -80,21 +81,13 @@ final class TrackSorter {
     }
   }
 
-  /// Visits every track, by rank.
-  void forAll(CodedTrack.Visitor visitor) throws IOException {
-    var all = new LongArrayList(rows.count());
-    rows.forEach(0, address -> all.add(keyOf(rows, address)));
-    Ranks ranks = Ranks.of(all.elements(), 0, all.size());
-    int binBits = Integer.SIZE - Integer.numberOfLeadingZeros(all.size() / ROWS_PER_BIN);
-    long[] binned = new long[all.size()];
+  /// Visits by rank the tracks of the first `count` keys, which may be very many.
+  void forAll(long[] keys, int count, CodedTrack.Visitor visitor) throws IOException {
+    Ranks ranks = Ranks.of(keys, 0, count);
+    int binBits = Integer.SIZE - Integer.numberOfLeadingZeros(count / ROWS_PER_BIN);
+    long[] binned = new long[count];
     int[] ends = new int[1 << binBits];
-    deal(
-        all.elements(),
-        binned,
-        all.size(),
-        ranks.least(),
-        Math.max(0, ranks.bits() - binBits),
-        ends);
+    deal(keys, binned, count, ranks.least(), Math.max(0, ranks.bits() - binBits), ends);
     for (int bin = 0; bin < ends.length; bin++) {
       forEach(binned, bin == 0 ? 0 : ends[bin - 1], ends[bin], visitor);
     }
@@ -106,11 +99,16 @@ final class TrackSorter {
     int count = to - from;
     gather(keys, from, count);
     sort(count);
-    for (int first = 0, end; first < count; first = end) {
+    for (int first = 0, ahead = 0, end; first < count; first = end) {
       long rank = rankOf(order[first]);
       end = first + 1;
       while (end < count && rankOf(order[end]) == rank) {
         end++;
+      }
+      if (end > ahead) {
+        int next = Math.min(count, end + ROWS_AHEAD);
+        touch(ahead, next);
+        ahead = next;
       }
       byte[] key = keyAt(order[first]);
       if (code(order, first, end, key)
@@ -123,6 +121,17 @@ final class TrackSorter {
   }
 
   /// Reads a little of each row in a tight loop, so that the cache misses overlap.
+  private void touch(int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      int address = addresses[(int) order[i]];
+      byte[] block = rows.block(address);
+      int offset = RowLog.Rows.offset(address);
+      sum += block[offset] + block[Math.min(offset + USUAL_ROW_BYTES, block.length - 1)];
+    }
+    touched = sum;
+  }
+
   private void gather(long[] keys, int from, int count) {
     if (order.length < count) {
       int capacity = count + count / 4;
@@ -131,14 +140,6 @@ final class TrackSorter {
       order = new long[capacity];
       spare = new long[capacity];
     }
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      int address = (int) keys[from + i];
-      byte[] block = rows.block(address);
-      int offset = RowLog.Rows.offset(address);
-      sum += block[offset] + block[Math.min(offset + USUAL_ROW_BYTES, block.length - 1)];
-    }
-    touched = sum;
     for (int i = 0, batch = 0; i < count; i++) {
       addresses[i] = (int) keys[from + i];
       batch = rows.batchOf(addresses[i], batch);
@@ -179,22 +180,24 @@ final class TrackSorter {
     }
   }
 
-  /// Gives the codec these rows. Returns false, part way, if one is not of the device with `key`.
+  /// Gives the codec these rows. Returns false, part way, if one is of another device than the
+  /// first, which has `key`.
   private boolean code(long[] sorted, int from, int to, byte[] key) {
     codec.begin();
     IntFunction<Hindrance> hindrances = rows.hindrances.of(key);
+    int first = addresses[(int) sorted[from]];
+    byte[] firstBlock = rows.block(first);
     for (int i = from; i < to; i++) {
       int number = (int) sorted[i];
       byte[] block = rows.block(addresses[number]);
       int offset = RowLog.Rows.offset(addresses[number]);
-      row.wrap(block, offset, block.length - offset).next();
-      byte[] own = rows.keyBytes(addresses[number]);
-      int at = rows.keyOffset(addresses[number]);
-      if (!Arrays.equals(own, at, at + DeviceKey.length(own, at), key, 0, key.length)) {
+      if (!DeviceKey.same(firstBlock, RowLog.Rows.offset(first), block, offset)) {
         return false;
       }
-      int batch = batches[number];
-      codec.add(row, rows.arrival(batch), rows.version(batch), hindrances.apply(batch));
+      row.wrap(block, offset, block.length - offset).next();
+      RowLog.Batch batch = rows.batch(batches[number]);
+      Hindrance hindrance = batch.hindrance().and(hindrances.apply(batches[number]));
+      codec.add(row, batch.arrival(), batch.version(), hindrance);
     }
     return true;
   }

@@ -37,8 +37,12 @@ class LongIdsTest {
   void eachTrackIsCodedWithItsOwnKeyAndRank() throws IOException {
     append(3);
     var out = new PositionWriter();
+    var ranked = new RowKeys();
+    ranked.catchUp(log.rows());
     new TrackSorter(0, log.rows())
         .forAll(
+            ranked.all.elements(),
+            ranked.all.size(),
             track -> {
               assertThat(track.rank()).isEqualTo(CodedTrack.rankOf(track.key(), 0));
               return new TrackCodec(0).decode(track, out, () -> true);

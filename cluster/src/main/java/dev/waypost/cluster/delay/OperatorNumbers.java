@@ -1,23 +1,17 @@
 package dev.waypost.cluster.delay;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /// Numbers the operators that an owner has heard of, so that those of a sender are a [BitSet].
-/// Operators are told apart by a secret 64-bit hash, so a row costs no string. Not thread-safe.
+/// Operators are told apart by [DeviceKey#operatorCode], so a row costs no string. Not thread-safe.
 final class OperatorNumbers {
-  private static final Hasher64 HASH = Hashing.komihash5_0(new SecureRandom().nextLong());
   private static final int UNKNOWN = -1;
 
   private final Long2IntMap numbers = new Long2IntOpenHashMap();
@@ -50,11 +44,8 @@ final class OperatorNumbers {
   /// overlap.
   boolean addTo(BitSet set, byte[] rows) {
     hashes.clear();
-    int last = -1;
-    for (PositionCursor row = PositionCursor.over(rows); row.next(); last = row.offset()) {
-      if (last < 0 || !DeviceKey.sameOperator(rows, last, row.offset())) {
-        hashes.add(hash(row));
-      }
+    for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
+      hashes.add(hash(row));
     }
     boolean grows = false;
     for (int i = 0; i < hashes.size(); i++) {
@@ -75,11 +66,10 @@ final class OperatorNumbers {
   }
 
   private static long hash(PositionCursor row) {
-    int length = DeviceKey.operatorLength(row.array(), row.offset());
-    return HASH.hashBytesToLong(row.array(), row.offset() + DeviceKey.HEADER_BYTES, length);
+    return DeviceKey.operatorCode(row.array(), row.offset());
   }
 
   private static long hash(String operator) {
-    return HASH.hashBytesToLong(operator.getBytes(UTF_8));
+    return DeviceKey.operatorCode(operator);
   }
 }

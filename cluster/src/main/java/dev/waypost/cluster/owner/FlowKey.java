@@ -27,10 +27,26 @@ public record FlowKey(String operator, boolean backlog) {
   /// A batch may have gathered for minutes while we stalled. So its rows count as backlog only if
   /// none was live at its closing, or most came after a row that is much newer.
   public static FlowKey ofBatch(byte[] rows, long closedMillis) {
-    long newestMillis = closedMillis - LONGEST_GATHERING.toMillis();
-    boolean anyLive = false;
-    int oldLessLive = 0;
+    Ages ages = new Ages(closedMillis);
     for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
+      ages.add(row);
+    }
+    return ages.keyOf(rows);
+  }
+
+  /// [#ofBatch] a row at a time, for a caller that walks the rows anyway.
+  public static final class Ages {
+    private final long closedMillis;
+    private long newestMillis;
+    private boolean anyLive;
+    private int oldLessLive;
+
+    public Ages(long closedMillis) {
+      this.closedMillis = closedMillis;
+      newestMillis = closedMillis - LONGEST_GATHERING.toMillis();
+    }
+
+    public void add(PositionCursor row) {
       anyLive |= !isOld(row, closedMillis);
       oldLessLive += isOld(row, newestMillis) ? 1 : -1;
       if (row.timeMillis() != Position.ABSENT
@@ -38,7 +54,11 @@ public record FlowKey(String operator, boolean backlog) {
         newestMillis = Math.max(newestMillis, Math.min(row.timeMillis(), closedMillis));
       }
     }
-    return new FlowKey(operatorOf(rows, 0, rows.length), !anyLive || oldLessLive > 0);
+
+    /// For the batch whose rows have all been added.
+    public FlowKey keyOf(byte[] rows) {
+      return new FlowKey(operatorOf(rows, 0, rows.length), !anyLive || oldLessLive > 0);
+    }
   }
 
   /// For a batch that the node which read it has looked at.

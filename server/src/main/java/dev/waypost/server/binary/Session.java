@@ -260,24 +260,11 @@ final class Session {
       throw refusal;
     }
     byte[] rows = batch.rows();
-    row.wrap(rows, 0, rows.length);
-    while (row.next()) {
-      row.validate();
-      if (operator != null && !DeviceKey.hasOperator(rows, row.offset(), operator)) {
-        throw Problem.forbidden(
-            "this key belongs to operator '%s', not '%s'"
-                .formatted(sender.operator(), row.operator()));
-      }
-      if (!batch.slots().contains(row.slot())) {
-        throw Problem.badRequest(
-            "device '%s' has slot %d, outside %s"
-                .formatted(row.device(), row.slot(), batch.slots()));
-      }
-    }
     // Or one operator could pose as another's sender, and hold up its waits.
     Origin origin = operator == null ? batch.origin() : batch.origin().within(operator);
     long layMillis = transit.millis(batch.sentMillis(), nowMillis());
     origin = origin.aged(Math.clamp(origin.ageMillis() + layMillis, 0, Integer.MAX_VALUE));
+    FlowKey own = check(sender, batch, service.shards().nowMillis() - origin.ageMillis());
     ageMillis = origin.ageMillis();
     if (rows.length == 0) { // Older clients send these while they are held up.
       if (granted != null) {
@@ -290,7 +277,6 @@ final class Session {
       kind.wasBehindItsBacklog();
     }
     FlowKey before = flow;
-    FlowKey own = FlowKey.ofBatch(rows, service.shards().nowMillis() - ageMillis);
     boolean backlog = kind.isBacklog(own.backlog(), rows.length, ageMillis);
     flow = new FlowKey(own.operator(), kind.expectsBacklog());
     if (gateway != Origin.ANONYMOUS || flow.mixes(before)) {
@@ -311,6 +297,28 @@ final class Session {
         .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows))
         .whenComplete((_, failure) -> held.answered(failure))
         .thenApply(saved -> new Message.Saved(saved.relayed(), saved.loadPercent(), behind));
+  }
+
+  /// Throws unless the sender may send each row. The same pass finds the batch's flow.
+  private FlowKey check(Caller sender, Message.Append batch, long closedMillis) {
+    byte[] rows = batch.rows();
+    var ages = new FlowKey.Ages(closedMillis);
+    row.wrap(rows, 0, rows.length);
+    while (row.next()) {
+      row.validate();
+      ages.add(row);
+      if (operator != null && !DeviceKey.hasOperator(rows, row.offset(), operator)) {
+        throw Problem.forbidden(
+            "this key belongs to operator '%s', not '%s'"
+                .formatted(sender.operator(), row.operator()));
+      }
+      if (!batch.slots().contains(row.slot())) {
+        throw Problem.badRequest(
+            "device '%s' has slot %d, outside %s"
+                .formatted(row.device(), row.slot(), batch.slots()));
+      }
+    }
+    return ages.keyOf(rows);
   }
 
   private CompletableFuture<Message.Alerts> readAlerts(Caller reader, Message.ReadAlerts read) {
