@@ -10,6 +10,10 @@
   - Closed: with no `seq`, the positions after a wild time were lost (13015814, 15018165). A look-up of a part of them took them all for a replay.
   - Open, with no fix left that we know of: two clocks are crossed at a corner (1003728 on the streets). Weighing changes of speed made it worse. The streets' grid took the hardest 1,978 from 11 wrong to 5.
   - Closed: one wild time soon after a restart passed for a copy, or had the counter given up (15014721, 13007741). [Its number and its arrival](../a-wild-time-in-a-young-count.md) now speak for it.
+- **What is left:** of 20,000 fresh trips from seed 17000001, 1 is wrong on the straight road and 3 on the streets. Release 0.3.0 got 3,722 of 20,000 wrong. Each has a wild time in a shuffled backlog. None is shown to be undecidable, and their traces suggested no rule at a first reading:
+  - 17004315 loses two late positions. The wild time comes at the very position of a reboot.
+  - 17017353 loses the wild one. The search had it in its place, and a later search cut it loose.
+  - 17011947 judges a late backlog as the present. A reboot and a time two minutes early hid the whole outage, so no hole was kept.
 - **Wrong guesses:** that most could not be decided. See also the two accounts.
 - **Cost:** A moving vehicle's short backlog with no `seq` waits 0.5 s more. A device whose counter skips keeps its ledger.
 - **Test:** `JourneyTest.noJourneyGoesWrong` and `WrongClockTest.alsoIfTheTruckIsBackAtTheVerySamePlace` are marked as known bugs, and `fewJourneysWithSeveralGoWrong` bounds the rate.

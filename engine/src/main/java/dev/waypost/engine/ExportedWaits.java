@@ -1,5 +1,7 @@
 package dev.waypost.engine;
 
+import static dev.waypost.engine.tick.Limits.SWEEP_GRACE_MILLIS;
+
 import dev.waypost.engine.tick.Delay;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Hindrance;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /// The delays of a cluster, as the [Hindrance]s of its exported rows show them. A [Replay] has one
 /// clock for all of an operator's devices, which stands for as long as any of their shards' did. So
@@ -26,8 +29,20 @@ public final class ExportedWaits {
   private static final class Last {
     long millis;
     long stoodMillis;
+    @Nullable Bout bout;
+    long stoodInBoutMillis;
   }
 
+  /// An operator's spells with less than an edit's grace between them.
+  private static final class Bout {
+    long endMillis;
+    long stoodMillis;
+
+    /// The longest that any one device stood in them.
+    long longestMillis;
+  }
+
+  private final Map<String, Bout> lastBouts = new HashMap<>();
   private final Long2ObjectMap<Last> lasts = new Long2ObjectOpenHashMap<>();
 
   /// By operator, the spells in which its waits stand: from when, until when. None overlap.
@@ -57,7 +72,7 @@ public final class ExportedWaits {
       lasts.put(row.keyHash(), last);
     } else if (stoodMillis != last.stoodMillis) {
       long since = stoodMillis > last.stoodMillis ? stoodMillis - last.stoodMillis : stoodMillis;
-      stand(row.operator(), last.millis, millis, Math.min(since, millis - last.millis));
+      noteStood(row.operator(), last, millis, Math.min(since, millis - last.millis));
     }
     last.millis = millis;
     last.stoodMillis = stoodMillis;
@@ -68,9 +83,31 @@ public final class ExportedWaits {
     }
   }
 
+  private void noteStood(String operator, Last last, long untilMillis, long millis) {
+    Bout bout = lastBouts.get(operator);
+    if (bout == null || untilMillis - millis - bout.endMillis > SWEEP_GRACE_MILLIS) {
+      bout = new Bout();
+      lastBouts.put(operator, bout);
+    }
+    last.stoodInBoutMillis = millis + (bout.equals(last.bout) ? last.stoodInBoutMillis : 0);
+    last.bout = bout;
+    bout.endMillis = untilMillis;
+    bout.stoodMillis += stand(operator, last.millis, untilMillis, millis);
+    bout.longestMillis = Math.max(bout.longestMillis, last.stoodInBoutMillis);
+  }
+
+  /// How far a wait that is still running can be behind that of the slowest shard, because shards
+  /// stood at different times.
+  long overstoodMillis(long wallMillis) {
+    return lastBouts.values().stream()
+        .filter(bout -> wallMillis - bout.endMillis <= SWEEP_GRACE_MILLIS)
+        .mapToLong(bout -> bout.stoodMillis - bout.longestMillis)
+        .reduce(0, Math::max);
+  }
+
   /// Has an operator's waits stand for at least so long within a period, which ends after all
-  /// spells so far. What they lack of that is added as late as can be.
-  private void stand(String operator, long fromMillis, long toMillis, long millis) {
+  /// spells so far. What they lack of that is added as late as can be, and returned.
+  private long stand(String operator, long fromMillis, long toMillis, long millis) {
     NavigableMap<Long, Long> own = spells.computeIfAbsent(operator, _ -> new TreeMap<>());
     long lacking = millis - stoodWithin(own, fromMillis, toMillis);
     if (lacking > 0) {
@@ -82,6 +119,7 @@ public final class ExportedWaits {
       own.put(start, toMillis);
       starts.computeIfAbsent(start, _ -> new ArrayList<>()).add(operator);
     }
+    return Math.max(0, lacking);
   }
 
   private static long stoodWithin(NavigableMap<Long, Long> spells, long fromMillis, long toMillis) {

@@ -194,6 +194,11 @@ public final class Replay {
   /// Ends the file, and with it every wait.
   public void finish(AlertWriter out) {
     applyAhead(1, out);
+    long behindMillis = waits.overstoodMillis(clock.millis());
+    if (behindMillis > 0) {
+      tickedMillis -= behindMillis; // Waits catch up with the cluster's, at the same time of day.
+      advanceTo(clock.millis(), out);
+    }
     int from = out.size();
     engine.finish(out);
     throwFault();
