@@ -34,6 +34,7 @@ Each has 20,000 bulk positions a second. From 2711 on, the nodes and the load sh
 | 2715 | With all four mended | 7 | 89 of 90 checks held, and all visits that have a truth were right. One review in 440 was given up (fault 5) |
 | 2716 | Later that day | 8 | One review was given up (fault 5). A node ended with 26 reviews due, four operators never settled, and 11 devices had wrong visits. Three retired devices had a page again, with held positions, after their old rows were sent again |
 | 2717 | With 5 mended | 10 | 83 of 90 checks held, and no review was given up. Two nodes stopped reviewing, and their dumps show a review that spins in `Schedule.advance`, under `TimelyRun.carryOut`. Five operators never settled, and 38 devices had wrong visits. Five retired devices had a page again |
+| 2731 | `28d538ae`, with all of these mended | 7 | Every check held |
 
 ## The product's faults
 
