@@ -152,7 +152,9 @@ public final class UsageWatch implements AutoCloseable {
     Set<String> limited = limits.control().view().list(OperatorLimits.TABLE).keySet();
     limited.forEach(name -> here.put(name, Usage.NONE));
     int slots = 0;
+    int storedSlots = 0;
     for (Shard shard : shards.local()) {
+      storedSlots += shard.slots().size();
       try {
         shard
             .withEngine(engine -> engine.queries().usageOfLarge(limited))
@@ -163,10 +165,17 @@ public final class UsageWatch implements AutoCloseable {
       }
     }
     Map<String, Long> bytes = new HashMap<>();
-    here.forEach((name, usage) -> bytes.put(name, usage.heapBytes()));
+    double growth = growthInFailover(slots, storedSlots);
+    here.forEach((name, usage) -> bytes.put(name, (long) (usage.heapBytes() * growth)));
     shares.memory().measure(MemoryBudget.Use.DEVICES, bytes);
     here.remove(Tick.EVERYONE);
     judge(here, (double) SlotRange.SLOTS / Math.max(1, slots));
+  }
+
+  /// A node whose standbys rest holds only the engines that it owns. It must keep room for those of
+  /// two replicas in three, since it cannot refuse to load them.
+  static double growthInFailover(int loadedSlots, int storedSlots) {
+    return Math.clamp(2.0 * storedSlots / 3 / Math.max(1, loadedSlots), 1, 2);
   }
 
   /// @param scale from the engines here to all of them

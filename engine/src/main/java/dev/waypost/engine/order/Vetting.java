@@ -222,7 +222,7 @@ final class Vetting {
   void setAside(Device device, Ledger ledger, Doubted.Entry entry) {
     Doubted doubted = ledger.doubted == null ? new Doubted() : ledger.doubted;
     ledger.doubted = doubted;
-    doubted.entries.add(entry);
+    doubted.add(entry, world.spill);
     world.askers.add(Inquiries.askerOf(device));
   }
 
@@ -272,7 +272,7 @@ final class Vetting {
   }
 
   private static Stream<Sighting> first(Doubted doubted, int count) {
-    return doubted.entries.stream().limit(count).map(entry -> Inquiries.sightingOf(entry.fix()));
+    return doubted.entries().limit(count).map(entry -> Inquiries.sightingOf(entry.fix()));
   }
 
   private static List<Sighting> byTime(Stream<Sighting> sightings) {
@@ -302,10 +302,10 @@ final class Vetting {
   void release(Device device, Ledger ledger, long now, BiConsumer<Doubted.Entry, Verdict> arrival) {
     while (ledger.doubted != null && deadline(ledger.doubted) <= now) {
       Doubted doubted = ledger.doubted;
-      Doubted.Entry entry = doubted.entries.remove();
+      Doubted.Entry entry = doubted.removeFirst();
       Verdict verdict = doubted.verdicts.isEmpty() ? Verdict.UNKNOWN : doubted.verdicts.remove();
       doubted.gone++;
-      ledger.doubted = doubted.entries.isEmpty() ? null : doubted;
+      ledger.doubted = doubted.size() == 0 ? null : doubted;
       world.meter.chargeHeld(device);
       arrival.accept(entry, verdict);
       if (now != Sequencer.END_OF_TIME && world.meter.isSpent(device.operator())) {

@@ -159,13 +159,15 @@ public final class Ledger {
   }
 
   private int doubtedPositions() {
-    return doubted == null ? 0 : doubted.entries.size();
+    return doubted == null ? 0 : doubted.size();
   }
 
   /// An estimate.
   public long heapBytes() {
     return 200L * (1 + judged.size() + spent.size() + ties.size())
-        + 112L * (unheard.fixes.size() + doubtedPositions() + dismissed.size())
+        + 112L * unheard.fixes.size()
+        + Doubted.ENTRY_BYTES * dismissed.size()
+        + (doubted == null ? 0 : doubted.heapBytes())
         + held.heapBytes()
         + recent.heapBytes()
         + (interrupted == null ? 0 : interrupted.heapBytes());

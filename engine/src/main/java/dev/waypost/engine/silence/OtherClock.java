@@ -23,7 +23,7 @@ final class OtherClock {
     if (device.has(Device.BUSY)) {
       Run position = Run.of(fix, true);
       Doubted aside = device.ledger().doubted;
-      if (aside != null && aside.entries.getLast().fix().timeMillis == fix.timeMillis) {
+      if (aside != null && aside.last().timeMillis == fix.timeMillis) {
         position.seen = true; // It is being looked up.
         return position;
       }

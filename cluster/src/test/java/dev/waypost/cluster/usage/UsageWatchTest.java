@@ -1,0 +1,14 @@
+package dev.waypost.cluster.usage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UsageWatchTest {
+  @ParameterizedTest
+  @CsvSource({"1, 2", "4, 8", "6, 8", "8, 8", "12, 12"})
+  void aNodeWithTwelveReplicasKeepsRoomForItsStandbys(int loaded, double counted) {
+    assertThat(loaded * UsageWatch.growthInFailover(loaded, 12)).isEqualTo(counted);
+  }
+}
