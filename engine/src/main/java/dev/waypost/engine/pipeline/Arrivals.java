@@ -184,6 +184,7 @@ public final class Arrivals {
     }
     watching = world.operators.isAnyWatched() && world.raisesNotices;
     putStandingFirst(count);
+    readAhead.outages(devices, count);
     int unfinished = beginAll(batch, count, backlogOffset);
     announceAll(unfinished);
     readAhead.load();

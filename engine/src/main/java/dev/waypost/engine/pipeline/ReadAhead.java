@@ -21,6 +21,7 @@ final class ReadAhead {
   private final Judge judge;
   private final Device other;
   private final int[] due = new int[128];
+  private final int[] flagged = new int[GROUP];
   private final int[] withExtras = new int[GROUP];
   private final int[] withSuspects = new int[GROUP];
   private final int[] stepping = new int[GROUP];
@@ -37,6 +38,21 @@ final class ReadAhead {
     world = pipeline.world;
     judge = pipeline.judge;
     other = new Device(world);
+  }
+
+  /// Reads the outages that some devices' next positions will be added to.
+  void outages(int[] devices, int count) {
+    sum += world.rows.touchExtras(flagged, select(devices, count, Device.WATCHED), true);
+  }
+
+  /// Fills [#flagged] with the devices that have any of some flags, and returns how many.
+  private int select(int[] devices, int count, int flags) {
+    int selected = 0;
+    for (int i = 0; i < count; i++) {
+      flagged[selected] = devices[i];
+      selected += -(other.moveTo(devices[i]).flags() & flags) >>> 31;
+    }
+    return selected;
   }
 
   /// Announces a position that has yet to be put in sequence and filtered.
@@ -78,10 +94,7 @@ final class ReadAhead {
 
   /// Reads all that was announced.
   void load() {
-    long read = 0;
-    for (int i = 0; i < extras; i++) {
-      read += world.rows.touchExtras(withExtras[i]);
-    }
+    long read = world.rows.touchExtras(withExtras, extras, false);
     read += world.rows.suspects.touch(withSuspects, suspects);
     read += world.rows.tentatives.touch(withTentatives, tentatives);
     world.probe.loadAnnounced();
@@ -115,7 +128,8 @@ final class ReadAhead {
     for (int i = 0; i < count; i++) {
       read += world.rows.touchRow(due[i]);
     }
-    sum += read;
+    read += world.rows.touchExtras(flagged, select(due, count, Device.EXTRAS), false);
+    sum += read + world.rows.episodes.touch(flagged, select(due, count, Device.GAPS));
     return count;
   }
 }

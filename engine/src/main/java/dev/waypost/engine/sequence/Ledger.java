@@ -162,6 +162,16 @@ public final class Ledger {
     return doubted == null ? 0 : doubted.size();
   }
 
+  /// Reads what lies so many references away. See `ReadAhead`.
+  public long touch(int depth) {
+    return switch (depth) {
+      case 0 -> retriesUntil + filledAt + deadline + failures;
+      case 1 -> unheard.heardMillis + judged.size() + held.positions() + spent.size() + ties.size();
+      case 2 -> (long) held.count() + unheard.fixes.size() + dismissed.size() + recent.heapBytes();
+      default -> judged.isEmpty() ? 0 : judged.getLast().touch();
+    };
+  }
+
   /// An estimate.
   public long heapBytes() {
     return 200L * (1 + judged.size() + spent.size() + ties.size())

@@ -323,6 +323,21 @@ public final class Outages {
     return held;
   }
 
+  /// Reads what lies so many references away. See `ReadAhead`.
+  public long touch(int depth) {
+    if (depth == 0) {
+      return deadline;
+    }
+    long read = retrace == null ? 0 : retrace.touch(depth - 1);
+    if (depth == 1) {
+      return read + fresh.size() + active.size();
+    }
+    if (fresh.isEmpty()) {
+      return read;
+    }
+    return read + (depth == 2 ? fresh.getLast().lastUnreadAt : fresh.getLast().following.size());
+  }
+
   /// An estimate.
   public long heapBytes() {
     long bytes =

@@ -116,6 +116,15 @@ public final class Retrace {
     straggler = null;
   }
 
+  /// Reads what lies so many references away. See `ReadAhead`.
+  long touch(int depth) {
+    return switch (depth) {
+      case 0 -> untilMillis;
+      case 1 -> last[0] + last[WORDS] + last[2 * WORDS - 1] + steps.size();
+      default -> steps.array()[Math.max(0, steps.size() - 1)];
+    };
+  }
+
   /// An estimate.
   long heapBytes() {
     return 350L + outset.length + steps.size();

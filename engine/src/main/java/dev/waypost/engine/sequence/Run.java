@@ -329,6 +329,11 @@ public final class Run {
     return isTimed() || (timeless && toPlace != NOWHERE);
   }
 
+  /// See `ReadAhead`.
+  long touch() {
+    return epoch + fromPlace + datedMillis + number;
+  }
+
   /// An estimate.
   public long heapBytes() {
     return 160 + (rows == null ? 0 : rows.heapBytes());

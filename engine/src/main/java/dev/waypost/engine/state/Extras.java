@@ -84,11 +84,17 @@ public final class Extras {
     leap = (parts & Device.LEAP) == 0 ? leap : null;
   }
 
-  /// See `ReadAhead`.
-  long touch() {
-    long sum = ledger == null ? 0 : ledger.held.positions();
-    sum += outages == null ? 0 : outages.deadline;
-    return sum;
+  /// Reads what an ordinary position needs of its outages. See `ReadAhead`.
+  long touchOutages(int depth) {
+    return depth == 0 ? countedGaps : outages == null ? 0 : outages.touch(depth - 1);
+  }
+
+  /// The same for all that the order stage needs.
+  long touch(int depth) {
+    if (depth == 0) {
+      return (long) doubts + countedGaps;
+    }
+    return (ledger == null ? 0 : ledger.touch(depth - 1)) + touchOutages(depth);
   }
 
   public void writeTo(StateWriter out) {

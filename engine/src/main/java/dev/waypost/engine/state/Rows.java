@@ -15,6 +15,8 @@ public final class Rows {
   /// With the array's header, puts each row in four cache lines rather than five.
   private static final int PADDING_WORDS = 2;
 
+  private static final int EXTRAS_DEPTH = 5;
+
   public static final byte[] NO_KEY = {};
 
   public long[] words = new long[0];
@@ -97,9 +99,16 @@ public final class Rows {
     return all[at] + all[at + 8] + all[at + 16] + all[at + DeviceRow.WORDS - 1];
   }
 
-  public long touchExtras(int index) {
-    Extras more = extras[index];
-    return more == null ? 0 : more.touch();
+  /// Reads the extras of some devices, one step down their references at a time.
+  public long touchExtras(int[] devices, int count, boolean onlyOutages) {
+    long read = 0;
+    for (int depth = 0; depth < EXTRAS_DEPTH; depth++) {
+      for (int i = 0; i < count; i++) {
+        Extras more = extras[devices[i]];
+        read += more == null ? 0 : onlyOutages ? more.touchOutages(depth) : more.touch(depth);
+      }
+    }
+    return read;
   }
 
   long touchLongKey(int index) {
