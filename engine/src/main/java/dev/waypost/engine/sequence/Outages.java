@@ -122,16 +122,21 @@ public final class Outages {
 
   /// Whether any has something to do with the device's next position.
   public boolean isWatched() {
-    return retrace != null || hasWork();
+    return retrace != null || hasFresh() || hasWork();
   }
 
-  /// Whether that is only to add it to the [#retrace].
-  public boolean isOnlyRetraced() {
-    return retrace != null && retrace.straggler == null && !hasWork();
+  /// Whether that is only to keep it, in the [#retrace] or as one of [Outage#following].
+  public boolean onlyKeepsPositions() {
+    return (retrace == null ? hasFresh() : retrace.straggler == null) && !hasWork();
+  }
+
+  /// Whether any still awaits the positions that follow it.
+  public boolean hasFresh() {
+    return !fresh.isEmpty();
   }
 
   private boolean hasWork() {
-    boolean watched = !fresh.isEmpty();
+    boolean watched = false;
     for (int i = 0; i < active.size(); i++) {
       watched |= active.get(i).hasUnread() || active.get(i).deferred != null;
     }

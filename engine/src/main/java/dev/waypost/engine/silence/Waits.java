@@ -7,6 +7,7 @@ import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.order.Inquiries;
 import dev.waypost.engine.order.LateVisits;
 import dev.waypost.engine.order.Sequencer;
+import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Timers;
@@ -56,11 +57,18 @@ public final class Waits {
 
   /// Whether [#afterPosition] has anything to do.
   public static boolean mayAwait(Device device) {
-    return (device.has(MAY_WAIT) && !isOnlyRetraced(device)) || device.isBehindEdits();
+    return (device.has(MAY_WAIT) && !isOnlyFollowed(device)) || device.isBehindEdits();
   }
 
-  private static boolean isOnlyRetraced(Device device) {
-    return (device.flags() & MAY_WAIT) == Device.WATCHED && device.outages().isOnlyRetraced();
+  /// Whether its outages only keep its positions, and its timer is set for their end.
+  private static boolean isOnlyFollowed(Device device) {
+    if ((device.flags() & MAY_WAIT) != Device.WATCHED) {
+      return false;
+    }
+    Outages outages = device.outages();
+    return outages.onlyKeepsPositions()
+        && (!outages.hasFresh()
+            || device.wakeAt() <= outages.deadline + device.operator().pausedMillis);
   }
 
   public void afterPosition(Device device) {

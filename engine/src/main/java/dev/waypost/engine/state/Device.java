@@ -463,6 +463,7 @@ public final class Device extends DeviceRow {
 
   /// The device's extras, in which `part` is made if it is not there.
   public Extras extras(int part) {
+    rows.noteOpened(index);
     Extras extras = rows.extras[index];
     if (extras == null) {
       extras = new Extras();

@@ -102,7 +102,7 @@ public final class Meter {
   /// must follow whatever may have raised an alert or changed the device's extras.
   public void charge(Device device, long work) {
     spend(device, work);
-    Extras extras = device.has(Device.EXTRAS) ? world.rows.extras[device.index()] : null;
+    Extras extras = device.has(Device.EXTRAS) ? world.rows.takeIfOpened(device.index()) : null;
     if (extras != null) {
       device.operator().tally.recount(extras);
     }

@@ -97,6 +97,7 @@ public final class Retired {
       device.setSeq(end.last.seq());
       device.setTimeMillis(end.last.timeMillis());
       device.rows.extras[device.index()] = end.extras;
+      device.rows.noteOpened(device.index());
       device.setTraits(end.traits);
       device.setIntervals(end.intervals);
       device.setHeardAt(end.heardAt);

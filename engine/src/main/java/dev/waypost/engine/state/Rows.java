@@ -23,6 +23,9 @@ public final class Rows {
   public final EpisodeRows episodes;
   public @Nullable Extras[] extras = new Extras[0];
 
+  /// A bit for each device whose extras have not been opened since its operator's [Tally] counted them.
+  private long[] counted = new long[0];
+
   /// The whole key where it does not fit in the row, and otherwise [#NO_KEY].
   public byte[][] longKeys = new byte[0][];
 
@@ -59,6 +62,7 @@ public final class Rows {
       words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, DeviceRow.WORDS));
       episodes.reserve(capacity);
       extras = Arrays.copyOf(extras, capacity);
+      counted = Arrays.copyOf(counted, capacity / Long.SIZE + 1);
       jobs = Arrays.copyOf(jobs, capacity);
       suspects.reserve(capacity);
       tentatives.reserve(capacity);
@@ -90,6 +94,17 @@ public final class Rows {
     suspects.drop(index);
     tentatives.drop(index);
     longKeys[index] = NO_KEY;
+  }
+
+  void noteOpened(int index) {
+    counted[index / Long.SIZE] &= ~(1L << index);
+  }
+
+  /// A device's extras, if they have been opened since this was last asked.
+  @Nullable Extras takeIfOpened(int index) {
+    long bit = counted[index / Long.SIZE] & 1L << index;
+    counted[index / Long.SIZE] |= 1L << index;
+    return bit == 0 ? extras[index] : null;
   }
 
   /// See `ReadAhead`.
