@@ -64,9 +64,7 @@ public final class Timeline {
   /// A step or, if our clock saw far more time pass, that time.
   private static long longerIfUnheard(Device device, Fix fix, long step) {
     long unheard = fix.arrivedAt - device.heardAt();
-    return unheard - step > Limits.SMALL_GAP_SPAN_MILLIS
-            && step > 3 * device.usualIntervalMillis() / 2
-        ? unheard
+    return unheard - step > Limits.SMALL_GAP_SPAN_MILLIS ? unheard
         : step;
   }
 
@@ -87,6 +85,7 @@ public final class Timeline {
     }
     if ((step >= Limits.SMALL_GAP_SPAN_MILLIS || fix.seq < YOUNG_SEQ)
         && !fix.byTime
+        && step > 3 * device.usualIntervalMillis() / 2
         && Habits.rhythm(device).hasTimeToCountTo(fix.seq, longerIfUnheard(device, fix, step))) {
       return false;
     }

@@ -24,9 +24,11 @@ public final class Intervals {
     if (word >>> (3 * Short.SIZE) == 0) {
       return 0;
     }
-    long a = millis(word);
-    long b = millis(word >>> Short.SIZE);
-    return Math.clamp(millis(word >>> (2 * Short.SIZE)), Math.min(a, b), Math.max(a, b));
+    // These floats are in the same order as their bits.
+    int a = (char) word;
+    int b = (char) (word >>> Short.SIZE);
+    int c = (char) (word >>> (2 * Short.SIZE));
+    return millis(Math.max(Math.min(a, b), Math.min(Math.max(a, b), c)));
   }
 
   /// The same or, until then, the shortest so far. 0 if there has been none.

@@ -92,8 +92,8 @@ public final class Meter {
     if (arrears.tick != tick) {
       arrears.tick = tick;
       arrears.credit = Math.max(1, allowance.workFor(operator.name));
-      arrears.price = allowance.prices().getOrDefault(operator.name, 0);
-      arrears.overfull = allowance.overfull().contains(operator.name);
+      arrears.price = allowance.priceFor(operator.name);
+      arrears.overfull = isOverfull(operator);
     }
     return arrears;
   }
@@ -151,7 +151,7 @@ public final class Meter {
 
   /// See [Allowance#overfull].
   public boolean isOverfull(Operator operator) {
-    return allowance.overfull().contains(operator.name);
+    return allowance.isOverfull(operator.name);
   }
 
   /// Whether the operator's timers have to wait their turn.

@@ -42,6 +42,11 @@ public final class Operator {
   /// How long the operator's waits have stood still while others' ran.
   public long pausedMillis;
 
+  // What `World` has looked up of one tick's delays, and which tick that was. They are no state.
+  long leadMillis;
+  long lagMillis;
+  long delaysNumber;
+
   /// When we last refused its backlog, by its clock.
   public long backlogRefusedAt = Limits.LONG_AGO;
 

@@ -75,6 +75,7 @@ public final class World {
   private Map<String, Delay> delays = Map.of();
   private Delay everyonesDelay = Delay.NONE;
   private boolean delaysByName;
+  private long delaysNumber;
   private Pins pinsInUse = new Pins();
 
   public World(ZoneCatalog catalog, Spill spill) {
@@ -126,18 +127,19 @@ public final class World {
   /// Takes up a tick's delays.
   public void setDelays(Map<String, Delay> newDelays) {
     delays = newDelays;
+    delaysNumber++;
     everyonesDelay = newDelays.getOrDefault(Tick.EVERYONE, Delay.NONE);
     delaysByName = newDelays.size() > (newDelays.containsKey(Tick.EVERYONE) ? 1 : 0);
   }
 
   /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
   public long arrivalAt(Operator operator) {
-    return now(operator) + Math.max(everyonesDelay.leadMillis(), ownDelay(operator).leadMillis());
+    return now(operator) + (delaysByName ? delayed(operator).leadMillis : Math.max(0, everyonesDelay.leadMillis()));
   }
 
   /// How far the operator's clock is behind the present, because its senders are.
   public long lagMillis(Operator operator) {
-    return Math.max(everyonesDelay.lagMillis(), ownDelay(operator).lagMillis());
+    return delaysByName ? delayed(operator).lagMillis : Math.max(0, everyonesDelay.lagMillis());
   }
 
   /// Takes up one device's pins, and puts away the last one's.
@@ -149,8 +151,15 @@ public final class World {
     return pins.open();
   }
 
-  private Delay ownDelay(Operator operator) {
-    return delaysByName ? delays.getOrDefault(operator.name, Delay.NONE) : Delay.NONE;
+  /// The operator, with this tick's delays. They are looked up by its name only once.
+  private Operator delayed(Operator operator) {
+    if (operator.delaysNumber != delaysNumber) {
+      Delay own = delays.getOrDefault(operator.name, Delay.NONE);
+      operator.delaysNumber = delaysNumber;
+      operator.leadMillis = Math.max(everyonesDelay.leadMillis(), own.leadMillis());
+      operator.lagMillis = Math.max(everyonesDelay.lagMillis(), own.lagMillis());
+    }
+    return operator;
   }
 
   public void count(Counter counter) {

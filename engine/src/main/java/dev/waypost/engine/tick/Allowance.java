@@ -28,8 +28,18 @@ public record Allowance(
     return work * percentFor(operator) / 100;
   }
 
+  // As a rule no operator is listed. These then do not read the name, which is seldom in the cache.
+
   public int percentFor(String operator) {
-    return prices.containsKey(operator) ? pricedPercent : 100;
+    return !prices.isEmpty() && prices.containsKey(operator) ? pricedPercent : 100;
+  }
+
+  public int priceFor(String operator) {
+    return prices.isEmpty() ? 0 : prices.getOrDefault(operator, 0);
+  }
+
+  public boolean isOverfull(String operator) {
+    return !overfull.isEmpty() && overfull.contains(operator);
   }
 
   public void writeTo(ByteWriter out) {
