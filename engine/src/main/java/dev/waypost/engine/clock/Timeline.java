@@ -64,8 +64,7 @@ public final class Timeline {
   /// A step or, if our clock saw far more time pass, that time.
   private static long longerIfUnheard(Device device, Fix fix, long step) {
     long unheard = fix.arrivedAt - device.heardAt();
-    return unheard - step > Limits.SMALL_GAP_SPAN_MILLIS ? unheard
-        : step;
+    return unheard - step > Limits.SMALL_GAP_SPAN_MILLIS ? unheard : step;
   }
 
   /// Does what [#passIfPlain] does before it calls the tracker, if the position's time is plain.

@@ -45,8 +45,9 @@ public final class Mender {
     timely = new Twin(world);
   }
 
-  /// Looks at a position that has just come, which goes on to the order stage in any case.
-  public void offer(Device device, Fix fix) {
+  /// Looks at a position that has just come, which goes on to the order stage in any case. Returns
+  /// whether it has been mended, and came so near to no zone that it can show no late visit.
+  public boolean offer(Device device, Fix fix) {
     Retrace retrace = fix.seq < device.seq() ? Retraces.of(device) : null;
     if (retrace == null
         || retrace.isSpent()
@@ -54,23 +55,29 @@ public final class Mender {
         || !fix.ownTime
         || !Sequencer.isOfEpoch(device, fix)
         || Tracker.isUnusable(device, fix)) {
-      return;
+      return false;
     }
     List<Step> steps = retrace.steps();
     int index = countBefore(fix, steps);
     if (index == steps.size() || !precedes(fix.mark(), steps.get(index).fix().mark())) {
-      return;
+      return false;
     }
     timely.start(device, retrace);
     if (!precedes(
         index == 0 ? timely.device.lastMark() : steps.get(index - 1).fix().mark(), fix.mark())) {
-      return;
+      return false;
     }
     if (retrace.straggler == null) {
-      mend(device, retrace, steps, inTime(fix, steps.get(index).fix()));
-    } else if (retrace.straggler.seq != fix.seq) {
+      boolean unrevised = !timely.device.isBehindEdits() && !device.has(Device.JOBS);
+      return mend(device, retrace, steps, inTime(fix, steps.get(index).fix()))
+          && unrevised
+          && !retrace.isSpent()
+          && timely.wasUneventfulBy(steps.get(index).fix().seq);
+    }
+    if (retrace.straggler.seq != fix.seq) {
       retrace.spend();
     }
+    return false;
   }
 
   /// Tries again with a straggler whose twin had not come to agree with the device.
@@ -125,8 +132,8 @@ public final class Mender {
     return fix;
   }
 
-  /// The [#timely] twin must have been started.
-  private void mend(Device device, Retrace retrace, List<Step> steps, Fix straggler) {
+  /// The [#timely] twin must have been started. Returns whether the device took over its state.
+  private boolean mend(Device device, Retrace retrace, List<Step> steps, Fix straggler) {
     world.meter.chargeWork(device, device.episodeCount() / Retraces.EPISODES_PER_WORK);
     int index = countBefore(straggler, steps);
     long version = index == 0 ? timely.device.viewVersion() : steps.get(index - 1).version();
@@ -144,7 +151,9 @@ public final class Mender {
       if (mending.changesVisits()) {
         retrace.spend(); // Its steps no longer give the alerts that were logged.
       }
+      return true;
     }
+    return false;
   }
 
   private boolean isRetraced(Device device, Retrace retrace, List<Step> steps) {

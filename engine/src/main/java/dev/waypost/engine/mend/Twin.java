@@ -35,6 +35,8 @@ final class Twin {
   private final Edits edits;
   private final ZoneView view = new ZoneView();
 
+  private boolean wasTentative;
+
   Twin(World world) {
     this.world = world;
     aside = world.aside();
@@ -51,6 +53,7 @@ final class Twin {
     device.create(original.key(), 0, original.operator());
     LoneDevice.readWithoutExtras(device, StateReader.of(retrace.outset));
     device.set(Device.JOBS, original.has(Device.JOBS));
+    wasTentative = device.has(Device.TENTATIVE);
   }
 
   /// Returns whether it can take another.
@@ -58,6 +61,7 @@ final class Twin {
     int alerts = aside.alerts.alerts();
     aside.version = step.version();
     timeline.retake(device, step.fix().copy());
+    wasTentative |= device.has(Device.TENTATIVE);
     world.meter.chargeHeld(original);
     world.meter.chargeWork(original, (long) aside.alerts.alerts() - alerts);
     return Retraces.isPlain(device) && aside.alerts.alerts() <= MOST_ALERTS;
@@ -73,6 +77,11 @@ final class Twin {
         || (device.has(Device.SILENT_LINGER) && device.nextLingerMillis() <= millis)
         || (silence >= Limits.SWEEP_GRACE_MILLIS
             && !edits.planInPlace(device, view).changes().isEmpty());
+  }
+
+  /// Whether it has had no alert and nothing tentative, and has ruled on its steps up to a `seq`.
+  boolean wasUneventfulBy(long seq) {
+    return aside.alerts.alerts() == 0 && !wasTentative && device.believedSeq() >= seq;
   }
 
   List<Alert> alerts() {

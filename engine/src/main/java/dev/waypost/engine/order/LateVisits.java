@@ -271,6 +271,18 @@ public final class LateVisits implements Timeline.OutageListener {
     expire(device);
   }
 
+  /// Forgets a small gap, unless some backlog has begun to come. Returns whether it did.
+  static boolean forgetIfSmall(Device device, int serial) {
+    Outages outages = device.outages();
+    boolean forgotten =
+        outages.active.isEmpty()
+            && outages.forgetIfOverBy(serial, device.now() + Limits.OUTAGE_WAIT_MILLIS);
+    if (forgotten) {
+      outages.expire(device.now());
+    }
+    return forgotten;
+  }
+
   /// Its runs stay known, so that their copies are.
   private static void forget(Device device, Outage outage) {
     device.outages().forget(outage);

@@ -440,6 +440,17 @@ final class Past {
     }
   }
 
+  /// Counts a position as late and forgets its outage unread, if that lacked nothing else. Returns
+  /// whether it did.
+  boolean fill(Device device, Ledger ledger, Run position) {
+    int serial = Mishaps.outageFilledBy(device, ledger, position);
+    boolean fills = serial != 0 && LateVisits.forgetIfSmall(device, serial);
+    if (fills) {
+      countLate(device, position);
+    }
+    return fills;
+  }
+
   /// Whether a position has the next number of a late run, at the next time.
   static boolean countsOnFromLate(Device device, Run position, Rhythm rhythm) {
     return !position.byTime

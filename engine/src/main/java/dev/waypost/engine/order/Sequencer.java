@@ -87,11 +87,31 @@ public final class Sequencer {
     if (isNext(device, fix) && timeline.passIfPlain(device, fix)) {
       return;
     }
+    if (Mishaps.repeatsLast(device, fix)) {
+      world.count(Counter.DUPLICATES);
+      return;
+    }
     Ledger ledger = Ledgers.open(device);
     if (ledger.doubted == null) {
       take(device, ledger, fix, Recent.hash(fix), null, device.now());
     } else {
       vetting.setAside(device, ledger, Doubted.Entry.of(fix, Recent.hash(fix)));
+    }
+    Ledgers.close(device, ledger);
+  }
+
+  /// The same for a straggler that has been judged in its place, and can show no late visit.
+  public void arriveMended(Device device, Fix fix) {
+    if (!Mishaps.isSound(device, fix)) {
+      arrive(device, fix);
+      return;
+    }
+    Ledger ledger = Ledgers.open(device);
+    if (past.fill(device, ledger, Front.runOf(device, fix, ledger.turns + 1))) {
+      ledger.turns++;
+      ledger.unheard.heardMillis = device.wallAt(fix);
+    } else {
+      take(device, ledger, fix, Recent.hash(fix), null, device.now());
     }
     Ledgers.close(device, ledger);
   }

@@ -311,8 +311,12 @@ public final class Arrivals {
         if (passage.stage == READ) {
           stamp(device, fix, passage.backlog);
         }
-        pipeline.mender.offer(device, fix);
-        pipeline.sequencer.arrive(device, fix);
+        if (pipeline.mender.offer(device, fix)) {
+          pipeline.sequencer.arriveMended(device, fix);
+          pipeline.waits.attend(device);
+        } else {
+          pipeline.sequencer.arrive(device, fix);
+        }
       }
       case SUSPECTED -> pipeline.tracker.suspect(device, fix);
       case PLACED -> {

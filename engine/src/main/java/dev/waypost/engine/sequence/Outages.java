@@ -213,6 +213,12 @@ public final class Outages {
     fresh.remove(outage);
   }
 
+  /// Forgets one that is not active, if it would be by then. Returns whether it did.
+  public boolean forgetIfOverBy(int serial, long clock) {
+    return fresh.removeIf(each -> each.serial == serial && each.expiresAt <= clock)
+        || dormant.removeIf(each -> each.serial == serial && each.expiresAt <= clock);
+  }
+
   /// Forgets some that are not being read, and has the rest looked at soon.
   public void forgetIf(Predicate<Outage> unwanted) {
     active.removeIf(unwanted);

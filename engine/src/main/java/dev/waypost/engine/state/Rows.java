@@ -23,7 +23,8 @@ public final class Rows {
   public final EpisodeRows episodes;
   public @Nullable Extras[] extras = new Extras[0];
 
-  /// A bit for each device whose extras have not been opened since its operator's [Tally] counted them.
+  /// A bit for each device whose extras have not been opened since its operator's [Tally] counted
+  /// them.
   private long[] counted = new long[0];
 
   /// The whole key where it does not fit in the row, and otherwise [#NO_KEY].

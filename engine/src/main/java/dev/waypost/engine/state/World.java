@@ -134,7 +134,8 @@ public final class World {
 
   /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
   public long arrivalAt(Operator operator) {
-    return now(operator) + (delaysByName ? delayed(operator).leadMillis : Math.max(0, everyonesDelay.leadMillis()));
+    return now(operator)
+        + (delaysByName ? delayed(operator).leadMillis : Math.max(0, everyonesDelay.leadMillis()));
   }
 
   /// How far the operator's clock is behind the present, because its senders are.

@@ -1,0 +1,71 @@
+package dev.waypost.engine.order;
+
+import static dev.waypost.model.Position.ABSENT;
+
+import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Rhythm;
+import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.Trait;
+import dev.waypost.engine.tick.Limits;
+import java.util.List;
+
+/// Knows what any link does now and then to a sound device's positions: it repeats the last, or
+/// delays one. [Intake] and [Placement] come to the same answers, but take many times as long.
+final class Mishaps {
+  private static final int SOUND = Device.STARTED | Device.PLACED;
+
+  private static final int UNUSUAL =
+      Device.BUSY | Device.BY_TIME | Device.DOUBT | Device.LEAP | Device.BLIND;
+
+  private Mishaps() {}
+
+  /// Whether a position repeats the believed and last one of a device with no ledger, and ends no
+  /// silence.
+  static boolean repeatsLast(Device device, Fix fix) {
+    return fix.seq == device.seq()
+        && fix.seq == device.believedSeq()
+        && fix.timeMillis == device.timeMillis()
+        && fix.latE7 == device.latE7()
+        && fix.lonE7 == device.lonE7()
+        && (fix.epoch == ABSENT || fix.epoch == device.epoch())
+        && fix.arrivedAt - device.heardAt() <= Limits.CLOCK_TOLERANCE_MILLIS
+        && !device.has(Device.LEDGER | Device.SUSPECTS)
+        && Trait.TIMELESS.of(device) == 0
+        && isSound(device, fix);
+  }
+
+  /// Whether nothing is held or in doubt, and a position has a counter, a time and a fix.
+  static boolean isSound(Device device, Fix fix) {
+    return (device.flags() & (SOUND | UNUSUAL)) == SOUND
+        && fix.ownTime
+        && !fix.byTime
+        && !Tracker.isUnusable(device, fix);
+  }
+
+  /// The serial of the outage that lacks only this position, by number, time and place, or else 0.
+  static int outageFilledBy(Device device, Ledger ledger, Run position) {
+    List<Run> judged = ledger.judged;
+    int index = judged.size() - 1;
+    while (index > 0 && judged.get(index).firstSeq > position.lastSeq + 1) {
+      index--;
+    }
+    if (index == 0 || Copies.source(ledger, position) != null) {
+      return 0;
+    }
+    Run before = judged.get(index - 1);
+    Run after = judged.get(index);
+    Rhythm rhythm = Habits.rhythm(device);
+    return rhythm.isNext(before, position)
+            && rhythm.isNext(position, after)
+            && rhythm.adjoins(before, position)
+            && rhythm.adjoins(position, after)
+            && before.metersTo(position) + position.metersTo(after)
+                <= 2 * (before.metersTo(after) + Trail.NOISE_METERS)
+        ? after.outage
+        : 0;
+  }
+}
