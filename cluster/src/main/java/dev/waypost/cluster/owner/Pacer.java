@@ -2,6 +2,7 @@ package dev.waypost.cluster.owner;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /// Says when an owner logs an entry, and how much the entry may hold. For one thread. Times are by
@@ -16,8 +17,13 @@ import java.util.Queue;
 /// for a turn, of which a shard gets one per [#INTERVAL]. A quiet shard saves turns up and logs at
 /// once. All shards on a node get their turns at the same instants, so that their messages and
 /// syncs coincide and share the cost.
+///
+/// While batches stream in steadily, their senders are not waiting for answers, so a longer wait
+/// does not slow them down. Turns then come only once per [#STEADY_INTERVAL].
 final class Pacer {
   static final Duration INTERVAL = Duration.ofMillis(Long.getLong("waypost.interval", 100));
+
+  static final Duration STEADY_INTERVAL = INTERVAL.multipliedBy(3).dividedBy(2);
 
   private static final int TURNS_SAVED = 8;
   private static final Duration WORK_IN_FLIGHT = Duration.ofMillis(80);
@@ -48,16 +54,19 @@ final class Pacer {
   private record Flight(long bytes, long backlogBytes, boolean judgesHeld, boolean full) {}
 
   private final Queue<Flight> flights = new ArrayDeque<>();
-  private long period;
+  private Duration interval = INTERVAL;
+  private long countedNanos;
   private long turns = TURNS_SAVED;
   private boolean heldBack;
+  private long loggedNanos;
   private long restUntilNanos;
   private long backlogRestUntilNanos;
 
   Pacer(long nowNanos) {
-    period = periodOf(nowNanos);
+    countedNanos = nowNanos;
     restUntilNanos = nowNanos;
     backlogRestUntilNanos = nowNanos;
+    loggedNanos = nowNanos;
   }
 
   /// `wanted` says that something besides the rows that are ready wants an entry.
@@ -116,6 +125,25 @@ final class Pacer {
     // If waiting gathered nothing more, the sender was probably waiting for us in turn.
     turns = heldBack && turns > 0 && batches == 1 ? TURNS_SAVED : Math.max(0, turns - 1);
     heldBack = turns == 0;
+    if (heldBack && nowNanos - loggedNanos > INTERVAL.toNanos() * 3 / 4) {
+      interval = cameSteadily(load.live(), nowNanos) ? STEADY_INTERVAL : INTERVAL;
+    }
+    loggedNanos = nowNanos;
+  }
+
+  /// Whether some came in each quarter of the time since the last entry.
+  private boolean cameSteadily(List<BatchQueue.Batch> batches, long nowNanos) {
+    int quarters = 0;
+    for (BatchQueue.Batch batch : batches) {
+      quarters |=
+          1 << Math.clamp(4 * (nowNanos - batch.arrivedNanos) / (nowNanos - loggedNanos), 0, 3);
+    }
+    return quarters == 0b1111;
+  }
+
+  /// How long a batch may have to wait for a turn.
+  Duration interval() {
+    return interval;
   }
 
   /// Whether a full entry is in flight.
@@ -129,14 +157,14 @@ final class Pacer {
   }
 
   /// 0 if there is a turn now.
-  private long nanosUntilTurn(long nowNanos) {
+  long nanosUntilTurn(long nowNanos) {
     long now = periodOf(nowNanos);
-    turns = Math.min(TURNS_SAVED, turns + now - period);
-    period = now;
-    return turns > 0 ? 0 : (now + 1) * INTERVAL.toNanos() - nowNanos;
+    turns = Math.min(TURNS_SAVED, turns + now - periodOf(countedNanos));
+    countedNanos = nowNanos;
+    return turns > 0 ? 0 : (now + 1) * interval.toNanos() - nowNanos;
   }
 
-  private static long periodOf(long nanos) {
-    return Math.floorDiv(nanos, INTERVAL.toNanos());
+  private long periodOf(long nanos) {
+    return Math.floorDiv(nanos, interval.toNanos());
   }
 }

@@ -107,7 +107,8 @@ public final class Scheduler {
       case Pacer.Pause next -> {
         pause = next;
         long millis = WaitClock.LOOK_INTERVAL.toMillis();
-        millis = untilDueMillis > 0 ? Math.min(millis, untilDueMillis) : millis;
+        boolean hasTurn = pacer.nanosUntilTurn(nowNanos) == 0;
+        millis = hasTurn && untilDueMillis > 0 ? Math.min(millis, untilDueMillis) : millis;
         yield new Sleep(Math.min(next.nanos(), TimeUnit.MILLISECONDS.toNanos(millis)));
       }
     };
@@ -150,7 +151,7 @@ public final class Scheduler {
         time,
         new Tick.Portion(BatchQueue.Load.bytesOf(load.backlog()), allowance.heldPositions()),
         waited(load.batches(), Holdup.PROMPT, nowNanos),
-        waited(load.live(), Pacer.INTERVAL.plusMillis(100), nowNanos));
+        waited(load.live(), pacer.interval().plusMillis(100), nowNanos));
   }
 
   private static boolean waited(List<BatchQueue.Batch> batches, Duration longer, long nowNanos) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,14 +40,20 @@ final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
     }
     peers
         .dispatch(Frames.readName(frame), Frames.readBody(frame))
-        .whenComplete(
-            (body, failure) -> {
-              if (failure == null) {
-                context.writeAndFlush(Frames.reply(context.alloc(), call, Frames.OK, body));
-              } else {
-                refuse(context, call, Frames.FAILED, Peers.messageOf(failure));
-              }
-            });
+        .whenComplete((body, failure) -> answer(context, call, body, failure));
+  }
+
+  /// On the connection's own thread, since the allocator builds a cache for each thread that it
+  /// meets, and many answers come from a virtual thread that gives only that one.
+  private static void answer(
+      ChannelHandlerContext context, long call, byte[] body, @Nullable Throwable failure) {
+    if (!context.executor().inEventLoop()) {
+      context.executor().execute(() -> answer(context, call, body, failure));
+    } else if (failure == null) {
+      context.writeAndFlush(Frames.reply(context.alloc(), call, Frames.OK, body));
+    } else {
+      refuse(context, call, Frames.FAILED, Peers.messageOf(failure));
+    }
   }
 
   /// Takes no more requests from a caller that is not reading its replies.

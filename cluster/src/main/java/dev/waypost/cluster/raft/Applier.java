@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -40,12 +41,14 @@ final class Applier extends BaseStateMachine {
   private final Replica replica;
   private final ApplyLoop loop;
   private volatile RaftConfigurationProto membership;
+  private volatile List<Voter> members;
   private long handedOverNanos = System.nanoTime() - BETWEEN_HAND_OVERS.toNanos();
 
   Applier(Replica replica, @Nullable Header checkpoint, LogEntryProto membership)
       throws IOException {
     this.replica = replica;
     this.membership = membership.getConfigurationEntry();
+    members = membersOf(this.membership);
     loop = new ApplyLoop(replica, checkpoint, membership);
     if (checkpoint != null) {
       setLastAppliedTermIndex(checkpoint.last());
@@ -64,6 +67,19 @@ final class Applier extends BaseStateMachine {
   /// The last configuration committed.
   RaftConfigurationProto membership() {
     return membership;
+  }
+
+  /// Its voters: during a change, both old and new.
+  List<Voter> members() {
+    return members;
+  }
+
+  private static List<Voter> membersOf(RaftConfigurationProto configuration) {
+    return Stream.concat(
+            configuration.getPeersList().stream(), configuration.getOldPeersList().stream())
+        .map(peer -> Voter.of(peer.getId()))
+        .distinct()
+        .toList();
   }
 
   @Override
@@ -94,6 +110,7 @@ final class Applier extends BaseStateMachine {
             .setIndex(index)
             .setConfigurationEntry(changed)
             .build())) {
+      members = membersOf(changed);
       membership = changed;
     }
   }

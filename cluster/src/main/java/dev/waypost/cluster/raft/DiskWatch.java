@@ -1,7 +1,6 @@
 package dev.waypost.cluster.raft;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,11 +35,12 @@ final class DiskWatch {
     long now = System.nanoTime();
     long synced = replica.synced().index();
     List<Follower> followers = replica.followers();
-    Follower ahead =
-        followers.stream()
-            .filter(follower -> follower.matchIndex() > synced)
-            .max(Comparator.comparingLong(Follower::matchIndex))
-            .orElse(null);
+    Follower ahead = null;
+    for (Follower follower : followers) {
+      if (follower.matchIndex() > (ahead == null ? synced : ahead.matchIndex())) {
+        ahead = follower;
+      }
+    }
     long progressNow = replica.synced().progress();
     if (ahead == null || progressNow != progress) {
       progress = progressNow;

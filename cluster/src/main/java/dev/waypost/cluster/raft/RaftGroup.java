@@ -16,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -113,12 +112,7 @@ public final class RaftGroup {
 
   /// The voters in the last committed configuration: during a change, both old and new.
   public List<Voter> members() {
-    RaftConfigurationProto committed =
-        read(r -> r.applier().membership(), RaftConfigurationProto.getDefaultInstance());
-    return Stream.concat(committed.getPeersList().stream(), committed.getOldPeersList().stream())
-        .map(peer -> Voter.of(peer.getId()))
-        .distinct()
-        .toList();
+    return read(replica -> replica.applier().members(), List.of());
   }
 
   /// Whether this replica votes, hears a leader, and has applied nearly all that is committed.

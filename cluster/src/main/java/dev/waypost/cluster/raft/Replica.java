@@ -9,9 +9,9 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -326,7 +326,14 @@ final class Replica {
   }
 
   List<Follower> followers() {
-    return appenders.stream().map(a -> followers.get(a.voter())).filter(Objects::nonNull).toList();
+    List<Follower> heard = new ArrayList<>(appenders.size());
+    for (PeerAppender appender : appenders) {
+      Follower follower = followers.get(appender.voter());
+      if (follower != null) {
+        heard.add(follower);
+      }
+    }
+    return heard;
   }
 
   void heard(Follower follower) {

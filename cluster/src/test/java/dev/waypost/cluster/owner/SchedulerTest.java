@@ -113,7 +113,27 @@ class SchedulerTest {
       run(10, false, false);
       assertThat(drafts).isNotEmpty();
     }
-    assertThat((long) drafts.size()).isCloseTo(10_000 / Pacer.INTERVAL.toMillis(), within(10L));
+    assertThat((long) drafts.size())
+        .isCloseTo(10_000 / Pacer.STEADY_INTERVAL.toMillis(), within(10L));
+  }
+
+  @Test
+  void sendersThatWaitForTheirAnswersGetTheShorterIntervalBack() {
+    for (int i = 0; i < 300; i++) {
+      offer(false, new byte[100]);
+      run(10, false, false);
+    }
+    int entries = 0;
+    for (long end = nowNanos + 10_000 * MILLI; nowNanos < end; entries++) {
+      for (drafts.clear(); drafts.isEmpty(); ) {
+        run(1, false, false);
+      }
+      for (int sender = 0; sender < 8; sender++) {
+        run(5, false, false);
+        offer(false, new byte[100]);
+      }
+    }
+    assertThat((long) entries).isCloseTo(10_000 / Pacer.INTERVAL.toMillis(), within(3L));
   }
 
   private void offer(boolean backlog, int batches) {
