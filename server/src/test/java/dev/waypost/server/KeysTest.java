@@ -80,7 +80,15 @@ class KeysTest {
 
   @Test
   void aNodeThatMissedARevocationLogsNoEditForThatKey() throws IOException {
-    nodes.routes.add(HttpMethod.POST, "/edit", Scope.MANAGE, call -> call.asker().confirm());
+    nodes.routes.add(
+        HttpMethod.POST,
+        "/edit",
+        Scope.MANAGE,
+        call -> {
+          // As the catalog does for each group of edits.
+          nodes.control.newestInReach();
+          call.asker().confirm();
+        });
     assertThat(post("/edit", key.key(), "", "{}", () -> {})).startsWith("HTTP/1.1 204");
     ControlView before = nodes.control.view();
     keys.revoke(null, key.stored().id());

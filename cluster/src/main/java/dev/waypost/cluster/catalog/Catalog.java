@@ -2,6 +2,7 @@ package dev.waypost.cluster.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.CatalogStream;
@@ -45,6 +46,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +77,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       return Optional.empty();
     }
 
-    /// Called just before the edit is logged, and throws to call it off.
+    /// Called just before the edit is logged, once this node has all news of the control tables
+    /// that is within reach. It throws to call the edit off. Other edits wait for it.
     void confirm();
   }
 
@@ -85,6 +88,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private final LocalCopy copy;
   private final CatalogMachine sequencer;
   private final EditClock clock;
+  private final EditGroups groups;
   private final Puller puller;
   private final Map<ZoneStore, JournalCheck> checks = new ConcurrentHashMap<>();
   private final Chore scrubber;
@@ -110,6 +114,13 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     clock = new EditClock(peers, ClockReading::ofOwn);
     copy.generations().tellTimeBy(this::likelyMillis);
     voter = new Chore("compare clocks", Duration.ofMillis(250), this::compareClocks);
+    groups =
+        new EditGroups(
+            new GroupLog(),
+            System::nanoTime,
+            (task, nanos) ->
+                CompletableFuture.delayedExecutor(nanos, NANOSECONDS, Thread::startVirtualThread)
+                    .execute(task));
     puller = new Puller(copy, peers, control);
     generations().held().forEach(this::checkOf);
     scrubber = new Chore("check the zone catalog", SCRUB_PAUSE, this::scrub);
@@ -291,11 +302,16 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return checked(current());
   }
 
+  /// The same of [#store], which may be behind.
+  public SavedZones checkedHere() {
+    return checked(store());
+  }
+
   private SavedZones checked(ZoneStore store) {
     return store.saved().checkedBy(checkOf(store));
   }
 
-  /// The same, at the time by which edits are dated.
+  /// As [#checked], at the time by which edits are dated.
   public SavedZones checkedAtAgreedTime() {
     ZoneStore store = current();
     return new SavedZones(store.catalog(), store.version(), nowMillis()).checkedBy(checkOf(store));
@@ -372,11 +388,6 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       throw new MalformedException(
           "silent_after_s, speeding_above_mps, only_devices and effective_until can be saved once every node is upgraded");
     }
-    catchUp(WRITE_TIMEOUT);
-    setBackIfAhead();
-    ZoneCatalog held = zones();
-    CatalogCapacity.require(
-        held.ordinalOf(held.version()), (long) held.revisions().count() + zones.count());
     EditOutcome outcome = tryEdit(asker, asker.id(), zones, ifMatch, rules);
     while (outcome.status() == EditOutcome.Status.INCOMPLETE) {
       // A compaction came between. Every copy of the request goes on under the same next id.
@@ -388,13 +399,25 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   private EditOutcome tryEdit(
       Asker asker, UUID id, StagedZones zones, @Nullable Integer ifMatch, EditRules rules) {
+    if (!zones.earlierStages().isEmpty()) {
+      catchUp(WRITE_TIMEOUT);
+      requireCapacity(zones);
+    }
     // Two copies of a request may pack its zones differently, so they share no stages.
     long[] staged =
         zones.earlierStages().stream().mapToLong(stage -> log(UUID.randomUUID(), stage)).toArray();
-    byte[] record = CatalogRecords.commit(nowMillis(), staged, zones.lastStage(), ifMatch, rules);
-    Optional<Editor> editor = Level.isBeforeV4(control.view()) ? Optional.empty() : asker.editor();
     long version =
-        commit(asker, id, editor.map(by -> CatalogRecords.signed(by, record)).orElse(record));
+        commit(
+            asker,
+            id,
+            () -> {
+              requireCapacity(zones);
+              byte[] record =
+                  CatalogRecords.commit(nowMillis(), staged, zones.lastStage(), ifMatch, rules);
+              Optional<Editor> editor =
+                  Level.isBeforeV4(control.view()) ? Optional.empty() : asker.editor();
+              return editor.map(by -> CatalogRecords.signed(by, record)).orElse(record);
+            });
     ZoneStore store = store();
     if (version < store.horizon().version()) {
       throw new MalformedException(
@@ -404,10 +427,16 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return store.outcome(version);
   }
 
+  private void requireCapacity(StagedZones zones) {
+    ZoneCatalog held = zones();
+    CatalogCapacity.require(
+        held.ordinalOf(held.version()), (long) held.revisions().count() + zones.count());
+  }
+
   /// A zone's revisions, oldest first, checked against damage. Only if this node lacks number
   /// `wanted` does it ask the group for news.
   public List<ZoneRevision> revisions(String operator, String zone, int wanted) {
-    List<ZoneRevision> known = checked(store()).revisions(operator, zone);
+    List<ZoneRevision> known = checkedHere().revisions(operator, zone);
     return ZoneRevision.lastNumber(known) >= wanted ? known : checked().revisions(operator, zone);
   }
 
@@ -419,8 +448,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// Saves an operator's settings, and returns the version that holds them.
   public long configure(Asker asker, OperatorSettings settings) {
-    catchUp(WRITE_TIMEOUT);
-    return commit(asker, asker.id(), CatalogRecords.settings(nowMillis(), settings));
+    return commit(asker, asker.id(), () -> CatalogRecords.settings(nowMillis(), settings));
   }
 
   /// The same for its numbers.
@@ -429,8 +457,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       throw new MalformedException(
           "default_accuracy_m, silent_after_s and outage_wait_s can be set once every node is upgraded");
     }
-    catchUp(WRITE_TIMEOUT);
-    return commit(asker, asker.id(), CatalogRecords.tuning(nowMillis(), operator, tuning));
+    return commit(asker, asker.id(), () -> CatalogRecords.tuning(nowMillis(), operator, tuning));
   }
 
   /// Release 0.2.0 could date an edit by one fast clock, and no later edit is dated before it.
@@ -446,9 +473,20 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return clock.nowMillis(this::replicas, WRITE_TIMEOUT);
   }
 
-  private long commit(Asker asker, UUID id, byte[] record) {
-    asker.confirm();
-    long version = log(id, record);
+  private long commit(Asker asker, UUID id, Supplier<byte[]> record) {
+    CompletableFuture<Long> reply =
+        groups.add(
+            () -> {
+              byte[] entry = CatalogMachine.entry(id, store().version(), record.get());
+              asker.confirm();
+              return entry;
+            });
+    long version;
+    try {
+      version = unlessRefused(reply.join());
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
     fetch(version, WRITE_TIMEOUT);
     return version;
   }
@@ -464,9 +502,33 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   private long submit(byte[] entry) {
-    long version =
-        CatalogMachine.versionOf(
-            join(host.submit(GroupPlacement.CATALOG, replicas(), entry, WRITE_TIMEOUT)));
+    return unlessRefused(CatalogMachine.versionOf(join(send(entry))));
+  }
+
+  private CompletableFuture<byte[]> send(byte[] entry) {
+    return host.submit(GroupPlacement.CATALOG, replicas(), entry, WRITE_TIMEOUT);
+  }
+
+  private final class GroupLog implements EditGroups.Log {
+    @Override
+    public void prepare() {
+      catchUp(WRITE_TIMEOUT);
+      setBackIfAhead();
+      control.newestInReach();
+    }
+
+    @Override
+    public boolean takesGroups() {
+      return !Level.isBeforeV4(control.view());
+    }
+
+    @Override
+    public CompletableFuture<long[]> submit(List<byte[]> entries) {
+      return send(CatalogMachine.group(entries)).thenApply(CatalogMachine::versionsOf);
+    }
+  }
+
+  private static long unlessRefused(long version) {
     if (version < 0) {
       throw new RefusedEditException((int) ~version);
     }

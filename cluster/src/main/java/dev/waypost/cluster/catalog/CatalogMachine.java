@@ -9,10 +9,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /// The catalog group's state machine. It gives each record its version, once however often it is
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 /// entry:   u8 1 | request id (16 bytes) | varint newest version its sender holds | record
 /// refusal: u8 2 | request id (16 bytes) | varint reason
+/// group:   u8 3 | any number of those, each after its varint length
 /// ```
 ///
 /// A refusal takes no version. Its request is remembered with the complement of the reason instead.
@@ -31,8 +35,14 @@ final class CatalogMachine implements Machine {
   /// Release 0.2.0 stops at it.
   private static final byte REFUSAL = 2;
 
-  /// Retries end within a minute, which is this many records at the highest rate of edits.
+  /// Release 0.3.0 stops at it.
+  private static final byte GROUP = 3;
+
+  /// Retries end within a minute, which is this many records when each has an entry of its own.
   private static final int REMEMBERED_REQUESTS = 100_000;
+
+  /// Groups let that grow to a minute of 5,000 edits a second.
+  private static final int REMEMBERED_WITH_GROUPS = 300_000;
 
   private final LocalCopy copy;
   private final LostEdits lost;
@@ -54,6 +64,24 @@ final class CatalogMachine implements Machine {
     return writeId(new ByteWriter(32).u8(REFUSAL), request).varint(reason).toByteArray();
   }
 
+  /// One entry that does what these would in turn. See [#versionsOf] for its reply.
+  static byte[] group(List<byte[]> entries) {
+    if (entries.size() == 1) {
+      return entries.getFirst();
+    }
+    ByteWriter out = new ByteWriter().u8(GROUP);
+    entries.forEach(out::blob);
+    return out.toByteArray();
+  }
+
+  static long[] versionsOf(byte[] reply) {
+    LongStream.Builder versions = LongStream.builder();
+    for (ByteReader in = new ByteReader(reply); in.hasMore(); ) {
+      versions.add(in.varint());
+    }
+    return versions.build().toArray();
+  }
+
   static byte[] reply(long version) {
     return new ByteWriter(16).varint(version).toByteArray();
   }
@@ -73,7 +101,16 @@ final class CatalogMachine implements Machine {
 
   @Override
   public byte[] apply(long index, ByteBuffer entry) throws IOException {
-    ByteReader in = readerOf(entry);
+    ByteWriter replies = new ByteWriter(16);
+    List<ByteReader> parts = partsOf(entry);
+    for (ByteReader part : parts) {
+      replies.varint(apply(part, parts.size() > 1 ? REMEMBERED_WITH_GROUPS : REMEMBERED_REQUESTS));
+    }
+    copy.syncSoon();
+    return replies.toByteArray();
+  }
+
+  private long apply(ByteReader in, int remembered) throws IOException {
     int format = in.u8();
     if (format != REFUSAL) {
       requireKnown(format);
@@ -81,12 +118,12 @@ final class CatalogMachine implements Machine {
     UUID request = readId(in);
     Long earlier = requests.get(request);
     if (earlier != null) {
-      return reply(earlier);
+      return earlier;
     }
     if (format == REFUSAL) {
       long refused = ~in.varint();
-      remember(request, refused);
-      return reply(refused);
+      remember(request, refused, remembered);
+      return refused;
     }
     // The sender is ahead of the group only after a restore or an override. Its records stand.
     long previous = Math.max(version, in.varint());
@@ -98,16 +135,16 @@ final class CatalogMachine implements Machine {
       copy.doubt();
     }
     await(copy.cleared(), "its copy was in doubt");
-    copy.offer(previous + 1, record);
+    copy.append(previous + 1, record);
     version = previous + 1;
-    remember(request, previous + 1);
-    return reply(previous + 1);
+    remember(request, previous + 1, remembered);
+    return previous + 1;
   }
 
-  private void remember(UUID request, long given) {
+  private void remember(UUID request, long given, int growsTo) {
     synchronized (requests) {
       requests.put(request, given);
-      if (requests.size() > REMEMBERED_REQUESTS) {
+      if (requests.size() > growsTo) {
         requests.pollFirstEntry();
       }
     }
@@ -136,7 +173,7 @@ final class CatalogMachine implements Machine {
       requireKnown(in.u8());
       version = in.varint();
       while (in.hasMore()) {
-        remember(readId(in), in.varint());
+        remember(readId(in), in.varint(), Integer.MAX_VALUE);
       }
       awaitCopy(version);
     }
@@ -146,20 +183,30 @@ final class CatalogMachine implements Machine {
   public void onDropping(Entries entries) throws IOException {
     entries.forEach(
         entry -> {
-          ByteReader in = readerOf(entry);
-          if (in.u8() == FORMAT) {
-            readId(in);
-            in.varint();
-            byte[] record = in.raw(in.remaining());
-            lost.keepUnconfirmed(CatalogRecords.zones(record, copy.store().catalog()));
+          for (ByteReader in : partsOf(entry)) {
+            if (in.u8() == FORMAT) {
+              readId(in);
+              in.varint();
+              byte[] record = in.raw(in.remaining());
+              lost.keepUnconfirmed(CatalogRecords.zones(record, copy.store().catalog()));
+            }
           }
         });
   }
 
-  private static ByteReader readerOf(ByteBuffer entry) {
+  private static List<ByteReader> partsOf(ByteBuffer entry) {
     byte[] bytes = new byte[entry.remaining()];
     entry.get(bytes);
-    return new ByteReader(bytes);
+    ByteReader in = new ByteReader(bytes);
+    if (bytes[0] != GROUP) {
+      return List.of(in);
+    }
+    in.u8();
+    List<ByteReader> parts = new ArrayList<>();
+    while (in.hasMore()) {
+      parts.add(new ByteReader(in.blob()));
+    }
+    return parts;
   }
 
   @Override

@@ -59,12 +59,21 @@ final class LocalCopy implements AutoCloseable {
 
   /// Adds the record if it is the next one.
   void offer(long version, byte[] record) throws IOException {
+    append(version, record);
+    syncSoon();
+  }
+
+  /// The same for one of several, after the last of which comes [#syncSoon].
+  void append(long version, byte[] record) throws IOException {
     synchronized (appending) {
       if (!closed && version == store().version() + 1) {
         generations.append(record);
-        syncer.wake();
       }
     }
+  }
+
+  void syncSoon() {
+    syncer.wake();
   }
 
   /// See [ZoneStore#mark].

@@ -221,8 +221,9 @@ final class Puller implements AutoCloseable {
           break;
         }
         while (in.hasMore()) {
-          copy.offer(next++, in.blob());
+          copy.append(next++, in.blob());
         }
+        copy.syncSoon();
         hadMore = true;
       }
       return hadMore;

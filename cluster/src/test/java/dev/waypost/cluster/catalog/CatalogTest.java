@@ -18,6 +18,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -341,6 +342,32 @@ class CatalogTest {
   }
 
   @Test
+  void anAskerIsConfirmedByControlTablesThatThisNodeHadMissed() throws Exception {
+    found(NODES.subList(0, 1), 1);
+    var revoked = new Table<>("revoked", Boolean.class);
+    control.miss(new Change().put(revoked, "key", true));
+    var asker =
+        new Catalog.Asker() {
+          @Override
+          public UUID id() {
+            return new UUID(1, 1);
+          }
+
+          @Override
+          public void confirm() {
+            if (control.view().get(revoked, "key").isPresent()) {
+              throw new IllegalStateException("revoked");
+            }
+          }
+        };
+    StagedZones zones = catalog(0).stage().addAll(List.of(zone("depot", "{}")));
+
+    assertThatThrownBy(() -> catalog(0).edit(asker, zones, null, EditRules.SCHEDULE))
+        .hasMessage("revoked");
+    assertThat(catalog(0).current().version()).isZero();
+  }
+
+  @Test
   void damageToTheJournalIsNotServedAndIsMendedUnasked() throws Exception {
     found(REPLICAS, 3);
     Zone depot = zone("depot", "{\"name\":\"North gate\"}");
@@ -524,6 +551,26 @@ class CatalogTest {
       assertThat(apply(next, CatalogMachine.entry(refused, 1, CatalogRecords.nothing())))
           .isEqualTo(~7);
       assertThat(copy.store().version()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void eachEditOfAGroupKeepsItsOwnOutcomeHoweverOftenItIsLogged() throws IOException {
+    try (LocalCopy copy = new LocalCopy(folder)) {
+      CatalogMachine sequencer = new CatalogMachine(copy, new LostEdits(folder));
+      UUID twice = UUID.randomUUID();
+      UUID refused = UUID.randomUUID();
+      apply(sequencer, CatalogMachine.refusal(refused, 7));
+      byte[] group =
+          CatalogMachine.group(
+              List.of(twice, refused, UUID.randomUUID(), twice).stream()
+                  .map(id -> CatalogMachine.entry(id, 0, CatalogRecords.nothing()))
+                  .toList());
+      for (int index = 2; index <= 3; index++) {
+        assertThat(CatalogMachine.versionsOf(sequencer.apply(index, ByteBuffer.wrap(group))))
+            .containsExactly(1, ~7, 2, 1);
+      }
+      assertThat(copy.store().version()).isEqualTo(2);
     }
   }
 

@@ -2,11 +2,14 @@ package dev.waypost.cluster.control;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /// The control tables with no Raft group behind them. Listeners run on the writer's thread.
 public final class MemoryControl implements Control {
   private final List<Consumer<ControlView>> listeners = new ArrayList<>();
+  private final Queue<Change> missed = new ConcurrentLinkedQueue<>();
   private volatile ControlView view;
 
   public MemoryControl() {
@@ -27,8 +30,16 @@ public final class MemoryControl implements Control {
     return view;
   }
 
+  /// Has a change show only after the next [#refresh].
+  public void miss(Change change) {
+    missed.add(change);
+  }
+
   @Override
   public ControlView refresh() {
+    for (Change change = missed.poll(); change != null; change = missed.poll()) {
+      commit(change);
+    }
     return view;
   }
 

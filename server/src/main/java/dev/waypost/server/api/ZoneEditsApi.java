@@ -125,7 +125,12 @@ public record ZoneEditsApi(CatalogAccess edits, ZoneUploads uploads, Control con
 
   /// Deleting what is already deleted succeeds, so that a retry does.
   private void delete(Call call, boolean counted) {
-    var _ = requireKnown(call, edits.catalog().checked());
+    // A zone that this node knows is known, and only one that it lacks needs the group's word.
+    if (edits
+        .revisions(call.operator(), call.pathParam("id"), edits.catalog().checkedHere())
+        .isEmpty()) {
+      var _ = requireKnown(call, edits.catalog().checked());
+    }
     Zone deletion = Zone.deletion(call.operator(), call.pathParam("id"));
     Long effectiveAt = Params.millis(call, "effective_at");
     deletion = effectiveAt == null ? deletion : deletion.withEffectiveAt(effectiveAt);

@@ -6,10 +6,9 @@ import dev.waypost.catalog.StagedZones.Growth;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.cluster.limit.OperatorLimits;
-import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -20,13 +19,12 @@ import java.util.function.ToLongFunction;
 final class ZoneQuotas {
   record Quota(
       Limit limit, ToLongBiFunction<SavedZones, String> used, ToLongFunction<Growth> added) {
-    long addedBy(Collection<StagedZones> edits, String operator) {
-      return edits.stream()
-          .map(edit -> edit.growth().get(operator))
-          .mapToLong(growth -> growth == null ? 0 : Math.max(0, added.applyAsLong(growth)))
-          .sum();
+    long addedBy(Growth growth) {
+      return Math.max(0, added.applyAsLong(growth));
     }
   }
+
+  private record Account(String operator, Limit limit) {}
 
   /// The catalog's log names them by their places, so add only at the end.
   static final List<Quota> ALL =
@@ -39,7 +37,9 @@ final class ZoneQuotas {
   private final OperatorLimits limits;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition editEnded = lock.newCondition();
-  private final Set<StagedZones> underWay = new HashSet<>();
+
+  /// What the edits under way would add.
+  private final Map<Account, Long> underWay = new HashMap<>();
 
   ZoneQuotas(Supplier<SavedZones> saved, OperatorLimits limits) {
     this.saved = saved;
@@ -53,7 +53,7 @@ final class ZoneQuotas {
 
   /// Throws [LimitException] if the zones would take an operator over a quota.
   void requireRoom(StagedZones zones) {
-    requireRoom(zones, List.of());
+    requireRoom(zones, Map.of());
   }
 
   /// Runs an edit if its zones fit. If they might not fit beside those of other edits, it first
@@ -64,7 +64,7 @@ final class ZoneQuotas {
       while (!fitsBesideOthers(zones)) {
         editEnded.awaitUninterruptibly();
       }
-      underWay.add(zones);
+      count(zones, 1);
     } finally {
       lock.unlock();
     }
@@ -78,11 +78,28 @@ final class ZoneQuotas {
   private void end(StagedZones zones) {
     lock.lock();
     try {
-      underWay.remove(zones);
+      count(zones, -1);
       editEnded.signalAll();
     } finally {
       lock.unlock();
     }
+  }
+
+  private void count(StagedZones zones, int sign) {
+    zones
+        .growth()
+        .forEach(
+            (operator, growth) -> {
+              for (Quota quota : ALL) {
+                long added = quota.addedBy(growth);
+                if (added > 0) {
+                  underWay.merge(
+                      new Account(operator, quota.limit),
+                      sign * added,
+                      (sum, more) -> sum + more == 0 ? null : sum + more);
+                }
+              }
+            });
   }
 
   private boolean fitsBesideOthers(StagedZones zones) {
@@ -95,17 +112,18 @@ final class ZoneQuotas {
     }
   }
 
-  private void requireRoom(StagedZones zones, Collection<StagedZones> others) {
+  private void requireRoom(StagedZones zones, Map<Account, Long> others) {
     SavedZones now = saved.get();
     zones
         .growth()
         .forEach(
             (operator, growth) -> {
               for (Quota quota : ALL) {
-                long added = quota.added.applyAsLong(growth);
+                long added = quota.addedBy(growth);
                 if (added > 0) {
                   long used =
-                      quota.used.applyAsLong(now, operator) + quota.addedBy(others, operator);
+                      quota.used.applyAsLong(now, operator)
+                          + others.getOrDefault(new Account(operator, quota.limit), 0L);
                   limits.require(operator, quota.limit, used + added);
                 }
               }

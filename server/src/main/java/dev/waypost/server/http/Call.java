@@ -159,7 +159,7 @@ public final class Call implements Request {
 
       @Override
       public void confirm() {
-        confirmAfresh();
+        Call.this.confirm();
       }
     };
   }
