@@ -3,10 +3,12 @@ package dev.waypost.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.catalog.ZoneStore;
+import dev.waypost.cluster.shard.Entry;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
+import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Position;
@@ -34,6 +36,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /// Decodes every file in the folder of a node that is not running, whether or not anything lists
 /// it.
@@ -57,6 +60,8 @@ final class NodeFiles {
           readSegment(file, Files.createTempDirectory(scratch, "segment"));
         } else if (file.endsWith("checkpoint") && file.toString().contains("/shard")) {
           readEngine(file, zones);
+        } else if (file.toString().matches(".*/shard.*/log_[^/]*")) {
+          readLog(file);
         }
         readRows(Files.readAllBytes(file));
       }
@@ -118,7 +123,26 @@ final class NodeFiles {
     }
   }
 
-  /// A log holds rows as they were sent, each beginning with its device's key.
+  /// Its entries' rows may be packed.
+  private void readLog(Path file) throws IOException {
+    var in = new ByteReader(Files.readAllBytes(file));
+    try {
+      in.skip("RaftLog1".length());
+      for (byte[] logged = in.blob(); logged.length > 0; logged = in.blob()) {
+        in.skip(Integer.BYTES); // The checksum.
+        var data = LogEntryProto.parseFrom(logged).getStateMachineLogEntry().getLogData();
+        if (!data.isEmpty()) {
+          var entry = new ByteReader(data.toByteArray());
+          Entry.readFrom(entry);
+          readRows(entry.raw(entry.remaining()));
+        }
+      }
+    } catch (MalformedException e) {
+      assertThat(in.remaining()).as("what is left of %s at %s", file, e).isZero();
+    }
+  }
+
+  /// Finds rows as they were sent, each beginning with its device's key.
   private void readRows(byte[] bytes) {
     String text = new String(bytes, StandardCharsets.ISO_8859_1);
     for (String device : fleet) {

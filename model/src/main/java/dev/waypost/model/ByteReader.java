@@ -54,20 +54,13 @@ public final class ByteReader {
     int at = position;
     if (limit - at >= Long.BYTES) {
       long word = LittleEndian.getLong(bytes, at);
-      long ends = ~word & 0x8080_8080_8080_8080L;
-      if (ends != 0) {
-        position = at + 1 + (Long.numberOfTrailingZeros(ends) >>> 3);
-        return joinSevens(word & (ends ^ (ends - 1)));
+      int length = Varints.lengthIn(word);
+      if (length <= Long.BYTES) {
+        position = at + length;
+        return Varints.valueIn(word);
       }
     }
     return varintByBytes();
-  }
-
-  /// The low seven bits of each byte, side by side. [Long#compress] is slow on many processors.
-  private static long joinSevens(long word) {
-    long pairs = (word & 0x007f_007f_007f_007fL) | ((word & 0x7f00_7f00_7f00_7f00L) >>> 1);
-    long fours = (pairs & 0x0000_3fff_0000_3fffL) | ((pairs & 0x3fff_0000_3fff_0000L) >>> 2);
-    return (fours & 0xfff_ffffL) | (fours >>> 32 << 28);
   }
 
   private long varintByBytes() {
@@ -110,8 +103,7 @@ public final class ByteReader {
   }
 
   public long signed() {
-    long zigzag = varint();
-    return (zigzag >>> 1) ^ -(zigzag & 1);
+    return Varints.unzigzag(varint());
   }
 
   public byte[] raw(int length) {

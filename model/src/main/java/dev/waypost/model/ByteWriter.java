@@ -59,7 +59,7 @@ public final class ByteWriter {
 
   /// Writes a zigzag varint, which is short for small values of either sign.
   public ByteWriter signed(long value) {
-    return varint((value << 1) ^ (value >> 63));
+    return varint(Varints.zigzag(value));
   }
 
   /// Writes bytes with no length before them.

@@ -2,7 +2,7 @@ package dev.waypost.model;
 
 import static dev.waypost.model.Position.ABSENT;
 
-/// The layout and limits of a position row, the one encoding from the client to the archive. Rows
+/// The layout and limits of a position row, which is its form from the client to the engine. Rows
 /// stand alone and follow one another with nothing between, so routing copies bytes.
 ///
 /// ```

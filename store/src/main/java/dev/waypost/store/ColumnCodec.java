@@ -1,5 +1,11 @@
 package dev.waypost.store;
 
+import static dev.waypost.model.Varints.unzigzag;
+import static dev.waypost.model.Varints.zigzag;
+
+import dev.waypost.model.BitReader;
+import dev.waypost.model.BitWriter;
+
 /// Codes a short column of numbers that change little, or at a steady rate. They lie within 2^53 of
 /// zero.
 ///
@@ -114,13 +120,5 @@ final class ColumnCodec {
 
   private static int bitLength(long value) {
     return Long.SIZE - Long.numberOfLeadingZeros(value);
-  }
-
-  private static long zigzag(long value) {
-    return (value << 1) ^ (value >> 63);
-  }
-
-  private static long unzigzag(long value) {
-    return (value >>> 1) ^ -(value & 1);
   }
 }

@@ -3,6 +3,8 @@ package dev.waypost.store;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
+import dev.waypost.model.BitReader;
+import dev.waypost.model.BitWriter;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionCursor;

@@ -16,6 +16,7 @@ import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.Entry;
+import dev.waypost.cluster.shard.EntryPacking;
 import dev.waypost.cluster.shard.Followers;
 import dev.waypost.cluster.shard.LogTally;
 import dev.waypost.cluster.shard.Ownership;
@@ -83,6 +84,7 @@ public final class Owner implements Ownership {
   private final Queue<CompletableFuture<Boolean>> flights = new ArrayDeque<>();
 
   private final LogClock clock;
+  private final EntryPacking.Packer packer;
 
   private byte @Nullable [] loggedRoster;
   private SlotRange slots;
@@ -95,6 +97,7 @@ public final class Owner implements Ownership {
   Owner(ShardMachine machine, Shard shard, Surroundings node, Owners owners) {
     this.owners = owners;
     this.machine = machine;
+    packer = machine.newPacker();
     this.shard = shard;
     this.node = node;
     LogTally ledger = shard.ledger();
@@ -348,7 +351,7 @@ public final class Owner implements Ownership {
 
     CompletableFuture<Boolean> applied =
         group
-            .submit(bytes)
+            .submit(packer.pack(bytes))
             .handle((reply, _) -> answer(ShardMachine.wasApplied(reply), batches, taken));
     flights.add(applied);
     var _ =

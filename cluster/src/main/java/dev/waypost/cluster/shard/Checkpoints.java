@@ -30,6 +30,7 @@ public final class Checkpoints {
   private volatile long savedStamp;
   private volatile long savedCatalogVersion;
   private volatile long listedBytes;
+  private long packedAwayBytes;
   private volatile boolean cuts;
   private volatile boolean wanted;
 
@@ -54,6 +55,11 @@ public final class Checkpoints {
     cuts = ripe || open >= LEAST_POSITIONS;
   }
 
+  /// An entry was so much longer than in the log. It is that length which a replay takes time for.
+  void onUnpacked(int moreBytes) {
+    packedAwayBytes += moreBytes;
+  }
+
   void onBlank() {
     splitStamp = 0;
     markedStamp = 0;
@@ -69,6 +75,7 @@ public final class Checkpoints {
   /// The state is now that of a checkpoint, which it was loaded from or is being written to.
   void startOver() {
     workNanos = 0;
+    packedAwayBytes = 0;
     wanted = false;
   }
 
@@ -120,7 +127,8 @@ public final class Checkpoints {
 
   /// Whether to write one now. A follower writes its own only after a split, or if the owner's do
   /// not come.
-  boolean isDue(boolean owner, long entriesSince, long bytesSince, long lastBytes) {
+  boolean isDue(boolean owner, long entriesSince, long loggedBytes, long lastBytes) {
+    long bytesSince = loggedBytes + packedAwayBytes;
     wanted =
         (ripe && bytesSince >= lastBytes)
             || bytesSince >= MOST_LOG_BYTES

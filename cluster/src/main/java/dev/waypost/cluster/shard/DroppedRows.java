@@ -126,7 +126,7 @@ public final class DroppedRows {
         sinceMicros = entry.wallMicros();
         name = nameOf(entry.wallMicros(), entry.session(), entry.number()) + SUFFIX;
       }
-      if (rows.raw(array, in.position(), in.remaining()).size() >= FILE_BYTES) {
+      if (rows.raw(in.array(), in.position(), in.remaining()).size() >= FILE_BYTES) {
         flush();
       }
     }

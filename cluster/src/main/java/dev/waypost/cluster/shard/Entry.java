@@ -6,11 +6,14 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
+import dev.waypost.model.pack.RowUnpacker;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/// The head of one entry in a shard's log. Position rows follow it to the entry's end.
+/// The head of one entry in a shard's log. Position rows follow it to the entry's end, and are
+/// mostly packed by [EntryPacking].
 ///
 /// An owner numbers its entries from 0 under a random `session`. One that does not follow its
 /// predecessor, or that was made for other `slots` than the shard has by then, is passed over on
@@ -33,10 +36,23 @@ public record Entry(
   private static final int CUT_AND_CHECKPOINT = 2;
   private static final int SPLITS = 4;
 
+  /// Only under rules 4, which a release that does not know this flag refuses.
+  private static final int PACKED = 8;
+
+  private static final int FLAGS_AT = 1;
+
   /// Whether a keeper must apply it too: a split, which founds a new replica on each node. It reads
   /// only the flags.
   static boolean isRequired(ByteBuffer entry) {
     return entry.get() != FORMAT || (entry.get() & SPLITS) != 0;
+  }
+
+  static boolean isPacked(ByteBuffer entry) {
+    return (entry.get(entry.position() + FLAGS_AT) & PACKED) != 0;
+  }
+
+  static void markPacked(byte[] entry) {
+    entry[FLAGS_AT] |= PACKED;
   }
 
   Entry with(Tick.Portion other) {
@@ -73,14 +89,27 @@ public record Entry(
     commands.forEach(command -> command.writeTo(out));
   }
 
-  /// Refuses an entry that was logged by a later release, rather than judge it differently.
-  static Entry readFrom(ByteReader in) {
+  /// Refuses an entry that was logged by a later release, rather than judge it differently. The
+  /// reader is left at the rows, which have been unpacked, and so may be in another array.
+  public static Entry readFrom(ByteReader in) {
+    return readFrom(in, RowUnpacker::new);
+  }
+
+  static Entry readFrom(ByteReader in, Supplier<RowUnpacker> unpacker) {
     int format = in.u8();
     int flags = in.u8();
     if (format != FORMAT) {
       throw new MalformedException(
           "the shard's log needs format %d, and this release has %d".formatted(format, FORMAT));
     }
+    Entry entry = readFields(in, flags);
+    if ((flags & PACKED) != 0) {
+      unpacker.get().unpack(in);
+    }
+    return entry;
+  }
+
+  private static Entry readFields(ByteReader in, int flags) {
     Rules rules = Rules.of(in.varint());
     return new Entry(
         in.i64(),

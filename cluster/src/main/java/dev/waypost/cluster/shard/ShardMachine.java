@@ -64,6 +64,7 @@ public final class ShardMachine implements Machine {
 
   private final String name;
   private final Surroundings node;
+  private final EntryPacking packing = new EntryPacking();
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private final Checkpoints checkpoints = new Checkpoints();
   private final long[] counted = new long[COUNTERS.length];
@@ -73,7 +74,6 @@ public final class ShardMachine implements Machine {
   private volatile long mark = RoleOrders.NO_ENTRY;
   private volatile @Nullable Awaited awaited;
   private @Nullable ExecutorService background;
-  private byte[] scratch = new byte[0];
   private long checkpointBytes;
 
   public ShardMachine(String name, Surroundings node) {
@@ -200,6 +200,10 @@ public final class ShardMachine implements Machine {
     return current != null && current.ledger().stamp() < through ? Pace.TRAILING : Pace.PAUSED;
   }
 
+  public EntryPacking.Packer newPacker() {
+    return packing.newPacker();
+  }
+
   @Override
   public boolean isRequired(ByteBuffer entry) {
     return Entry.isRequired(entry);
@@ -292,13 +296,11 @@ public final class ShardMachine implements Machine {
   public byte[] apply(long index, ByteBuffer bytes) throws IOException {
     Shard current = running();
     ShardState state = current.state();
-    int length = bytes.remaining();
-    if (scratch.length < length) {
-      scratch = new byte[length + length / 4];
-    }
-    bytes.get(scratch, 0, length);
-    ByteReader rows = new ByteReader(scratch, 0, length);
-    Entry entry = Entry.readFrom(rows);
+    ErasedArrivals.Rows read = packing.read(bytes);
+    Entry entry = read.entry();
+    ByteReader rows = read.rows();
+    int length = Math.max(bytes.remaining(), rows.remaining());
+    checkpoints.onUnpacked(length - bytes.remaining());
     if (!state.ledger().accepts(entry)) {
       return PASSED_OVER;
     }

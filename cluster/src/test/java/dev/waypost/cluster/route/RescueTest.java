@@ -49,6 +49,7 @@ class RescueTest {
   private NodeId a;
   private NodeId b;
   private NodeId c;
+  private int rowsPerBatch = 1;
   private final Map<NodeId, Rescue> rescues = new HashMap<>();
 
   @BeforeEach
@@ -73,6 +74,17 @@ class RescueTest {
     goOnWithoutA(3);
 
     assertThat(savedAfterRescue()).containsExactly(1L, 3L, 2L);
+  }
+
+  @Test
+  void soDoesABatchThatWasLongEnoughToBePacked() throws IOException {
+    rowsPerBatch = 40;
+    acknowledgeAndRollBack(false);
+    rowsPerBatch = 1;
+
+    goOnWithoutA(42);
+
+    assertThat(savedAfterRescue()).startsWith(1L, 42L, 2L).hasSize(42).doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
@@ -208,14 +220,16 @@ class RescueTest {
   }
 
   private CompletableFuture<Shards.Saved> send(NodeId through, int seq) {
-    Position position = Position.of(OPERATOR, "van", seq, 1_700_000_000_123L + seq, 52.5, 21.5);
-    byte[] row = new PositionWriter().add(position).toByteArray();
+    var rows = new PositionWriter();
+    for (int next = seq; next < seq + rowsPerBatch; next++) {
+      rows.add(Position.of(OPERATOR, "van", next, 1_700_000_000_123L + next, 52.5, 21.5));
+    }
     long stream = ThreadLocalRandom.current().nextLong();
     return cluster
         .nodes
         .get(through)
         .shards()
-        .append(SlotRange.ALL, stream, 0, Origin.anonymous(0), row);
+        .append(SlotRange.ALL, stream, 0, Origin.anonymous(0), rows.toByteArray());
   }
 
   private RaftGroup group(NodeId id) {
