@@ -50,6 +50,7 @@ final class OwnerTransport implements Transport {
   private final CarrierChoice choice = new CarrierChoice(new SplittableRandom());
   private boolean carried;
   private volatile boolean lastWasBacklog;
+  private volatile int spacingMillis;
 
   /// Blocks until some node has told the layout.
   OwnerTransport(Nodes nodes) {
@@ -81,6 +82,11 @@ final class OwnerTransport implements Transport {
   @Override
   public void spreadOver(int shards) {
     carried = shards > Columns.DIRECT_SHARDS;
+  }
+
+  @Override
+  public long spacingNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(spacingMillis);
   }
 
   @Override
@@ -183,6 +189,7 @@ final class OwnerTransport implements Transport {
               saved -> {
                 relayed = saved.relayed();
                 lastWasBacklog = saved.backlog();
+                spacingMillis = saved.spacingMillis();
                 choice.heard(connection.address, saved.loadPercent(), System.nanoTime());
               });
     }
@@ -192,7 +199,8 @@ final class OwnerTransport implements Transport {
       if (carried || (!stalled && !relayed)) {
         return false;
       }
-      refresh(stalled ? URGENT_NANOS : RELAYED_NANOS);
+      refresh(
+          stalled ? Math.clamp(2 * spacingNanos(), URGENT_NANOS, RELAYED_NANOS) : RELAYED_NANOS);
       Connection owner = owner(slots);
       return owner != null && isBetter(owner) && (relayed || !owner.address.equals(avoided));
     }

@@ -15,6 +15,7 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.binary.ManySenders;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.testing.Seeds;
 import java.io.IOException;
@@ -74,6 +75,30 @@ class BinaryProtocolTest {
       assertThat(nodes.shards.saved().size())
           .as("retries happened")
           .isGreaterThan(devices * rounds);
+    }
+  }
+
+  @Test
+  void aSmallSenderAmongManyGathersItsRowsAndLosesNone() throws InterruptedException {
+    try (var nodes = new TestNodes(1, seed);
+        var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
+        var sender = client.newSender()) {
+      List<Message.Append> batches = new CopyOnWriteArrayList<>();
+      nodes.shards.down = batch -> !batches.add(batch);
+      long startNanos = System.nanoTime();
+      for (int seq = 0; seq < 50; seq++) {
+        ManySenders.comeTo(nodes.spacing);
+        var _ = sender.send(position("acme", "truck", seq));
+        if (seq == 0) {
+          sender.flush();
+        }
+        Thread.sleep(20);
+      }
+      sender.flush();
+
+      assertThat(nodes.shards.saved()).extracting(Position::seq).hasSize(50).isSorted();
+      long spanMillis = (System.nanoTime() - startNanos) / 1_000_000;
+      assertThat(batches).hasSizeLessThanOrEqualTo(3 + (int) (spanMillis / 300));
     }
   }
 

@@ -14,6 +14,7 @@ import dev.waypost.server.api.KeysApi;
 import dev.waypost.server.api.UploadApi;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.binary.BinaryService;
+import dev.waypost.server.binary.Spacing;
 import dev.waypost.server.http.Budget;
 import dev.waypost.server.http.Parsers;
 import dev.waypost.server.http.Routes;
@@ -56,6 +57,7 @@ final class TestNodes implements AutoCloseable {
   final Credit credit = new Credit(32 << 20, System::nanoTime);
   final Queue<Holdup> reported = new ConcurrentLinkedQueue<>();
   final MalformedList malformed = new MalformedList(System::currentTimeMillis);
+  final Spacing spacing = new Spacing();
   final FakeShards shards;
   final Routes routes;
   volatile boolean clocksAgree = true;
@@ -160,7 +162,8 @@ final class TestNodes implements AutoCloseable {
               return new Message.Alerts(operator + ">" + cursor, true, new byte[0]);
             },
             budget,
-            credit);
+            credit,
+            spacing);
     var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
     var mqtt =
         new MqttService(

@@ -68,8 +68,12 @@ public record Frame(long request, Message message) {
         slots.writeTo(out.u8(APPEND));
         origin.writeTo(out.i64(stream).varint(batch)).blob(rows).varint(sent);
       }
-      case Saved(boolean relayed, int load, boolean backlog) ->
-          out.u8(SAVED).bool(relayed).u8(load).bool(backlog);
+      case Saved(boolean relayed, int load, boolean backlog, int spacingMillis) -> {
+        out.u8(SAVED).bool(relayed).u8(load).bool(backlog);
+        if (spacingMillis > 0) {
+          out.varint(spacingMillis);
+        }
+      }
       case ReadAlerts(
               String operator,
               SlotRange slots,
@@ -103,7 +107,9 @@ public record Frame(long request, Message message) {
           case GET_LAYOUT -> new GetLayout(in.hasMore() ? in.text() : "");
           case LAYOUT -> readLayout(in);
           case APPEND -> readAppend(in);
-          case SAVED -> new Saved(in.bool(), in.u8(), in.hasMore() && in.bool());
+          case SAVED ->
+              new Saved(
+                  in.bool(), in.u8(), in.hasMore() && in.bool(), in.hasMore() ? in.count() : 0);
           case READ_ALERTS ->
               new ReadAlerts(
                   orNull(in.text()),

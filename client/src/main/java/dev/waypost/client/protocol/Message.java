@@ -46,9 +46,11 @@ public sealed interface Message {
 
   /// The batch is durable. `relayed` says that another node owns the shard, and `loadPercent` how
   /// busy the answering node's processors are. `backlog` is for the sender's next [Origin].
-  record Saved(boolean relayed, int loadPercent, boolean backlog) implements Message {
+  /// `spacingMillis` is how long the node would like the sender to gather small batches.
+  record Saved(boolean relayed, int loadPercent, boolean backlog, int spacingMillis)
+      implements Message {
     public Saved(boolean relayed, int loadPercent) {
-      this(relayed, loadPercent, false);
+      this(relayed, loadPercent, false, 0);
     }
   }
 

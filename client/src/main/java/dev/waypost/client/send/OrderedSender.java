@@ -184,22 +184,24 @@ public final class OrderedSender implements AutoCloseable {
     boolean round = roundPlanned && nowNanos - nextRoundNanos >= 0;
     if (round) {
       int spread = usedLanes.size() > Columns.DIRECT_SHARDS ? usedLanes.size() : 0;
-      long spacingNanos = Math.min(MAX_SPACING_NANOS, spread * LINGER_NANOS_PER_LANE);
+      long spacingNanos =
+          Math.min(
+              MAX_SPACING_NANOS,
+              Math.max(spread * LINGER_NANOS_PER_LANE, transport.spacingNanos()));
       nextRoundNanos = nowNanos + Math.max(policy.linger().toNanos(), spacingNanos);
     }
-    boolean inFlight = false;
-
+    boolean watched = false;
     roundPlanned = false;
     transport.spreadOver(usedLanes.size());
     for (ShardLane lane : usedLanes) {
       lane.advance(nowNanos, round);
       roundPlanned |= lane.hasUnsent();
-      inFlight |= lane.hasInFlight();
+      watched |= lane.awaitsAnswerOrRetry();
     }
-    if (roundPlanned) {
-      return Math.max(nextRoundNanos - nowNanos, TimeUnit.MILLISECONDS.toNanos(1));
-    }
-    return inFlight ? WATCH_NANOS : Long.MAX_VALUE;
+    long mostNanos = watched ? WATCH_NANOS : Long.MAX_VALUE;
+    return roundPlanned
+        ? Math.clamp(nextRoundNanos - nowNanos, TimeUnit.MILLISECONDS.toNanos(1), mostNanos)
+        : mostNanos;
   }
 
   /// Keeps the lanes of unchanged shards, and deals the rows of the others out again, in order.

@@ -95,8 +95,8 @@ final class ShardLane {
     return !openParts.isEmpty() || !queued.isEmpty();
   }
 
-  boolean hasInFlight() {
-    return !inFlight.isEmpty();
+  boolean awaitsAnswerOrRetry() {
+    return !inFlight.isEmpty() || !queued.isEmpty();
   }
 
   /// Takes in answers and sends what may be sent. Rows short of a full batch leave only if `round`.

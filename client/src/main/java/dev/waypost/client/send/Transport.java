@@ -18,6 +18,11 @@ public interface Transport {
   /// Tells how many shards the sender has had rows for, before it asks for their routes.
   default void spreadOver(int shards) {}
 
+  /// Returns how far apart the nodes would like rounds to be.
+  default long spacingNanos() {
+    return 0;
+  }
+
   /// Returns where in its batch the rows begin that `refusal` is for, if it is for some only. The
   /// sends that hold them then fail, and all others go on.
   default BitSet refusedRows(WaypostException refusal) {

@@ -18,6 +18,9 @@ import java.util.function.Supplier;
 /// gateway that falls behind sends its missed batches back to back, so the offered load never
 /// drops.
 public final class Driver implements AutoCloseable {
+  /// More gateways get virtual threads, since waking them would cost more than their positions.
+  private static final int MOST_PLATFORM_THREADS = 256;
+
   private static final long EDIT_BATCH_MILLIS = 100;
 
   private final WaypostClient client;
@@ -52,7 +55,11 @@ public final class Driver implements AutoCloseable {
       RunClocks pace, long datedFromMillis, Consumer<PositionWriter> witness) {
     for (int i = 0; i < gateways.size(); i++) {
       int index = i;
-      crew.start("gateway-" + i, () -> drive(index, pace, datedFromMillis, witness));
+      Thread.Builder thread =
+          gateways.size() > MOST_PLATFORM_THREADS
+              ? Thread.ofVirtual()
+              : Thread.ofPlatform().daemon();
+      crew.start(thread.name("gateway-" + i), () -> drive(index, pace, datedFromMillis, witness));
     }
   }
 

@@ -17,6 +17,10 @@ public final class Workers implements AutoCloseable {
   private final List<Future<?>> jobs = new ArrayList<>();
 
   public void start(String name, Job job) {
+    start(Thread.ofPlatform().name(name).daemon(), job);
+  }
+
+  void start(Thread.Builder thread, Job job) {
     FutureTask<Boolean> task =
         new FutureTask<>(
             () -> {
@@ -24,7 +28,7 @@ public final class Workers implements AutoCloseable {
               return true;
             });
     jobs.add(task);
-    Thread.ofPlatform().name(name).daemon().start(task);
+    thread.start(task);
   }
 
   /// Throws the failure of any job that has ended with one.

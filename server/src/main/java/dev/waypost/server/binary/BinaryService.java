@@ -14,7 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /// A node's side of the binary protocol: what its connections share.
 public record BinaryService(
-    Authenticator keys, ShardAccess shards, AlertSource alerts, Budget budget, Credit credit) {
+    Authenticator keys,
+    ShardAccess shards,
+    AlertSource alerts,
+    Budget budget,
+    Credit credit,
+    Spacing spacing) {
+
+  public BinaryService(
+      Authenticator keys, ShardAccess shards, AlertSource alerts, Budget budget, Credit credit) {
+    this(keys, shards, alerts, budget, credit, new Spacing());
+  }
 
   /// Reads a page of the alert log, blocking up to `wait` for its first alert.
   public interface AlertSource {

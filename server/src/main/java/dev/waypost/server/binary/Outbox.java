@@ -27,6 +27,9 @@ final class Outbox {
   private boolean flushPlanned;
   private long wroteNanos;
 
+  /// Whether the sender has a [Spacing]. A round's answers then wait for its last, or a heartbeat.
+  private boolean spaced;
+
   Outbox(NetSocket socket, Context eventLoop) {
     this.socket = socket;
     this.eventLoop = eventLoop;
@@ -50,6 +53,7 @@ final class Outbox {
   synchronized void answer(long request, Message message) {
     new Frame(request, message).write(frames);
     owed--;
+    spaced = message instanceof Message.Saved saved && saved.spacingMillis() > 0;
     if (!flushPlanned && (owed == 0 || !(message instanceof Message.Saved))) {
       flushPlanned = true;
       eventLoop.runOnContext(_ -> flush());
@@ -90,6 +94,8 @@ final class Outbox {
         planTick();
         if (System.nanoTime() - wroteNanos >= HEARTBEAT_NANOS && !socket.writeQueueFull()) {
           new Frame(0, new Message.Heartbeat()).write(frames);
+        } else if (spaced) {
+          return;
         }
       }
     }

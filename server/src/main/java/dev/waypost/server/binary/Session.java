@@ -49,6 +49,7 @@ final class Session {
   private final NetSocket socket;
   private final Context eventLoop;
   private final Outbox outbox;
+  private final Spacing.Sender spacing;
   private final FrameSplitter splitter = new FrameSplitter(this::admit, this::receive);
   private final Queue<ByteBuf> unread = new ArrayDeque<>(1);
   private final Transit transit = new Transit();
@@ -80,6 +81,7 @@ final class Session {
     this.service = service;
     this.socket = socket;
     this.eventLoop = eventLoop;
+    this.spacing = service.spacing().newSender();
     this.outbox = new Outbox(socket, eventLoop);
   }
 
@@ -292,11 +294,14 @@ final class Session {
             ? granted.arrived(counted)
             : service.credit().take(counted, rows.length + OVERHEAD_BYTES);
     held.from(gateway, Math.max(0, ageMillis - waitedMillis));
+    int spacingMillis = spacing.millisAfter(rows.length, nowMillis());
     return service
         .shards()
         .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows))
         .whenComplete((_, failure) -> held.answered(failure))
-        .thenApply(saved -> new Message.Saved(saved.relayed(), saved.loadPercent(), behind));
+        .thenApply(
+            saved ->
+                new Message.Saved(saved.relayed(), saved.loadPercent(), behind, spacingMillis));
   }
 
   /// Throws unless the sender may send each row. The same pass finds the batch's flow.

@@ -1,0 +1,46 @@
+package dev.waypost.server.binary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SpacingTest {
+  private static final int TWO_ROWS = 80;
+
+  private final Spacing spacing = new Spacing();
+
+  @Test
+  void fewSendersAreNotSpacedHoweverOftenTheyCome() {
+    List<Spacing.Sender> senders = senders(80);
+    for (int millis = 0; millis < 3_000; millis += 10) {
+      assertThat(round(senders, TWO_ROWS, millis)).containsOnly(0);
+    }
+  }
+
+  @Test
+  void ofManySendersOnlyTheSmallAreSpaced() {
+    List<Spacing.Sender> small = senders(1_000);
+    round(small, TWO_ROWS, 0);
+
+    assertThat(round(small, TWO_ROWS, 1_000)).containsOnly(300);
+    assertThat(round(senders(1), 16 << 10, 1_000)).containsOnly(0);
+  }
+
+  @Test
+  void spacingOutlastsAStallButNotTheSenders() {
+    round(senders(1_000), TWO_ROWS, -2_000);
+
+    assertThat(round(senders(1), TWO_ROWS, 1_000).getFirst()).isGreaterThan(200);
+    assertThat(round(senders(1), TWO_ROWS, 20_000)).containsOnly(0);
+  }
+
+  private List<Spacing.Sender> senders(int count) {
+    return Stream.generate(spacing::newSender).limit(count).toList();
+  }
+
+  private static List<Integer> round(List<Spacing.Sender> senders, int bytes, long millis) {
+    return senders.stream().map(sender -> sender.millisAfter(bytes, millis)).toList();
+  }
+}
