@@ -1,5 +1,6 @@
 package dev.waypost.cluster.route;
 
+import dev.waypost.cluster.shard.HandOffTransfer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -135,6 +136,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             new SegmentTransfer(peers, control, this::segmentFolder),
             buckets.newReads(),
             new RoleOrders(peers, control, machines::get),
+            new HandOffTransfer(peers, machines::get),
             disk,
             owners,
             new ShardMetrics(registry, raft, disk, this::local),

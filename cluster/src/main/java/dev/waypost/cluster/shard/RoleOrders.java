@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.cluster.control.Level;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.Control;
@@ -43,6 +44,15 @@ public final class RoleOrders {
           }
           return completedFuture(new byte[0]);
         });
+  }
+
+  static boolean isRest(long mark) {
+    return mark != NO_ENTRY && mark != EVERY_ENTRY;
+  }
+
+  /// A standby of release 0.3.0 takes no hand-offs, and would begin to catch up too late.
+  boolean allCanRest() {
+    return !Level.isBeforeV4(control.view());
   }
 
   void send(NodeId follower, String group, long mark) {

@@ -68,6 +68,11 @@ final class Rounds {
 
   /// Whether a checkpoint now would let the standby skip enough to pay for it.
   boolean isFull(Load load, long nowNanos) {
+    if (load.positions() == 0 && !resting) {
+      // The first round begins with the first position.
+      endedNanos = nowNanos;
+      startNanos = nowNanos;
+    }
     if (nowNanos - startNanos > LONGEST.toNanos()) {
       resting = false;
       begin(load, nowNanos);

@@ -55,7 +55,7 @@ class RoundsTest {
     play(100, 200_000, 40_000, 1_000);
     // Its onset outruns the marks by one reaction, but not so far that the owner must wait.
     play(1, 200_000, 1_000_000, 600);
-    assertThat(longestTakeoverNanos).isLessThan(Takeover.LIMIT.toNanos());
+    assertThat(longestTakeoverNanos).isLessThan(Takeover.RESTING_LIMIT.toNanos());
     longestTakeoverNanos = 0;
     play(60, 200_000, 1_000_000, 600);
     assertWithinBudget();
@@ -105,7 +105,7 @@ class RoundsTest {
   }
 
   private void assertWithinBudget() {
-    assertThat(longestTakeoverNanos * slowness * (cores + 4) / cores)
+    assertThat(longestTakeoverNanos * slowness * (cores + Takeover.RIVAL_THREADS) / cores)
         .isBetween(1.0, (double) Takeover.BUDGET.toNanos());
   }
 
@@ -152,6 +152,6 @@ class RoundsTest {
   }
 
   private Report report() {
-    return new Report(0, 0, false, cores, slowness, false, 0, savedStamp, standbyStamp, 0);
+    return new Report(0, 0, false, cores, slowness, false, 0, savedStamp, standbyStamp, 0, 0);
   }
 }
