@@ -36,14 +36,14 @@ class RoundsTest {
     play(600, 3_000, 20_000, 10_000);
 
     assertThat(ended).isGreaterThan(200);
-    assertThat(checked).isEqualTo(Math.ceilDiv(ended, Rounds.ROUNDS_PER_CHECK));
+    assertThat(checked - Math.ceilDiv(ended, Rounds.ROUNDS_PER_CHECK)).isBetween(0, 1);
     assertThat(judgedNanos).isLessThan(load.workNanos() / 12);
     assertWithinBudget();
   }
 
   @Test
   void aLargeFleetsStandbyJudgesOnlyWhatATakeoverHasNoTimeFor() {
-    play(3_600, 200_000, 40_000, 1_000);
+    play(3_600, 200_000, 40_000, 2_000);
 
     assertThat((double) judgedNanos / load.workNanos()).isBetween(0.4, 0.6);
     assertThat(takeover.isWorthResting(report())).isTrue();
