@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// The newest entries that a follower has put off, so that a takeover need not read them back from
 /// the disk. Safe for any thread.
 final class Deferred {
-  private static final long MOST_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
+  private static final long MOST_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
 
   private final Deque<LogEntryProto> entries = new ArrayDeque<>();
   private long bytes;

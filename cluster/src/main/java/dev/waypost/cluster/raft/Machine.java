@@ -39,12 +39,12 @@ public interface Machine {
 
   /// A way to the state after a later entry that costs less than applying all up to there.
   record Shortcut(long index, Path path) {
-  @FunctionalInterface
-  public interface Path {
-    /// `entries` are those from the present state up to the index. Returns false if it has changed
-    /// nothing. Otherwise the machine [#canResumeFromMemory], and must before it goes on.
-    boolean follow(Entries entries) throws IOException;
-  }
+    @FunctionalInterface
+    public interface Path {
+      /// `entries` are those from the present state up to the index. Returns false if it has
+      /// changed nothing. Otherwise the machine [#canResumeFromMemory], and must before it goes on.
+      boolean follow(Entries entries) throws IOException;
+    }
   }
 
   /// What a follower does with its committed entries. Those that it leaves in the log are applied

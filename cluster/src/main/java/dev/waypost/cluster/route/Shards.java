@@ -1,6 +1,5 @@
 package dev.waypost.cluster.route;
 
-import dev.waypost.cluster.shard.HandOffTransfer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -27,6 +26,7 @@ import dev.waypost.cluster.shard.Cores;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.DroppedRows;
+import dev.waypost.cluster.shard.HandOffTransfer;
 import dev.waypost.cluster.shard.Lineage;
 import dev.waypost.cluster.shard.MissedSplits;
 import dev.waypost.cluster.shard.Rest;

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The [Finding]s of an owner's newest entries, with none left out in between. Safe for any thread.
 final class Findings {
-  private static final long MOST_HEAP_BYTES = 16 << 20;
+  private static final long MOST_HEAP_BYTES =
+      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 256);
 
   private final Deque<Finding> kept = new ArrayDeque<>();
   private long heapBytes;

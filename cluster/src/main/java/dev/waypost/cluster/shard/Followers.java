@@ -121,6 +121,9 @@ public final class Followers {
     standbyKeepsUp =
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
     orderCheckpoint(present, seen, canFailOver, now);
+    machine
+        .findings()
+        .forgetThrough(canFailOver ? Report.of(present.getFirst()).savedStamp() : savedStamp);
     if (canFailOver) {
       handOffIfDue(present.getFirst(), now);
     }
@@ -162,9 +165,7 @@ public final class Followers {
     if (report.stamp() >= 0 && report.savedStamp() > restartStamp) {
       digests.add(follower.voter(), report.stamp(), report.digest());
     }
-    boolean ready =
-        report.mark() != RoleOrders.NO_ENTRY
-            && takeover.isWithinLimit(report);
+    boolean ready = report.mark() != RoleOrders.NO_ENTRY && takeover.isWithinLimit(report);
     if (ready) {
       readyNanos.put(follower.voter(), now);
     }
@@ -204,8 +205,8 @@ public final class Followers {
 
   private void handOffIfDue(Follower standby, long now) {
     Report report = Report.of(standby);
-    machine.findings().forgetThrough(report.savedStamp());
-    handOffs.look(report, now);
+    boolean isFar = node.roles().areInDifferentRacks(node.self(), standby.voter().node());
+    handOffs.look(report, isFar, now);
     if (verdict instanceof DigestCheck.Agreed && rests(standby, now)) {
       handOffs.sendIfDue(
           report, now, () -> machine.handOff(standby.voter().node(), report.reachedStamp()));

@@ -1,8 +1,6 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.Machine;
-import java.util.function.LongConsumer;
-import java.util.Iterator;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.io.DataInputStream;
@@ -10,9 +8,11 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /// What brings a resting standby to its owner's state without judging. Unlike a checkpoint it holds
 /// no positions, since those are in the standby's log, and it touches no disk. The engine's state
@@ -33,14 +33,13 @@ record HandOff(LogTally ledger, Map<String, byte[]> notes, List<Finding> finding
     long fromStamp = state.ledger().stamp();
     Iterator<Finding> left =
         findings.stream().filter(each -> each.afterStamp() >= fromStamp).iterator();
+    var packing = new EntryPacking();
     synchronized (state) {
       entries.forEach(
           bytes -> {
-            byte[] whole = new byte[bytes.remaining()];
-            bytes.get(whole);
-            ByteReader rows = new ByteReader(whole);
-            Entry entry = Entry.readFrom(rows);
-            if (state.ledger().accepts(entry) && state.copy(entry, rows, left.next())) {
+            ErasedArrivals.Rows read = packing.read(bytes);
+            Entry entry = read.entry();
+            if (state.ledger().accepts(entry) && state.copy(entry, read.rows(), left.next())) {
               onMarked.accept(state.ledger().stamp());
             }
           });

@@ -3,11 +3,11 @@ package dev.waypost.cluster.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.peer.Body;
+import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.Machine;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import dev.waypost.cluster.peer.NodeId;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -38,7 +38,10 @@ final class HandOffs {
   }
 
   /// Takes in how the standby stands. To be called several times a second.
-  void look(Report standby, long nowNanos) {
+  ///
+  /// @param isFar it is in another rack, where the bytes cost more than the CPU that they save: see
+  ///   `journal/hand-offs.md`
+  void look(Report standby, boolean isFar, long nowNanos) {
     boolean failed = false;
     if (isUnderWay() && standby.reachedStamp() >= awaitedStamp) {
       // The next must leave before the standby would be told to judge.
@@ -49,7 +52,7 @@ final class HandOffs {
       failed = true;
       awaitedStamp = 0;
     }
-    if (failed || takeover.usesUpBudgetWithin(LEAST_INTERVAL, standby, nowNanos)) {
+    if (failed || isFar || takeover.usesUpBudgetWithin(LEAST_INTERVAL, standby, nowNanos)) {
       pausedUntilNanos = nowNanos + PAUSE.toNanos();
     }
   }

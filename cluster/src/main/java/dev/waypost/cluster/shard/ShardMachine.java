@@ -1,7 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import java.io.UncheckedIOException;
-import java.io.ByteArrayInputStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -22,9 +20,11 @@ import dev.waypost.store.DamagedSegmentException;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -337,7 +337,8 @@ public final class ShardMachine implements Machine {
   @Override
   public Optional<Voter> successor(List<Follower> followers) {
     Candidate elected =
-        new Candidate(new Voter(node.self(), 0), ownReport().readyStamp(), node.catalog().version());
+        new Candidate(
+            new Voter(node.self(), 0), ownReport().readyStamp(), node.catalog().version());
     List<Candidate> all = new ArrayList<>(List.of(elected));
     for (Follower follower : followers) {
       Report report = Report.of(follower);
@@ -516,17 +517,17 @@ public final class ShardMachine implements Machine {
   private Report ownReport() {
     Progress now = progress;
     return new Report(
-            node.catalog().version(),
-            System.currentTimeMillis(),
-            node.disk().isFull(),
-            node.cores().count(),
-            node.cores().speed().nanosPerByte(),
-            node.cores().hasSurplus(),
-            mark,
-            checkpoints.savedStamp(),
-            now.stamp(),
-            now.digest(),
-            handedStamp);
+        node.catalog().version(),
+        System.currentTimeMillis(),
+        node.disk().isFull(),
+        node.cores().count(),
+        node.cores().speed().nanosPerByte(),
+        node.cores().hasSurplus(),
+        mark,
+        checkpoints.savedStamp(),
+        now.stamp(),
+        now.digest(),
+        handedStamp);
   }
 
   @Override

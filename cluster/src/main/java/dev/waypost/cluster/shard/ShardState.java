@@ -1,7 +1,6 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.Machine;
-import java.util.Arrays;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
@@ -32,6 +31,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -107,7 +107,12 @@ public final class ShardState {
     this(preamble.ledger(), preamble.notes(), history, generations, spill);
   }
 
-  private ShardState(LogTally ledger, Map<String, byte[]> saved, ShardHistory history, ZoneGenerations generations, Spill spill)
+  private ShardState(
+      LogTally ledger,
+      Map<String, byte[]> saved,
+      ShardHistory history,
+      ZoneGenerations generations,
+      Spill spill)
       throws IOException {
     this.generations = generations;
     this.spill = spill;

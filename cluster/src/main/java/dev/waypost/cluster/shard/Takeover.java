@@ -11,7 +11,7 @@ import java.util.TreeMap;
 final class Takeover {
   /// A standby begins after a third of a second of silence, senders need most of a second once it
   /// has done, and an alert may take three.
-  static final Duration BUDGET = Duration.ofMillis(1_900);
+  static final Duration BUDGET = Duration.ofMillis(1_600);
 
   /// With more than this left to do, a standby that judges holds its owner back.
   private static final Duration LIMIT = Duration.ofMillis(1_400);
@@ -19,8 +19,8 @@ final class Takeover {
   /// The same for one that rests.
   static final Duration RESTING_LIMIT = BUDGET.plusMillis(400);
 
-  /// A node that takes over has about so many more threads at work.
-  static final double RIVAL_THREADS = 1.5;
+  /// A node that takes over two shards, beside its own and the compiler, keeps so many cores busy.
+  static final double BUSY_CORES = 5;
 
   /// A load also leaves garbage and cold caches, so resting must save this many times its length.
   private static final int LEAST_SKIPPED_PER_LOAD = 5;
@@ -62,7 +62,7 @@ final class Takeover {
   /// The most that a follower may have to do. Its node may be slower than ours, and busy on every
   /// core.
   long budgetNanos(Report follower) {
-    double share = follower.cores() / (follower.cores() + RIVAL_THREADS);
+    double share = Math.min(1, follower.cores() / BUSY_CORES);
     double slowness = Math.max(1, follower.nanosPerByte() / owners.nanosPerByte());
     return (long) (BUDGET.toNanos() * share / slowness);
   }

@@ -16,6 +16,7 @@ class HandOffsTest {
   private final HandOffs handOffs = new HandOffs(Rest.AUTO, takeover, 0);
   private long checkpointBytes = 52 << 20;
   private boolean linkWorks = true;
+  private boolean isFar;
   private long nowNanos;
   private long workNanos;
   private long sentStamp;
@@ -61,6 +62,14 @@ class HandOffsTest {
     assertThat(sent).isZero();
   }
 
+  @Test
+  void noneGoesToAnotherRack() {
+    isFar = true;
+    play(120, 0.07);
+
+    assertThat(sent).isZero();
+  }
+
   private void play(int seconds, double coreShare) {
     for (int step = 0; step < 10 * seconds; step++) {
       nowNanos += STEP_NANOS;
@@ -70,7 +79,7 @@ class HandOffsTest {
         handedStamp = sentStamp;
       }
       longestTakeoverNanos = Math.max(longestTakeoverNanos, takeover.workNanos(report()));
-      handOffs.look(report(), nowNanos);
+      handOffs.look(report(), isFar, nowNanos);
       handOffs.sendIfDue(report(), nowNanos, this::send);
     }
   }

@@ -43,7 +43,7 @@ class RoundsTest {
 
   @Test
   void aLargeFleetsStandbyJudgesOnlyWhatATakeoverHasNoTimeFor() {
-    play(3_600, 200_000, 40_000, 2_000);
+    play(3_600, 200_000, 40_000, 1_800);
 
     assertThat((double) judgedNanos / load.workNanos()).isBetween(0.4, 0.6);
     assertThat(takeover.isWorthResting(report())).isTrue();
@@ -105,7 +105,7 @@ class RoundsTest {
   }
 
   private void assertWithinBudget() {
-    assertThat(longestTakeoverNanos * slowness * (cores + Takeover.RIVAL_THREADS) / cores)
+    assertThat(longestTakeoverNanos * slowness * Math.max(1, Takeover.BUSY_CORES / cores))
         .isBetween(1.0, (double) Takeover.BUDGET.toNanos());
   }
 

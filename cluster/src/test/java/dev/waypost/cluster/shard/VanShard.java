@@ -1,8 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.nio.ByteBuffer;
 import dev.waypost.engine.EditIndex;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Tick;
@@ -27,10 +24,13 @@ import dev.waypost.store.ShardHistory;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 

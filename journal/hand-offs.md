@@ -1,0 +1,49 @@
+# Judging once: hand-offs to the standby's memory
+
+## Problem
+
+At scale 1 a shard has 333,000 devices and 67,000 positions a second, and its standby [judged every one again](fixed-roles.md#a-standby-that-trails). With no standby at all, 0.3.0 was 1.39 times as fast. But a round is 48 s of
+traffic and 3 to 4 s of work, and the slowest alert after a kill may take 3 s.
+
+## Prices
+
+[HandOffCost](experiments/HandOffCost.java) has one such shard. These are CPU times in warm code.
+
+| Step | Cost |
+|---|---|
+| Judging a second of traffic | 63 ms, or 0.95 µs a position |
+| Capturing the engine; packing it | 90 ms, three quarters of it for the 7% of devices with extras; 60 ms |
+| Loading it | 170 to 260 ms. The first three loads of a process took 830, 570 and 370 ms |
+| The first 10 s after a load, when no device knows how far its nearest edge is | 200 ms more |
+| Its size | 53 MB. A device has 88 B of row, 15 of episodes and 53 of extras |
+| Sending it, both sides, in a cluster's profile | About 100 ms |
+
+The roofline is one judgment and no more bytes. Every design below pays in bytes, in CPU or in the length of a takeover.
+
+## Options
+
+Only the last was built. The others' figures are calculated from the prices above and from what the experiment counts.
+
+| Design | Share of the standby's CPU saved | More bytes a position | Why not |
+|---|---|---|---|
+| Catch up on every core, from the checkpoint | All | 0 | Two shards may land on one node with 8 s of work, which is 2.7 s on its three free cores. And the meter, the sweep and the order of alerts tie a shard's devices together, so the parts would not give the dead owner's alerts |
+| Send the results of the zone searches | A fifth | A few | The index is only a fifth of a judgment |
+| Send each entry's changed rows | Three quarters | Over 50 | Every write to a device would have to mark it, and one that did not would give wrong alerts after a failover |
+| Send what changed in 10 s | Three fifths | 46 | I expected a third of the whole state, and it is three quarters. A row still differs by 69 B and 14 of tags, of which 45 are the filter's floats and hashes. Of the extras' bytes, 92% are in devices that changed. Both sides would also keep an unpacked copy |
+| **Send the whole state, as seldom as a takeover allows** | Three fifths or more | 50 to 65 | |
+
+## The design
+
+A hand-off is a checkpoint without its history. It has the engine, the notes, and for each entry what judging added to the history: the alerts, and the context that `replay` needs. The standby appends the positions from its own log,
+so its segments are the owner's byte for byte. It keeps the engine packed, and loads it only if it must.
+
+| Question | Choice | Why |
+|---|---|---|
+| What of imports, erasures, splits and a new generation of the catalog? | No hand-off leads past one, so the standby judges it | They change the history in other ways, and are rare |
+| When does a takeover begin? | After 0.3 s of silence | The election's 0.8 s used to be idle. This and the next row raised the allowance on four cores from 0.5 s to 1.3 s. Without them, a load alone took most of it |
+| Where are the entries that were put off? | In memory | The log bypasses the page cache |
+| Is the code warm? | Judging is, since the node owns other shards. A node loads each state that it is given until it has spent a second on that | See the first three loads above |
+| Who catches a wrong owner? | The standby judges one round in 16, as on small shards | That is up to 13 minutes at scale 1, where it was a second. It is the main loss beside the bytes |
+| Across racks? | No hand-offs | At scale 1 they are 100 TB a month. At an assumed $0.02 a GB between a cloud's zones that is $2,000, to save under one core |
+
+Hand-offs are due by work and not by time, so a faster engine makes them rarer.
