@@ -115,6 +115,28 @@ class EditTest {
   }
 
   @Test
+  void anOldStragglerDoesNotMakeAParkedDeviceWaitForAStorm() {
+    var straggler = trip.stay(IN, 6).record(IN, 1);
+    trip.stay(IN, 1).seconds(27).send(straggler).seconds(1).edit(MOVED);
+    trip.storm(11).expect(ENTERED, "exit A 8 r2 zone_edit presumed");
+  }
+
+  @Test
+  void norDoesALastPositionThatWasSlowOnItsWay() {
+    var last = trip.stay(IN, 6).record(IN, 1);
+    trip.seconds(37).send(last).seconds(1).edit(MOVED);
+    trip.storm(11).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+  }
+
+  @Test
+  void aDeviceThatDroveOffBehindAStormIsNotSwept() {
+    var last = trip.stay(IN, 6).record(IN, 1);
+    var heldUp = trip.record(OUT, 8);
+    trip.seconds(20).send(last, true).seconds(1).edit(MOVED);
+    trip.storm(30).send(heldUp, true).expect(ENTERED, "exit A 8");
+  }
+
+  @Test
   void otherDevicesRefusedBacklogDoesNotPutThatOff() {
     trip.stay(IN, 6).stay(IN.east(15), 1).edit(MOVED);
     for (int second = 0; second < 16; second++) {

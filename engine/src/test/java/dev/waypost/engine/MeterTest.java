@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// Metering changes when alerts come, and never which. For a long run, add `-Dseeds=1000`.
@@ -70,6 +71,30 @@ class MeterTest {
         .mapToObj(
             i -> Position.of(operator, "d" + i, seq, trip.wallMillis, place.lat(), place.lon()))
         .toList();
+  }
+
+  /// Has so many positions come at once whose counter and clock are both random.
+  private void sendGarbage(int count) {
+    var random = new Random(1);
+    trip.send(
+        Stream.generate(() -> Trip.timeOf(random.nextInt(-100_000, 0)))
+            .map(millis -> Trip.at(IN.east(random.nextInt(9_000)), random.nextInt(99_999), millis))
+            .limit(count)
+            .toList());
+  }
+
+  @Test
+  void sortingGarbageUsesUpItsOperatorsWork() {
+    trip.allowance = new Allowance(20_000, Map.of(), Set.of());
+    trip.stay(OUT, 10);
+    sendGarbage(500);
+
+    assertThat(trip.engine.isBehind(OPERATOR)).isTrue();
+    for (int second = 0; second < 600; second++) {
+      trip.seconds(1);
+    }
+    assertThat(trip.engine.isBehind(OPERATOR)).isFalse();
+    assertThat(trip.engine.takeFaults()).isEmpty();
   }
 
   /// Ticks until `alerts` have come, none of the ticks with more than its allowance and a position.

@@ -49,6 +49,15 @@ class StragglerTest {
   }
 
   @Test
+  void itsLateVisitDoesNotWaitForOtherDevicesBacklogs() {
+    Trip trip = Trip.nearA().strict().stay(OUT, 10);
+    Position straggler = trip.record(IN, 2).getFirst();
+    trip.stay(OUT, 3).send(straggler).stay(OUT, 3);
+
+    trip.storm(50).expect("enter A 11 late", "exit A 13 late");
+  }
+
+  @Test
   void aStayThatOneBeginsKeepsItsLoggedStart() {
     Trip trip = Trip.nearA().strict().stay(OUT, 10);
     List<Position> straggler = trip.record(IN, 1);

@@ -225,6 +225,14 @@ final class Trip {
     return operators.stream().collect(toMap(name -> name, _ -> new Delay(millis, 0, 0)));
   }
 
+  /// Lets time pass in which we hold up backlog.
+  Trip storm(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      pass(Duration.ofSeconds(1), Set.of(), Set.of(Tick.EVERYONE));
+    }
+    return this;
+  }
+
   Trip seconds(long seconds) {
     return pass(Duration.ofSeconds(seconds));
   }

@@ -70,8 +70,7 @@ final class Gaps {
     Habits.noteFill(device, newest.toMillis - taken.timeMillis(), ofOutage);
     if (ofOutage) {
       filled = filled.atLeast(Gap.Kind.FILLING);
-      ledger.fillMillis = device.arrivalAt() - Math.max(ledger.filledAt, filled.openedAt());
-      ledger.filledAt = device.arrivalAt();
+      noteFilling(device, ledger, filled);
     }
     if (after != null && taken.above() == null) {
       after.gap = filled;
@@ -79,6 +78,12 @@ final class Gaps {
     if (run != null && taken.isFirstOfRun()) {
       run.gap = filled;
     }
+  }
+
+  /// Notes that an outage's backlog has just brought something new.
+  static void noteFilling(Device device, Ledger ledger, Gap gap) {
+    ledger.fillMillis = device.arrivalAt() - Math.max(ledger.filledAt, gap.openedAt());
+    ledger.filledAt = device.arrivalAt();
   }
 
   /// A run with no fix may have no place in the line yet. It lies in the gap that its numbers say.

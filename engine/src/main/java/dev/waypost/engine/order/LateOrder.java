@@ -37,9 +37,20 @@ final class LateOrder {
         : runs;
   }
 
+  /// Whether the runs are few, and reach both ends of the outage.
+  static boolean mayBeWhole(Outage outage, Rhythm rhythm) {
+    boolean begun = outage.from == null;
+    boolean ended = false;
+    for (Run run : outage.late.count() <= FEW_RUNS ? outage.late.all() : List.<Run>of()) {
+      begun = begun || isClosed(requireNonNull(outage.from), run, rhythm);
+      ended = ended || isClosed(run, requireNonNull(outage.to), rhythm);
+    }
+    return begun && ended;
+  }
+
   /// Whether the runs join up, from one end of the outage to the other.
   static boolean isWhole(Outage outage, Rhythm rhythm) {
-    return outage.late.count() <= FEW_RUNS && joinUp(outage, sorted(outage, rhythm), rhythm);
+    return joinUp(outage, sorted(outage, rhythm), rhythm);
   }
 
   private static boolean joinUp(Outage outage, List<Run> runs, Rhythm rhythm) {

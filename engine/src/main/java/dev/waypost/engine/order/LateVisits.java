@@ -200,9 +200,11 @@ public final class LateVisits implements Timeline.OutageListener {
     if (outage.late.areFew()) {
       Neighbours.bridgeWildTime(outage.late, device.ledger().spent, rhythm, world.spill);
     }
-    if (!outage.seemedWhole && LateOrder.isWhole(outage, rhythm)) {
-      outage.seemedWhole = true;
-      outage.firstUnreadAt -= Limits.LONGEST_WAIT_MILLIS;
+    world.meter.chargeWork(device, Effort.ofSorting(outage.late.count()));
+    if (!outage.seemedWhole && LateOrder.mayBeWhole(outage, rhythm)) {
+      world.meter.chargeWork(device, Effort.ofOrdering(outage.late));
+      outage.seemedWhole = LateOrder.isWhole(outage, rhythm);
+      outage.firstUnreadAt -= outage.seemedWhole ? Limits.LONGEST_WAIT_MILLIS : 0;
     }
     device.outages().refresh();
     device.set(Device.WATCHED, true);
@@ -252,9 +254,12 @@ public final class LateVisits implements Timeline.OutageListener {
       return;
     }
     for (Outage outage : List.copyOf(outages.active)) {
-      outage.waitAgainFrom(device.operator().backlogRefusedAt);
+      if (device.has(Device.BEHIND_BACKLOG) || !isSmallGap(outage)) {
+        outage.waitAgainFrom(device.operator().backlogRefusedAt);
+      }
       if (outage.hasUnread() && outage.deadline() <= now) {
         Tangle.undo(world, device, outage);
+        world.meter.chargeWork(device, Effort.ofOrdering(outage.late));
         outage.reading = LateOrder.begin(outage, Habits.rhythm(device), world.version, world.spill);
         outage.deferred = null;
         if (!read(device, outage, now)) {
@@ -281,6 +286,11 @@ public final class LateVisits implements Timeline.OutageListener {
       outages.expire(device.now());
     }
     return forgotten;
+  }
+
+  /// What is missing of one is a straggler or two, and no backlog.
+  private static boolean isSmallGap(Outage outage) {
+    return outage.serial != 0 && outage.expiresAt - outage.next.arrivedAt < Limits.HOUR;
   }
 
   /// Its runs stay known, so that their copies are.

@@ -34,8 +34,8 @@ final class Past {
   /// Meanwhile more than so many are taken to be in the order of their times.
   private static final int MOST_PLACED_EARLY = 6;
 
-  /// So many costs take as long as an alert.
-  private static final int COSTS_PER_WORK = 16;
+  /// Letting go of more runs than this may be left to a later tick.
+  private static final int MOST_LET_GO_AT_ONCE = 256;
 
   private final World world;
   private final LateVisits lateVisits;
@@ -56,7 +56,7 @@ final class Past {
     long unsettledAt = Math.min(ledger.unsettledAt, now);
     ledger.unsettledAt = Limits.NEVER;
     boolean combed = false;
-    while (true) {
+    for (boolean first = true; ; first = false) {
       ledger.letGoAt = Limits.NEVER;
       ledger.mayBeLate = false;
       List<Run> runs = ledger.nearest();
@@ -65,6 +65,10 @@ final class Past {
       if (!doubted && arePlain(ledger.front(), runs, costs)) {
         return runs;
       }
+      if (!first && isPutOff(device, ledger, now)) {
+        return List.of();
+      }
+      world.meter.chargeWork(device, Effort.ofSorting(runs.size()));
       if (Neighbours.bridgeWildTime(ledger.held, ledger.spent, costs.rhythm(), world.spill)
           || WildTimes.dateOne(ledger, costs)) {
         continue;
@@ -124,6 +128,19 @@ final class Past {
         return ahead.runs;
       }
     }
+  }
+
+  /// Leaves the rest of very many runs until the operator has credit again, if it has none.
+  private boolean isPutOff(Device device, Ledger ledger, long now) {
+    if (now == Sequencer.END_OF_TIME
+        || ledger.held.count() <= MOST_LET_GO_AT_ONCE
+        || !world.meter.isSpent(device.operator())) {
+      return false;
+    }
+    ledger.letGoAt = Limits.LONG_AGO;
+    ledger.mayBeLate = true;
+    world.meter.putOff(device);
+    return true;
   }
 
   private static boolean followsOneAhead(Ledger ledger, Run run, Costs costs) {
@@ -250,7 +267,7 @@ final class Past {
       slots.add(ahead);
     }
     Placement placement = Placement.of(runs, slots, costs);
-    world.meter.chargeWork(device, placement.work / COSTS_PER_WORK);
+    world.meter.chargeWork(device, Effort.ofPlacing(placement.work));
     return placement;
   }
 

@@ -100,6 +100,10 @@ final class Placement {
   private Placement place(List<Run> runs) {
     placed = runs;
     numberAll();
+    if (runs.size() == 1) {
+      insert(runs);
+      return this;
+    }
     arrange(runs.stream().filter(run -> !run.isBlind()).toList());
     runs.stream().filter(Run::isBlind).forEach(run -> insert(List.of(run)));
     return this;
@@ -187,7 +191,7 @@ final class Placement {
   }
 
   private void insert(List<Run> strand) {
-    boolean seen = !forced && strand.stream().allMatch(run -> run.seen);
+    boolean seen = !forced && areSeen(strand);
     double least =
         seen ? strand.stream().mapToInt(costs::asCopy).max().orElseThrow() : Integer.MAX_VALUE;
     Slot best = null;
@@ -221,7 +225,7 @@ final class Placement {
   private boolean mayGo(Slot slot, int index, List<Run> strand, int cost) {
     Run before = slot.at(index - 1);
     Run after = slot.at(index);
-    if (strand.stream().allMatch(run -> run.seen) && strand.stream().noneMatch(costs::isCurrent)) {
+    if (areSeen(strand) && strand.stream().noneMatch(costs::isCurrent)) {
       return (before != null && cost(before, strand.getFirst()) == 0)
           || (after != null && cost(strand.getLast(), after) == 0);
     }
@@ -350,6 +354,19 @@ final class Placement {
   }
 
   private static int positions(List<Run> strand) {
-    return (int) Math.min(Integer.MAX_VALUE, strand.stream().mapToLong(run -> run.size).sum());
+    long positions = 0;
+    for (Run run : strand) {
+      positions += run.size;
+    }
+    return (int) Math.min(Integer.MAX_VALUE, positions);
+  }
+
+  private static boolean areSeen(List<Run> strand) {
+    for (Run run : strand) {
+      if (!run.seen) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -48,6 +48,7 @@ public final class Sequencer {
   private final Intake intake;
   private final Inquiries inquiries;
   private final Vetting vetting;
+  private final Upload upload;
 
   public Sequencer(World world, Timeline timeline, LateVisits lateVisits) {
     this.world = world;
@@ -57,6 +58,7 @@ public final class Sequencer {
     intake = new Intake(world, front, past);
     inquiries = new Inquiries(world);
     vetting = new Vetting(world);
+    upload = new Upload(world);
   }
 
   /// Whether a position follows the device's last, with nothing unusual in the way.
@@ -91,9 +93,17 @@ public final class Sequencer {
       world.count(Counter.DUPLICATES);
       return;
     }
+    if (upload.goesOn(device, fix)) {
+      return;
+    }
+    upload.end();
     Ledger ledger = Ledgers.open(device);
     if (ledger.doubted == null) {
+      long turns = ledger.turns;
       take(device, ledger, fix, Recent.hash(fix), null, device.now());
+      if (ledger.turns == turns + 1) {
+        upload.begin(device, ledger, fix);
+      }
     } else {
       vetting.setAside(device, ledger, Doubted.Entry.of(fix, Recent.hash(fix)));
     }
@@ -138,6 +148,7 @@ public final class Sequencer {
     long late = world.counts[Counter.LATE.ordinal()];
     boolean waited = false;
     boolean repeated = verdict == Verdict.COPY || ledger.recent.contains(hash);
+    world.meter.chargeWork(device, Effort.ofTaking(ledger));
     Intake.Taken taken = intake.take(device, ledger, fix, hash, verdict);
     if (taken.equals(Intake.Taken.SET_ASIDE)) {
       return;
@@ -222,6 +233,7 @@ public final class Sequencer {
 
   /// Does what is due by `now`. At the end of time, no more positions will come.
   public void attend(Device device, long now) {
+    upload.end();
     Ledger ledger = Ledgers.open(device);
     vetting.reviewDismissed(device, ledger);
     boolean resumes = ledger.doubted != null;
@@ -312,7 +324,8 @@ public final class Sequencer {
               : List.of();
     }
     inquiries.review(device, ledger);
-    boolean waits = deadline != Limits.NEVER || ledger.interrupted != null;
+    boolean waits =
+        deadline != Limits.NEVER || ledger.interrupted != null || ledger.letGoAt == Limits.LONG_AGO;
     ledger.waitEnd = deadline;
     ledger.deadline = Math.min(deadline, ledger.letGoAt);
     countWaiting(device, ledger, waits);
@@ -398,6 +411,7 @@ public final class Sequencer {
   /// After judging a device failed, has it try again. If it keeps failing with none of its held
   /// positions taken, they are given up.
   public void recover(Device device) {
+    upload.end();
     if (!device.has(Device.BUSY)) {
       return;
     }

@@ -211,7 +211,7 @@ final class Tangle {
                 position.keep(fix.copy(), world.spill);
                 positions.add(position);
                 origins.put(position, origin);
-                world.meter.chargeHeld(device);
+                world.meter.chargeWork(device, Effort.OF_TAKING_APART);
               },
               world.spill);
     }

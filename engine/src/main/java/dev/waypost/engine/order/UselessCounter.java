@@ -45,7 +45,7 @@ final class UselessCounter {
       if (due.contains(run) || hasWildTime(run, runs, rhythm)) {
         continue;
       }
-      boolean few = run.size < Limits.RESET_POSITIONS && run.isTimed() && !run.byTime && !run.seen;
+      boolean few = isScrap(run);
       breaks =
           few
                   && before != null
@@ -86,7 +86,18 @@ final class UselessCounter {
   }
 
   static boolean mayBeShown(Ledger ledger) {
-    return ledger.held.count() > 1 && !ledger.ignoresCounter;
+    if (ledger.held.count() < 2 || ledger.ignoresCounter) {
+      return false;
+    }
+    int scraps = 0;
+    for (Run run : ledger.nearest()) {
+      scraps += isScrap(run) ? 1 : 0;
+    }
+    return scraps > 1;
+  }
+
+  private static boolean isScrap(Run run) {
+    return run.size < Limits.RESET_POSITIONS && run.isTimed() && !run.byTime && !run.seen;
   }
 
   /// The held runs that were believed before the latest batch came, and only wait. With no delay of

@@ -42,6 +42,8 @@ final class Way {
   /// The least that it costs to reach each leg, or to leave it out.
   private final double[] least;
 
+  private int tried;
+
   /// The judged legs come first, and there is one at least.
   Way(List<Leg> legs, Steps steps) {
     this.legs = legs;
@@ -50,9 +52,8 @@ final class Way {
     least = new double[legs.size()];
   }
 
-  /// How many steps have been weighed.
-  int work() {
-    return known.size();
+  long work() {
+    return Effort.ofSearching(known.size(), tried);
   }
 
   List<Stop> find() {
@@ -126,6 +127,7 @@ final class Way {
   }
 
   private Start onTo(Start start, int next) {
+    tried++;
     double cost = start.cost + step(start, next).cost() - least[next];
     long passed = start.passed | 1L << next;
     return new Start(passed, next, start.judged + (next < judged ? 1 : 0), cost, start);

@@ -333,7 +333,7 @@ public final class Arrivals {
     fix.undatedVersion = version;
     long aheadMillis = fix.timeMillis - world.wallMillis;
     boolean old = -aheadMillis > Tick.BACKLOG_AGE_MILLIS + world.lagMillis(device.operator());
-    device.set(Device.BEHIND_BACKLOG, queuedAsBacklog || old);
+    device.set(Device.BEHIND_BACKLOG, queuedAsBacklog || (old && mayHaveBacklog(device, fix)));
     boolean onTime = Math.abs(aheadMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
     boolean keptTime = device.has(Device.KEEPS_TIME);
     boolean checkable = keptTime && world.hasTrueClock;
@@ -355,6 +355,17 @@ public final class Arrivals {
         device.set(Device.RECORDED, old && !onTime && isHurried(device, fix));
       }
     }
+  }
+
+  /// For an old position that came among live ones. It is only a straggler if its device was live,
+  /// and it is from the last minute that has been heard of, or its successor would be live.
+  private boolean mayHaveBacklog(Device device, Fix fix) {
+    long liveMillis =
+        world.wallMillis - Tick.BACKLOG_AGE_MILLIS - world.lagMillis(device.operator());
+    return device.has(Device.BEHIND_BACKLOG)
+        || Math.abs(device.timeMillis() - fix.timeMillis) > Limits.OUTAGE_WAIT_MILLIS
+        || (fix.timeMillis > device.timeMillis()
+            && fix.timeMillis + device.usualIntervalMillis() < liveMillis);
   }
 
   /// A repeat, a tie or a position with no fix says nothing of how fast a device's positions come.

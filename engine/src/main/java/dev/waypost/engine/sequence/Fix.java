@@ -81,6 +81,11 @@ public final class Fix {
     lonE7 = batch.lonE7(row);
     accuracyDm = batch.accuracyDm(row);
     speedDmps = batch.speedDmps(row);
+    // A held position is saved with these, so they must not be left over from another.
+    trusted = false;
+    unobservedDs = 0;
+    unobservedRest = 0;
+    serial = 0;
   }
 
   /// Has the time stand in for a `seq` that is no use.

@@ -4,6 +4,7 @@ import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.Halves;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /// Hashes of a device's latest positions, while it is out of the ordinary. They tell a copy from a
 /// new position where the ends of a [Run] cannot. With 32 bits, one in 17 million new ones would be
@@ -11,7 +12,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 public final class Recent {
   public static final int MOST = 256;
 
+  /// So many are searched as quickly as they are sieved.
+  private static final int FEW = 16;
+
   private final LongArrayList hashes = new LongArrayList(0);
+
+  /// A Bloom filter of the hashes, once they are more than a few. It only saves time.
+  private long @Nullable [] sieve;
+
+  /// How many have been put in it, with those that have gone since.
+  private int sieved;
 
   /// Every position from this turn on is here.
   private long sinceTurn = Long.MAX_VALUE;
@@ -34,10 +44,33 @@ public final class Recent {
     }
     sinceTurn = Math.min(sinceTurn, turn);
     hashes.add(hash);
+    if (sieve != null && sieved < 2 * MOST) {
+      mark(sieve, hash);
+    } else if (hashes.size() > FEW) {
+      sieve = new long[Long.SIZE];
+      sieved = 0;
+      for (int i = 0; i < hashes.size(); i++) {
+        mark(sieve, hashes.getLong(i));
+      }
+    }
+  }
+
+  private void mark(long[] words, long hash) {
+    words[wordOf(hash)] |= bitsOf(hash);
+    sieved++;
+  }
+
+  private static int wordOf(long hash) {
+    return (int) (hash >>> 58);
+  }
+
+  private static long bitsOf(long hash) {
+    return 1L << (hash >>> 52) | 1L << (hash >>> 46) | 1L << (hash >>> 40) | 1L << (hash >>> 34);
   }
 
   public boolean contains(long hash) {
-    return hashes.lastIndexOf(hash) >= 0;
+    return (sieve == null || (~sieve[wordOf(hash)] & bitsOf(hash)) == 0)
+        && hashes.lastIndexOf(hash) >= 0;
   }
 
   public boolean endsWith(long hash) {
@@ -52,6 +85,7 @@ public final class Recent {
   public void clear() {
     hashes.clear();
     hashes.trim();
+    sieve = null;
     sinceTurn = Long.MAX_VALUE;
   }
 

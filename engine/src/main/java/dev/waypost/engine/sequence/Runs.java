@@ -1,10 +1,13 @@
 package dev.waypost.engine.sequence;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// A shuffled backlog is thousands of them, so nothing here looks at more than a few.
 public final class Runs {
   /// So many are all looked at.
-  private static final int FEW = 24;
+  public static final int FEW = 24;
 
   private static final int NEIGHBOURS = 4;
 
@@ -34,20 +37,28 @@ public final class Runs {
                   ? Boolean.compare(b.isBlind(), a.isBlind())
                   : BY_SEQ.compare(a, b);
 
-  private final NavigableSet<Run> sorted = new TreeSet<>(BY_TIME);
+  /// The same runs by time and by number.
+  private record Many(NavigableSet<Run> sorted, NavigableSet<Run> numbered) {
+    void add(Run run) {
+      sorted.add(run);
+      numbered.add(run);
+    }
+  }
 
-  /// The same runs, from when they have once been many.
-  private @Nullable NavigableSet<Run> numbered;
+  /// The runs, until they have once been [#many].
+  private final List<Run> few = new ArrayList<>(0);
+
+  private @Nullable Many many;
 
   private int positions;
   private long heapBytes;
 
   public boolean isEmpty() {
-    return sorted.isEmpty();
+    return count() == 0;
   }
 
   public int count() {
-    return sorted.size();
+    return many == null ? few.size() : many.sorted.size();
   }
 
   public boolean areFew() {
@@ -65,24 +76,35 @@ public final class Runs {
 
   /// A run must not be changed while it is here, but for its `gap` and `floor`.
   public void add(Run run) {
-    sorted.add(run);
-    if (numbered != null) {
-      numbered.add(run);
-    } else if (!areFew()) {
-      numbered = new TreeSet<>(BY_SEQ);
-      numbered.addAll(sorted);
+    if (many == null && few.size() == FEW) {
+      many = new Many(new TreeSet<>(BY_TIME), new TreeSet<>(BY_SEQ));
+      few.forEach(many::add);
+      few.clear();
+    }
+    int index = search(run);
+    if (many != null) {
+      many.add(run);
+    } else if (index < 0) {
+      few.add(~index, run);
     }
     positions += run.size;
     heapBytes += run.heapBytes();
   }
 
   public void remove(Run run) {
-    sorted.remove(run);
-    if (numbered != null) {
-      numbered.remove(run);
+    int index = search(run);
+    if (many != null) {
+      many.sorted.remove(run);
+      many.numbered.remove(run);
+    } else if (index >= 0) {
+      few.remove(index);
     }
     positions -= run.size;
     heapBytes -= run.heapBytes();
+  }
+
+  private int search(Run run) {
+    return Collections.binarySearch(few, run, BY_TIME);
   }
 
   /// Makes one of a run that is here and one that is not.
@@ -92,60 +114,76 @@ public final class Runs {
     add(run);
   }
 
+  /// Adds a position to one end of a run that is here, where it passes no other.
+  public void lengthen(Run run, Run position, Fix fix, long intervalMillis, Spill spill) {
+    heapBytes -= run.heapBytes();
+    run.absorb(position, intervalMillis, spill);
+    fix.epoch = 0;
+    requireNonNull(run.rows).add(fix, position.firstTurn, spill);
+    heapBytes += run.heapBytes();
+    positions++;
+  }
+
   /// Whether any has no fix.
   public boolean hasBlind() {
-    return !sorted.isEmpty() && sorted.first().isBlind();
+    return !isEmpty() && (many == null ? few.getFirst() : many.sorted.first()).isBlind();
   }
 
   public boolean contains(Run run) {
-    return sorted.contains(run);
+    return many == null ? search(run) >= 0 : many.sorted.contains(run);
   }
 
   public Run last() {
-    return sorted.last();
+    return many == null ? few.getLast() : many.sorted.last();
   }
 
   public @Nullable Run before(Run run) {
-    return sorted.lower(run);
+    int index = search(run);
+    return many == null ? at((index < 0 ? ~index : index) - 1) : many.sorted.lower(run);
   }
 
   public @Nullable Run after(Run run) {
-    return sorted.higher(run);
+    int index = search(run);
+    return many == null ? at(index < 0 ? ~index : index + 1) : many.sorted.higher(run);
+  }
+
+  private @Nullable Run at(int index) {
+    return index >= 0 && index < few.size() ? few.get(index) : null;
   }
 
   public List<Run> all() {
-    return new ArrayList<>(sorted);
+    return new ArrayList<>(many == null ? few : many.sorted);
   }
 
   /// All or, if they are many, the earliest, the latest, and the next by number after a run.
   public List<Run> outermost(@Nullable Run front) {
-    if (numbered == null || areFew()) {
+    if (many == null || areFew()) {
       return all();
     }
     Run probe = new Run();
     probe.timeless = true;
     probe.firstSeq = Long.MIN_VALUE;
     NavigableSet<Run> some = new TreeSet<>(BY_TIME);
-    take(sorted.tailSet(probe, true), FEW / 2, some);
-    take(sorted.descendingSet(), 2 * NEIGHBOURS, some);
+    take(many.sorted.tailSet(probe, true), FEW / 2, some);
+    take(many.sorted.descendingSet(), 2 * NEIGHBOURS, some);
     if (front != null) {
       probe.firstSeq = front.lastSeq;
-      take(numbered.tailSet(probe, true), NEIGHBOURS, some);
-      take(numbered, 1, some); // The counter may be about to wrap.
+      take(many.numbered.tailSet(probe, true), NEIGHBOURS, some);
+      take(many.numbered, 1, some); // The counter may be about to wrap.
     }
     return new ArrayList<>(some);
   }
 
   /// All or, if they are many, those that are nearest to a run that is not here.
   public Iterable<Run> near(Run run) {
-    if (numbered == null || areFew()) {
-      return sorted;
+    if (many == null || areFew()) {
+      return many == null ? few : many.sorted;
     }
     List<Run> some = new ArrayList<>(4 * NEIGHBOURS);
-    take(sorted.headSet(run, true).descendingSet(), NEIGHBOURS, some);
-    take(sorted.tailSet(run, false), NEIGHBOURS, some);
-    take(numbered.headSet(run, true).descendingSet(), NEIGHBOURS, some);
-    take(numbered.tailSet(run, false), NEIGHBOURS, some);
+    take(many.sorted.headSet(run, true).descendingSet(), NEIGHBOURS, some);
+    take(many.sorted.tailSet(run, false), NEIGHBOURS, some);
+    take(many.numbered.headSet(run, true).descendingSet(), NEIGHBOURS, some);
+    take(many.numbered.tailSet(run, false), NEIGHBOURS, some);
     return some;
   }
 
@@ -157,7 +195,7 @@ public final class Runs {
   }
 
   public void writeTo(StateWriter out) {
-    out.each(sorted, run -> run.writeTo(out));
+    out.each(many == null ? few : many.sorted, run -> run.writeTo(out));
   }
 
   public void readFrom(StateReader in) {

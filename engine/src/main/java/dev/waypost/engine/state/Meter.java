@@ -69,6 +69,11 @@ public final class Meter {
     }
   }
 
+  /// A number that differs from each tick to the next.
+  public long tick() {
+    return tick;
+  }
+
   public void end() {
     for (Operator operator : queueing) {
       operator.queueing = !operator.arrears.isClear();
