@@ -29,6 +29,10 @@ final class AlertHead implements Head {
   /// One of the lists of [AlertRecords].
   private static final class Listing {
     final IntArrayList offsets = new IntArrayList();
+
+    /// In an operator's own list: a hash of each record's device.
+    final IntArrayList devices = new IntArrayList(0);
+
     long weight;
     long lastStamp;
   }
@@ -100,6 +104,9 @@ final class AlertHead implements Head {
     AlertRecords.write(body, stamp - afterStamp, group, bytes, offset, length);
     Listing list = listing(name);
     list.offsets.add(start);
+    if (group > 0) {
+      list.devices.add((int) DeviceKey.tableHash(bytes, offset));
+    }
     if (group > 0 && list.lastStamp != stamp) {
       list.lastStamp = stamp;
       byLastAlert.putLast(name, list);
@@ -185,6 +192,12 @@ final class AlertHead implements Head {
     return IntArrayList.wrap(list.offsets.elements(), count);
   }
 
+  /// In step with [#offsets]. It shares the list's array.
+  private synchronized int[] devices(String operator) {
+    Listing list = lists.get(operator);
+    return list == null ? new int[0] : list.devices.elements();
+  }
+
   private synchronized Set<String> names() {
     return Set.copyOf(lists.keySet());
   }
@@ -214,7 +227,12 @@ final class AlertHead implements Head {
       byte[] key = DeviceKey.of(name, selection.device());
       var own = new IntArrayList();
       var in = new ByteReader(bytes, 0, size);
-      for (int i = 0; i < all.size(); i++) {
+      int[] devices = head.devices(name);
+      int wanted = (int) DeviceKey.tableHash(key, 0);
+      for (int i = 0, count = all.size(); i < count; i++) {
+        if (devices[i] != wanted) {
+          continue;
+        }
         in.position(all.getInt(i));
         in.varint();
         in.varint();
