@@ -274,8 +274,12 @@ public final class Owner implements Ownership {
       case Scheduler.Sleep(long nanos) -> {
         boolean polls = awaitCatalog(group, held, version) && !crew.answering().isEmpty();
         long most = untilPaying > 0 ? Math.min(nanos, untilPaying) : nanos;
-        // A batch may have come while the scheduler was deciding.
-        yield scheduler.isWorthWaking() ? 0 : Math.min(most, polls ? CATALOG_POLL.toNanos() : most);
+        // A batch may have come, or an entry landed, while the scheduler was deciding.
+        boolean landed =
+            scheduler.awaitsLanding() && !flights.isEmpty() && flights.element().isDone();
+        yield landed || scheduler.isWorthWaking()
+            ? 0
+            : Math.min(most, polls ? CATALOG_POLL.toNanos() : most);
       }
     };
   }
@@ -355,10 +359,12 @@ public final class Owner implements Ownership {
             .handle((reply, _) -> answer(ShardMachine.wasApplied(reply), batches, taken));
     flights.add(applied);
     var _ =
-        applied.thenRun(
-            () -> {
+        applied.thenAccept(
+            succeeded -> {
               node.metrics().commit.record(System.nanoTime() - now, NANOSECONDS);
-              wake();
+              if (!succeeded || scheduler.awaitsLanding()) {
+                wake();
+              }
             });
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /// An owner's decisions, as a step function of its queue, its conditions and a clock: when to log
 /// an entry, which batches it holds, and how much time it counts against waits. It has no threads
-/// and does no I/O. For one thread, but for [#queue] and [#isWorthWaking].
+/// and does no I/O. For one thread, but for [#queue], [#isWorthWaking] and [#awaitsLanding].
 public final class Scheduler {
   /// What the owner knows of its replica and its node.
   ///
@@ -52,7 +52,7 @@ public final class Scheduler {
       boolean liveWaited)
       implements Step {}
 
-  /// Ask again after this long, when an entry lands, or when it [#isWorthWaking].
+  /// Ask again after this long, when it [#isWorthWaking], or at a landing if it [#awaitsLanding].
   public record Sleep(long nanos) implements Step {}
 
   private final Senders senders;
@@ -64,6 +64,7 @@ public final class Scheduler {
   private final Queue<Long> inFlightMillis = new ArrayDeque<>();
 
   private volatile Pacer.Pause pause = Pacer.Pause.UNTIL_LANDING;
+  private volatile boolean awaitsLanding = true;
 
   /// @param roster the senders that the last owner knew of
   /// @param holdupsAt gives the cluster's holdups at a moment
@@ -108,6 +109,7 @@ public final class Scheduler {
         pause = next;
         long millis = WaitClock.LOOK_INTERVAL.toMillis();
         boolean hasTurn = pacer.nanosUntilTurn(nowNanos) == 0;
+        awaitsLanding = hasTurn || next.backlogBytes() == Long.MAX_VALUE || pacer.isLoaded();
         millis = hasTurn && untilDueMillis > 0 ? Math.min(millis, untilDueMillis) : millis;
         yield new Sleep(Math.min(next.nanos(), TimeUnit.MILLISECONDS.toNanos(millis)));
       }
@@ -119,6 +121,11 @@ public final class Scheduler {
     Pacer.Pause until = pause;
     return queue.readyBytes(false) >= until.liveBytes()
         || queue.readyBytes(true) >= until.backlogBytes();
+  }
+
+  /// False while a [Sleep] is only for the next turn, which no landing brings closer.
+  public boolean awaitsLanding() {
+    return awaitsLanding;
   }
 
   /// Whether a full entry is in flight.

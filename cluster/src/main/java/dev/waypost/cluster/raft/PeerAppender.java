@@ -45,6 +45,10 @@ final class PeerAppender extends LogAppenderBase {
   /// An idle follower still gets an append now and then, whose reply says what may be trimmed.
   private static final Duration IDLE_APPEND = Duration.ofSeconds(5);
 
+  /// A follower learns of a commit with the next entry, or else this long after the last. A busy
+  /// shard's entries come sooner.
+  private static final Duration LULL = Duration.ofMillis(200);
+
   private static final int REFUSALS = 3;
 
   private final Replica replica;
@@ -96,9 +100,13 @@ final class PeerAppender extends LogAppenderBase {
     }
   }
 
+  /// Ratis also calls this at each commit, of which most followers can hear later.
   @Override
   public void notifyLogAppender() {
-    wakeUp.release();
+    if (replica.machine().announcesCommits()
+        || getFollower().getNextIndex() != getRaftLog().getNextIndex()) {
+      wakeUp.release();
+    }
   }
 
   @Override
@@ -185,9 +193,8 @@ final class PeerAppender extends LogAppenderBase {
     List<LogEntryProto> entries = entriesFrom(next);
     boolean commitIsNews = commitSent < Math.min(next - 1, getRaftLog().getLastCommittedIndex());
     boolean settled =
-        !commitIsNews && getFollower().getMatchIndex() == getRaftLog().getNextIndex() - 1;
-    long untilHeartbeat =
-        sentNanos + (settled ? IDLE_APPEND : HEARTBEAT).toNanos() - System.nanoTime();
+        commitSent >= next - 1 && getFollower().getMatchIndex() == getRaftLog().getNextIndex() - 1;
+    long untilHeartbeat = sentNanos + (settled ? IDLE_APPEND : LULL).toNanos() - System.nanoTime();
     boolean announce = commitIsNews && replica.machine().announcesCommits();
     if (!entries.isEmpty() || untilHeartbeat <= 0 || announce || heartbeatWanted) {
       heartbeatWanted = false;

@@ -154,7 +154,9 @@ final class Replica {
   }
 
   void start() throws IOException {
+    RatisThreads.replyFromTheWriter(division);
     server.start();
+    RatisThreads.stopPollingForCommits(division);
     RatisThreads.stopPauseMonitor(server);
   }
 
