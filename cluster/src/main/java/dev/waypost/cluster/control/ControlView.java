@@ -2,7 +2,6 @@ package dev.waypost.cluster.control;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,39 +22,10 @@ public final class ControlView {
   /// For how many versions a deletion is remembered. A node further behind gets the whole state.
   static final long HORIZON = 10_000;
 
-  /// One table. Views share it until one of its rows changes.
-  private static final class Rows {
-    final SortedMap<String, Cell> cells;
-    long version;
-    volatile @Nullable SortedMap<String, ?> listed;
-    volatile @Nullable ShardMap shardMap;
-
-    Rows(SortedMap<String, Cell> cells) {
-      this.cells = cells;
-    }
-  }
-
-  /// A row, decoded at most once.
-  private static final class Cell {
-    final Row row;
-    volatile @Nullable Object decoded;
-
-    Cell(Row row) {
-      this.row = row;
-    }
-
-    <T> Optional<T> as(Class<T> type) {
-      if (decoded == null && row.value() != null) {
-        decoded = Json.fromTree(row.value(), type);
-      }
-      return Optional.ofNullable(decoded).map(type::cast);
-    }
-  }
-
   private final long version;
-  private final Map<String, Rows> tables;
+  private final Map<String, TableRows> tables;
 
-  private ControlView(long version, Map<String, Rows> tables) {
+  private ControlView(long version, Map<String, TableRows> tables) {
     this.version = version;
     this.tables = tables;
   }
@@ -77,25 +46,23 @@ public final class ControlView {
   }
 
   public <T> Optional<T> get(Table<T> table, String key) {
-    Cell cell = rows(table.name()).cells.get(key);
-    return cell == null ? Optional.empty() : cell.as(table.type());
+    return rows(table.name()).get(key, table.type());
   }
 
   /// The table by key. The same instance is returned until one of its rows changes.
-  @SuppressWarnings("unchecked") // A table's name determines its type.
   public <T> SortedMap<String, T> list(Table<T> table) {
-    Rows rows = rows(table.name());
-    SortedMap<String, ?> listed = rows.listed;
-    if (listed == null) {
-      SortedMap<String, T> values = new TreeMap<>();
-      rows.cells.forEach((key, cell) -> cell.as(table.type()).ifPresent(v -> values.put(key, v)));
-      listed =
-          values.isEmpty()
-              ? Collections.emptySortedMap()
-              : Collections.unmodifiableSortedMap(values);
-      rows.listed = listed;
-    }
-    return (SortedMap<String, T>) listed;
+    return rows(table.name()).list(table.type());
+  }
+
+  /// The rows whose field `operator` is this one, or all for null, in order of key.
+  public <T> Collection<T> ofOperator(Table<T> table, @Nullable String operator) {
+    return (operator == null ? list(table) : rows(table.name()).of(operator, table.type()))
+        .values();
+  }
+
+  /// The keys of the rows that may differ in another view. It costs about what has changed.
+  public Set<String> keysThatDifferFrom(ControlView other, Table<?> table) {
+    return rows(table.name()).keysThatDifferFrom(other.rows(table.name()));
   }
 
   /// In order of id.
@@ -134,7 +101,7 @@ public final class ControlView {
   }
 
   public ShardMap shardMap() {
-    Rows rows = rows(GroupPlacement.TABLE.name());
+    TableRows rows = rows(GroupPlacement.TABLE.name());
     ShardMap map = rows.shardMap;
     if (map == null) {
       map = new ShardMap(rows.version, placements());
@@ -169,16 +136,15 @@ public final class ControlView {
     if (delta.version() <= version || delta.since() > version) {
       return this;
     }
-    Map<String, Rows> next = new HashMap<>(delta.since() == 0 ? Map.of() : tables);
-    Map<String, Rows> changed = new HashMap<>();
-    for (Row row : delta.rows()) {
-      Rows rows =
-          changed.computeIfAbsent(
-              row.table(), name -> copyWithoutOldDeletions(next.get(name), delta.version()));
-      rows.cells.put(row.key(), new Cell(row));
-      rows.version = Math.max(rows.version, row.version());
-    }
-    next.putAll(changed);
+    Map<String, TableRows> next = new HashMap<>(delta.since() == 0 ? Map.of() : tables);
+    delta.rows().stream()
+        .collect(Collectors.groupingBy(Row::table))
+        .forEach(
+            (table, rows) ->
+                next.put(
+                    table,
+                    next.getOrDefault(table, TableRows.EMPTY)
+                        .with(rows, delta.version() - HORIZON)));
     return new ControlView(delta.version(), next);
   }
 
@@ -190,33 +156,25 @@ public final class ControlView {
         version,
         tables.values().stream()
             .filter(rows -> rows.version > since)
-            .flatMap(rows -> rows.cells.values().stream())
-            .map(cell -> cell.row)
-            .filter(row -> row.version() > since)
+            .flatMap(rows -> rows.since(since))
             .toList());
   }
 
   /// Also one that has been deleted, while that is remembered.
   Optional<Row> row(String table, String key) {
-    return Optional.ofNullable(rows(table).cells.get(key)).map(cell -> cell.row);
+    return rows(table).row(key);
   }
 
   long versionOf(String table, String key) {
-    Cell cell = rows(table).cells.get(key);
-    return cell == null || cell.row.value() == null ? 0 : cell.row.version();
+    return row(table, key).filter(row -> row.value() != null).map(Row::version).orElse(0L);
   }
 
-  private Rows rows(String table) {
-    Rows rows = tables.get(table);
-    return rows == null ? new Rows(Collections.emptySortedMap()) : rows;
+  /// With the deletions that are remembered.
+  int rowCount() {
+    return tables.values().stream().mapToInt(TableRows::size).sum();
   }
 
-  private static Rows copyWithoutOldDeletions(@Nullable Rows old, long version) {
-    Rows copy = new Rows(old == null ? new TreeMap<>() : new TreeMap<>(old.cells));
-    copy.version = old == null ? 0 : old.version;
-    copy.cells
-        .values()
-        .removeIf(cell -> cell.row.value() == null && cell.row.version() < version - HORIZON);
-    return copy;
+  private TableRows rows(String table) {
+    return tables.getOrDefault(table, TableRows.EMPTY);
   }
 }

@@ -3,9 +3,11 @@ package dev.waypost.cluster.control;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.identity.CheckedFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,12 @@ import org.slf4j.LoggerFactory;
 public final class Mirror implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
   private static final String FILE = "control-view";
+
+  /// What has changed since [#FILE] was written, while that is under one row in [#NEWS_SHARE].
+  /// Release 0.3.0 does not read it.
+  private static final String NEWS_FILE = "control-news";
+
+  private static final int NEWS_SHARE = 100;
   private static final Duration SAVE_INTERVAL = Duration.ofMillis(250);
 
   private static final class Listener {
@@ -39,6 +47,9 @@ public final class Mirror implements AutoCloseable {
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
   private long savedVersion;
 
+  /// That of [#FILE], if this mirror wrote it.
+  private long wholeVersion;
+
   public Mirror(Path folder) throws IOException {
     file = folder.resolve(FILE);
     lost = new LostRows(folder);
@@ -51,7 +62,11 @@ public final class Mirror implements AutoCloseable {
   /// The view saved in a node's state folder. A damaged one counts as none: it is only a copy.
   public static ControlView savedIn(Path folder) throws IOException {
     try {
-      return CheckedFile.read(folder.resolve(FILE), ControlView.class).orElse(ControlView.EMPTY);
+      // The news go first, as a running node deletes them only after it has written all anew.
+      Optional<Delta> news = CheckedFile.read(folder.resolve(NEWS_FILE), Delta.class);
+      ControlView whole =
+          CheckedFile.read(folder.resolve(FILE), ControlView.class).orElse(ControlView.EMPTY);
+      return news.map(whole::with).orElse(whole);
     } catch (CheckedFile.DamagedException e) {
       LOG.warn("{}; asking the other nodes instead", e.getMessage());
       return ControlView.EMPTY;
@@ -133,11 +148,22 @@ public final class Mirror implements AutoCloseable {
     save(view);
   }
 
+  private void write(ControlView newest) throws IOException {
+    Delta news = newest.since(wholeVersion);
+    if (!Level.isBeforeV4(newest) && news.rows().size() < newest.rowCount() / NEWS_SHARE) {
+      CheckedFile.write(file.resolveSibling(NEWS_FILE), news);
+    } else {
+      CheckedFile.write(file, newest);
+      wholeVersion = newest.version();
+      Files.deleteIfExists(file.resolveSibling(NEWS_FILE));
+    }
+  }
+
   private void save(ControlView newest) throws IOException {
     synchronized (saving) {
       if (newest.version() > savedVersion) {
         lost.save();
-        CheckedFile.write(file, newest);
+        write(newest);
         savedVersion = newest.version();
       }
     }

@@ -25,6 +25,28 @@ class ControlViewTest {
     assertThat(second.with(new Change().ifUnchanged(ControlView.EMPTY, COUNTS, "a"))).isEmpty();
   }
 
+  record Owned(String operator, int number) {}
+
+  @Test
+  void anOperatorsRowsAndTheChangedOnesAreFoundAmongMany() {
+    var table = new Table<>("owned", Owned.class);
+    var many = new Change();
+    for (int i = 0; i < 3_000; i++) {
+      many.put(table, "k" + i, new Owned("op" + i % 1_000, i));
+    }
+    ControlView first = ControlView.EMPTY.with(many).orElseThrow();
+    assertThat(first.ofOperator(table, "op7")).map(Owned::number).containsExactly(1007, 2007, 7);
+
+    Change change = new Change().delete(table, "k1007").put(table, "k8", new Owned("op7", 8));
+    ControlView second = first.with(change).orElseThrow();
+
+    assertThat(second.ofOperator(table, "op7")).map(Owned::number).containsExactly(2007, 7, 8);
+    assertThat(second.keysThatDifferFrom(first, table)).containsOnly("k1007", "k8");
+    assertThat(ControlView.of(second.whole()).keysThatDifferFrom(first, table))
+        .containsOnly("k1007", "k8");
+    assertThat(ControlView.EMPTY.keysThatDifferFrom(first, table)).hasSize(3_000);
+  }
+
   @Test
   void aMirrorOfAnyAgeCatchesUpDeletionsIncluded() {
     Random random = new Random(7);

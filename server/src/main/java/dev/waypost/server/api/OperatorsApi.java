@@ -152,8 +152,7 @@ public record OperatorsApi(
   /// Any use of its name brings an erased operator back.
   private boolean hasNothing(String name) {
     return edits.saved().count(name) == 0
-        && control.view().list(Keys.TABLE).values().stream()
-            .noneMatch(key -> !key.revoked() && key.operator().equals(name))
+        && control.view().ofOperator(Keys.TABLE, name).stream().allMatch(Keys.Stored::revoked)
         && queries.devicesIn(name, List.of(DevicesApi.WORLD), null, 1).items().isEmpty();
   }
 

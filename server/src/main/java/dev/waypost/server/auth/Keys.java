@@ -14,6 +14,7 @@ import dev.waypost.model.AlertIds;
 import dev.waypost.server.problem.Problem;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HexFormat;
@@ -120,8 +121,7 @@ public final class Keys implements Authenticator {
     if (view.get(TABLE, stored.id()).isPresent()) {
       return change;
     }
-    List<Stored> own =
-        view.list(TABLE).values().stream().filter(key -> belongs(key, stored.operator())).toList();
+    Collection<Stored> own = view.ofOperator(TABLE, stored.operator());
     if (own.stream().filter(key -> !key.revoked()).count() >= MAX_LIVE_PER_OPERATOR) {
       throw new Problem(
           409, "an operator may have %d keys; revoke one first".formatted(MAX_LIVE_PER_OPERATOR));
@@ -137,8 +137,8 @@ public final class Keys implements Authenticator {
 
   /// Returns the live keys of `operator`, or of all if it is null, as the cluster has them now.
   public List<Stored> list(@Nullable String operator) {
-    return control.refresh().list(TABLE).values().stream()
-        .filter(key -> !key.revoked() && belongs(key, operator))
+    return control.refresh().ofOperator(TABLE, operator).stream()
+        .filter(key -> !key.revoked())
         .toList();
   }
 

@@ -31,8 +31,7 @@ public record OperatorRemoval(Node node, Keys keys) {
 
   boolean isKnown(String operator) {
     return node.catalog().current().saved().operator(operator).isPresent()
-        || node.control().view().list(Keys.TABLE).values().stream()
-            .anyMatch(key -> key.operator().equals(operator))
+        || !node.control().view().ofOperator(Keys.TABLE, operator).isEmpty()
         || !removalIn(node.control().view(), operator).isEmpty()
         || node.queries().operators().contains(operator);
   }

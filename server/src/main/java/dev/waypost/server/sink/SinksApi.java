@@ -209,15 +209,15 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
   }
 
   private Optional<Sink> lookUp(Call call) {
-    return sinksOf(control.refresh(), call.operatorOrAll()).stream()
-        .filter(sink -> sink.id().equals(call.pathParam("id")))
-        .findAny();
+    String operator = call.operatorOrAll();
+    return control
+        .refresh()
+        .get(Sink.TABLE, call.pathParam("id"))
+        .filter(sink -> operator == null || sink.operator().equals(operator));
   }
 
   private static List<Sink> sinksOf(ControlView view, @Nullable String operator) {
-    return view.list(Sink.TABLE).values().stream()
-        .filter(sink -> operator == null || sink.operator().equals(operator))
-        .toList();
+    return List.copyOf(view.ofOperator(Sink.TABLE, operator));
   }
 
   private static Problem noSuchSink(Call call) {
