@@ -211,6 +211,24 @@ public final class AlertLog {
         : Optional.of(view.head().alertedAfter(stamp));
   }
 
+  /// The same, but it reads up to a page of segments before it gives up.
+  public Optional<Set<String>> readAlertedAfter(long stamp) throws IOException {
+    Optional<Set<String>> known = alertedAfter(stamp);
+    if (known.isPresent() || stamp == 0) {
+      return known;
+    }
+    AlertPlace from = AlertPlace.after(stamp);
+    Page page = read(null, SlotRange.ALL, from, Long.MAX_VALUE, Integer.MAX_VALUE);
+    if (!page.complete() || from.isBefore(oldest(null))) {
+      return Optional.empty();
+    }
+    Set<String> operators = new HashSet<>();
+    for (AlertCursor group = AlertCursor.over(page.groups()); group.next(); ) {
+      operators.add(group.operator());
+    }
+    return Optional.of(operators);
+  }
+
   /// For each operator, the bytes of alerts that are kept past their retention for its sinks. Of a
   /// file from before a split, only this half's share counts.
   public Map<String, Long> spooledBytes() throws IOException {

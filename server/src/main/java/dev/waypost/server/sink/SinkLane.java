@@ -1,61 +1,81 @@
 package dev.waypost.server.sink;
 
 import dev.waypost.cluster.feed.FeedCursor;
-import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
-import dev.waypost.model.SlotRange;
+import dev.waypost.server.sink.SavedPlaces.Standing;
 import dev.waypost.store.AlertLog;
 import dev.waypost.store.AlertPlace;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Delivers one shard's alerts to one sink, on a virtual thread, while this node owns the shard.
+/// Delivers one shard's alerts to one sink, while this node owns the shard. It has a virtual thread
+/// from when it is woken until it has caught up. Safe for any thread.
 ///
 /// Its place moves only past what the receiver has taken. A deposed owner may go on for a moment
 /// beside the new one: each sends in order from a place that was reached, so that only repeats.
 final class SinkLane {
   private static final Logger LOG = LoggerFactory.getLogger(SinkLane.class);
-  private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
-  private static final Duration IDLE_LOOK = Duration.ofSeconds(30);
   private static final Duration PAUSE_AFTER_FAULT = Duration.ofSeconds(1);
 
   private final Outlet outlet;
   private final Shard shard;
-  private final SlotRange slots;
-  private final Thread thread;
-  private volatile FeedCursor cursor;
+  private final Consumer<String> onMoved;
+  private volatile LanePlace place;
   private volatile @Nullable String error;
   private volatile boolean stopped;
-  private volatile boolean unsaved;
-  private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
-  private long savedNanos = System.nanoTime() - SAVE_INTERVAL.toNanos();
+  private @Nullable Thread thread;
+  private long movedStamp;
+  private boolean busy;
+  private boolean hasNews;
 
-  SinkLane(Outlet outlet, Shard shard, SlotRange slots) {
+  /// It is idle until it is woken.
+  ///
+  /// @param onMoved is given the sink's id whenever it has passed some alerts
+  SinkLane(Outlet outlet, Shard shard, Standing from, Consumer<String> onMoved) {
     this.outlet = outlet;
     this.shard = shard;
-    this.slots = slots;
-    cursor = Progress.saved(outlet.sink(), shard);
-    thread =
-        Thread.ofVirtual().name("sink-" + outlet.sink().id() + "-" + slots).unstarted(this::run);
+    this.onMoved = onMoved;
+    place = from.place();
+    movedStamp = from.movedStamp();
   }
 
-  void start() {
-    thread.start();
+  Sink sink() {
+    return outlet.sink();
   }
 
-  void stop() {
+  /// Has it read to the end of the log.
+  ///
+  /// @param toldStamp it has been woken before for all of its operator's alerts up to this stamp
+  synchronized void wake(long toldStamp) {
+    hasNews = busy;
+    if (!busy) {
+      place = standing(toldStamp).place();
+      busy = true;
+      if (sink().pausedBecause() == null && !stopped) {
+        thread = Thread.ofVirtual().name("sink").start(this::run);
+      }
+    }
+  }
+
+  /// @param toldStamp as in [#wake], or 0 if nothing is known
+  synchronized Standing standing(long toldStamp) {
+    return new Standing(
+        sink(), busy || toldStamp == 0 ? place : place.past(toldStamp), movedStamp, busy);
+  }
+
+  synchronized void stop() {
     stopped = true;
-    thread.interrupt();
+    if (thread != null) {
+      thread.interrupt();
+    }
   }
 
   /// Why the page in hand has not been delivered yet, if a try has failed.
@@ -63,16 +83,20 @@ final class SinkLane {
     return error;
   }
 
-  /// The stamp of the first alert that is still to be delivered, or one past the shard's last
-  /// stamp.
-  long firstUndelivered() throws IOException {
+  /// The stamp of the first alert that is still to be delivered, or one past the last that is
+  /// known.
+  static long firstUndelivered(Standing standing, Shard shard) throws IOException {
     long first = Long.MAX_VALUE;
-    for (FeedCursor.Run run : cursor.runs(slots)) {
-      AlertLog.Page page = read(run, 0);
-      AlertPlace next =
-          page.expired()
-              ? read(new FeedCursor.Run(run.slots(), page.next()), 0).next()
-              : page.next();
+    for (FeedCursor.Run run : standing.place().runs()) {
+      AlertPlace next = run.place();
+      if (standing.busy()) {
+        AlertLog.Page page = read(shard, standing.sink(), run, 0);
+        next =
+            page.expired()
+                ? read(shard, standing.sink(), new FeedCursor.Run(run.slots(), page.next()), 0)
+                    .next()
+                : page.next();
+      }
       first = Math.min(first, next.stamp());
     }
     return first;
@@ -80,45 +104,43 @@ final class SinkLane {
 
   private void run() {
     try {
-      while (!stopped) {
-        CountDownLatch signal = shard.history().signals().next(outlet.sink().operator());
-        boolean more = step();
-        saveIfDue();
-        if (!more) {
-          var _ =
-              signal.await(
-                  (unsaved || !saving.isDone() ? SAVE_INTERVAL : IDLE_LOOK).toNanos(),
-                  TimeUnit.NANOSECONDS);
-        }
+      for (boolean more = true; more && !stopped; ) {
+        more = step() || staysBusy();
       }
     } catch (InterruptedException _) {
       // The lane was stopped.
     }
   }
 
+  private synchronized boolean staysBusy() {
+    busy = hasNews;
+    hasNews = false;
+    thread = busy ? thread : null;
+    return busy;
+  }
+
   /// Delivers a page, and returns whether to go on at once.
   private boolean step() throws InterruptedException {
     try {
       boolean more = false;
-      for (FeedCursor.Run run : cursor.runs(slots)) {
+      for (FeedCursor.Run run : place.runs()) {
         // What has expired had been delivered, or is from before a redelivery was asked for.
-        AlertLog.Page page = read(run, outlet.pageAlerts());
+        AlertLog.Page page = read(shard, sink(), run, outlet.pageAlerts());
         List<Alert> wanted =
             AlertCursor.over(page.groups()).drain().stream().filter(outlet::wants).toList();
         if (!wanted.isEmpty()) {
           outlet.deliver(wanted, failure -> error = failure.getMessage());
         }
+        pass(run, page);
         if (page.alerts() > 0) {
-          unsaved = true;
+          onMoved.accept(sink().id());
         }
-        cursor = cursor.with(run.slots(), page.next());
-        error = null;
         more |= !page.complete();
       }
       return more;
     } catch (IOException | RuntimeException e) {
       if (!stopped) {
-        LOG.warn("Sink {} cannot go on in shard {}", outlet.sink().id(), slots, e);
+        LOG.warn("Sink {} cannot go on in shard {}", sink().id(), shard.slots(), e);
         error = Peers.messageOf(e);
         Thread.sleep(PAUSE_AFTER_FAULT);
       }
@@ -126,28 +148,19 @@ final class SinkLane {
     }
   }
 
-  private AlertLog.Page read(FeedCursor.Run run, int limit) throws IOException {
+  private synchronized void pass(FeedCursor.Run run, AlertLog.Page page) {
+    place = place.with(run.slots(), page.next());
+    if (page.alerts() > 0) {
+      movedStamp = Math.max(movedStamp, page.next().stamp() - 1);
+    }
+    error = null;
+  }
+
+  private static AlertLog.Page read(Shard shard, Sink sink, FeedCursor.Run run, int limit)
+      throws IOException {
     return shard
         .history()
         .alerts()
-        .read(outlet.sink().operator(), run.slots(), run.place(), Long.MAX_VALUE, limit);
-  }
-
-  private void saveIfDue() {
-    if (unsaved && saving.isDone() && System.nanoTime() - savedNanos >= SAVE_INTERVAL.toNanos()) {
-      unsaved = false;
-      savedNanos = System.nanoTime();
-      var progress =
-          new Progress(outlet.sink().generation(), outlet.controlVersion(), cursor.toString());
-      saving =
-          shard
-              .putNote(Progress.key(outlet.sink()), Json.write(progress))
-              .whenComplete(
-                  (_, failure) -> {
-                    if (failure != null) {
-                      unsaved = true;
-                    }
-                  });
-    }
+        .read(sink.operator(), run.slots(), run.place(), Long.MAX_VALUE, limit);
   }
 }

@@ -7,17 +7,23 @@ import dev.waypost.cluster.Node;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.server.sink.SavedPlaces.Standing;
+import dev.waypost.server.sink.ShardDelivery.Owned;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,19 +43,19 @@ public final class Sinks implements AutoCloseable {
       new Method<>("sinks.status/1", Question.class, Statuses.class);
 
   private final Node node;
-  private final Vertx vertx;
+  private final WebhookClients clients;
   private final SinkNetworks networks;
   private final ZoneTags tags;
   private final ZoneDetails details;
   private final Map<String, Outlet> outlets = new HashMap<>();
-  private Map<String, Sink> followedSinks = Map.of();
-  private Set<Outlet.Owned> followedShards = Set.of();
+  private final Map<Owned, ShardDelivery> deliveries = new ConcurrentHashMap<>();
+  private ControlView followed = ControlView.EMPTY;
   private boolean closed;
 
   public Sinks(Node node, Vertx vertx, SinkNetworks networks, ZoneDetails details) {
     this.details = details;
     this.node = node;
-    this.vertx = vertx;
+    clients = new WebhookClients(vertx);
     this.networks = networks;
     tags =
         new ZoneTags((operator, zone) -> node.catalog().store().saved().revisions(operator, zone));
@@ -61,8 +67,9 @@ public final class Sinks implements AutoCloseable {
   /// For each operator with a sink, the first stamp in this shard that one has yet to receive.
   public Map<String, Long> undelivered(Shard shard) throws IOException {
     Map<String, Long> first = new HashMap<>();
-    for (Outlet outlet : allOutlets()) {
-      first.merge(outlet.sink().operator(), outlet.firstUndelivered(shard), Math::min);
+    for (Standing standing : standingsIn(shard)) {
+      first.merge(
+          standing.sink().operator(), SinkLane.firstUndelivered(standing, shard), Math::min);
     }
     return first;
   }
@@ -74,21 +81,13 @@ public final class Sinks implements AutoCloseable {
   }
 
   public static void removeAllOf(String operator, ControlView view, Change change) {
-    view.list(Sink.TABLE).values().stream()
-        .filter(sink -> sink.operator().equals(operator))
-        .forEach(sink -> change.delete(Sink.TABLE, sink.id()));
+    view.ofOperator(Sink.TABLE, operator).forEach(sink -> change.delete(Sink.TABLE, sink.id()));
   }
 
-  /// Has an operator's sinks drop the pages in hand, and go on from their saved places.
+  /// Has an operator's sinks drop the pages in hand, and read them again.
   public synchronized void readAgain(String operator) {
-    for (Outlet outlet : outlets()) {
-      if (outlet.sink().operator().equals(operator)) {
-        outlets.remove(outlet.sink().id());
-        outlet.close();
-        followedSinks = Map.of();
-      }
-    }
     reconcile();
+    reopen(followed.ofOperator(Sink.TABLE, operator).stream().map(Sink::id).toList(), followed);
   }
 
   /// By the majority of the nodes' clocks.
@@ -113,62 +112,102 @@ public final class Sinks implements AutoCloseable {
 
   private Statuses localStatuses(@Nullable String operator) {
     return new Statuses(
-        outlets().stream()
-            .filter(outlet -> operator == null || outlet.sink().operator().equals(operator))
-            .collect(toMap(outlet -> outlet.sink().id(), Outlet::status)));
+        node.control().view().ofOperator(Sink.TABLE, operator).stream()
+            .collect(toMap(Sink::id, this::statusOf)));
   }
 
-  /// One for every sink that there is. Once closed it has none, which must not pass for that.
-  private synchronized List<Outlet> allOutlets() throws IOException {
-    if (closed) {
-      throw new IOException("this node is stopping, and no longer follows the sinks");
+  private Outlet.Status statusOf(Sink sink) {
+    long nowMillis = nowMillis();
+    return deliveries.values().stream()
+        .map(delivery -> delivery.status(sink.id(), nowMillis))
+        .reduce(Outlet.Status.NONE, Outlet.Status::plus);
+  }
+
+  /// Of every sink that there is. In a shard that is not owned here, by their saved places.
+  private List<Standing> standingsIn(Shard shard) throws IOException {
+    ControlView view;
+    Optional<ShardDelivery> delivery;
+    synchronized (this) {
+      if (closed) {
+        throw new IOException("this node is stopping, and no longer follows the sinks");
+      }
+      reconcile();
+      view = followed;
+      delivery = owned(shard).map(deliveries::get);
     }
-    reconcile();
-    return outlets();
+    var saved = new SavedPlaces(shard.notes(), shard.slots());
+    return delivery
+        .map(ShardDelivery::standings)
+        .orElseGet(
+            () ->
+                view.list(Sink.TABLE).values().stream()
+                    .map(sink -> new Standing(sink, saved.of(sink).place(), 0, true))
+                    .toList());
   }
 
-  private synchronized List<Outlet> outlets() {
-    return List.copyOf(outlets.values());
+  private static Optional<Owned> owned(Shard shard) {
+    return Optional.ofNullable(shard.owner()).map(owner -> new Owned(shard, shard.slots(), owner));
   }
 
   private synchronized void reconcile() {
-    ControlView view = node.control().view();
-    Map<String, Sink> sinks = closed ? Map.of() : view.list(Sink.TABLE);
-    Set<Outlet.Owned> owned =
-        node.shards().local().stream()
-            .filter(Shard::isOwner)
-            .map(shard -> new Outlet.Owned(shard, shard.slots()))
-            .collect(toSet());
-    if (sinks.equals(followedSinks) && owned.equals(followedShards)) {
-      return;
+    List<Shard> local = closed ? List.of() : List.copyOf(node.shards().local());
+    Set<Owned> owned = local.stream().flatMap(shard -> owned(shard).stream()).collect(toSet());
+    deliveries.forEach(
+        (shard, delivery) -> {
+          if (!owned.contains(shard)) {
+            delivery.stop();
+            deliveries.remove(shard);
+          }
+        });
+    ControlView before = followed;
+    ControlView view = closed ? ControlView.EMPTY : node.control().view();
+    reopen(
+        view.keysThatDifferFrom(before, Sink.TABLE).stream()
+            .filter(id -> !view.get(Sink.TABLE, id).equals(before.get(Sink.TABLE, id)))
+            .toList(),
+        view);
+    followed = view;
+    for (Owned shard : owned) {
+      deliveries.computeIfAbsent(
+          shard,
+          _ ->
+              new ShardDelivery(
+                  shard,
+                  outlets.values(),
+                  view.version(),
+                  () -> !Level.isBeforeV4(node.control().view())));
     }
-    for (Outlet outlet : outlets()) {
-      if (!outlet.sink().equals(sinks.get(outlet.sink().id()))) {
-        outlets.remove(outlet.sink().id());
-        outlet.close();
-      }
-    }
-    for (Sink sink : sinks.values()) {
-      outlets.computeIfAbsent(sink.id(), _ -> open(sink, view.version())).follow(owned);
-    }
-    owned.forEach(each -> forgetRemovedSinks(each.shard(), view));
-    followedSinks = sinks;
-    followedShards = owned;
   }
 
-  private Outlet open(Sink sink, long controlVersion) {
+  /// Closes these sinks' outlets, and opens those that a view has.
+  private void reopen(List<String> ids, ControlView view) {
+    List<Outlet> opened = new ArrayList<>();
+    List<String> removed = new ArrayList<>();
+    for (String id : ids) {
+      deliveries.values().forEach(delivery -> delivery.stop(id));
+      Optional.ofNullable(outlets.remove(id)).ifPresent(Outlet::close);
+      Sink sink = view.get(Sink.TABLE, id).orElse(null);
+      if (sink == null) {
+        removed.add(id);
+      } else {
+        opened.add(outlets.computeIfAbsent(id, _ -> open(sink)));
+      }
+    }
+    deliveries.values().forEach(delivery -> delivery.follow(opened, removed, view.version()));
+  }
+
+  private Outlet open(Sink sink) {
     ZoneDetails wanted = sink.includesZone() ? details : ZoneDetails.NONE;
     Destination destination =
         sink.webhook() != null
-            ? new WebhookDestination(sink.webhook(), networks, vertx, this::nowMillis, wanted)
+            ? new WebhookDestination(sink.webhook(), networks, clients, this::nowMillis, wanted)
             : new KafkaDestination(Objects.requireNonNull(sink.kafka()), wanted);
     return new Outlet(
         sink,
-        controlVersion,
         sink.includesZone() ? new InPortions(destination, wanted) : destination,
         tags,
         node.registry(),
-        this::nowMillis,
+        () -> statusOf(sink),
         () -> pauseGone(sink));
   }
 
@@ -187,24 +226,10 @@ public final class Sinks implements AutoCloseable {
     }
   }
 
-  /// A note from a later version than this node has learned may be of a sink that it has yet to
-  /// see.
-  private static void forgetRemovedSinks(Shard shard, ControlView view) {
-    shard
-        .notes()
-        .forEach(
-            (key, note) -> {
-              if (key.startsWith(Progress.KEY_PREFIX)
-                  && view.get(Sink.TABLE, key.substring(Progress.KEY_PREFIX.length())).isEmpty()
-                  && Progress.fromBytes(note).controlVersion() <= view.version()) {
-                var _ = shard.putNote(key, null);
-              }
-            });
-  }
-
   @Override
   public synchronized void close() {
     closed = true;
     reconcile();
+    clients.close();
   }
 }

@@ -3,14 +3,11 @@ package dev.waypost.server.sink;
 import dev.waypost.cluster.peer.Peers;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Future;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
@@ -29,39 +26,37 @@ import org.jspecify.annotations.Nullable;
 /// A try goes on to the next address if it cannot connect. Once it has sent its request it has had
 /// its turn, since the receiver may have acted on it; if that fails, the next try starts at the
 /// next address.
-final class WebhookConnections implements AutoCloseable {
+final class WebhookConnections {
   private static final int TIMEOUT_SECONDS = 15;
   private static final int CONNECT_SECONDS = TIMEOUT_SECONDS - 1;
 
   /// For each of several addresses. It lets TCP send its first packet three times.
   private static final int SHARED_CONNECT_SECONDS = 4;
 
-  private static final int MAX_HEADER_BYTES = 64 << 10;
-
   /// The status has settled the matter. The body is awaited only to keep the connection.
   private static final int BODY_WAIT_MILLIS = 250;
 
   private final URI url;
   private final SinkNetworks networks;
-  private final HttpClient client;
+  private final WebhookClients clients;
   private volatile @Nullable InetAddress preferred;
 
-  WebhookConnections(URI url, int most, SinkNetworks networks, Vertx vertx) {
+  WebhookConnections(URI url, SinkNetworks networks, WebhookClients clients) {
     this.url = url;
     this.networks = networks;
-    client =
-        vertx
-            .httpClientBuilder()
-            .with(
-                new HttpClientOptions().setKeepAliveTimeout(30).setMaxHeaderSize(MAX_HEADER_BYTES))
-            .with(new PoolOptions().setHttp1MaxSize(most))
-            .withConnectHandler(FinalStatus::install)
-            .build();
+    this.clients = clients;
   }
 
   /// Returns the head of the answer. Its body is dropped as it comes, and never shown: it could be
   /// anything.
   HttpClientResponse post(Map<String, String> headers, byte[] body)
+      throws Backoff.Failure, InterruptedException {
+    try (WebhookClients.Seat seat = clients.seatFor(url.getHost())) {
+      return post(seat.client, headers, body);
+    }
+  }
+
+  private HttpClientResponse post(HttpClient client, Map<String, String> headers, byte[] body)
       throws Backoff.Failure, InterruptedException {
     List<InetAddress> addresses = new ArrayList<>(networks.addressesOf(url.getHost()));
     Collections.rotate(addresses, -Math.max(0, addresses.indexOf(preferred)));
@@ -136,10 +131,5 @@ final class WebhookConnections implements AutoCloseable {
         .onFailure(_ -> head.request().reset())
         .otherwiseEmpty()
         .map(head);
-  }
-
-  @Override
-  public void close() {
-    var _ = client.close();
   }
 }

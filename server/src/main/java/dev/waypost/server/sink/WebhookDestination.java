@@ -8,7 +8,6 @@ import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import io.netty.handler.codec.DateFormatter;
-import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -51,14 +50,14 @@ final class WebhookDestination implements Destination {
   WebhookDestination(
       Webhook settings,
       SinkNetworks networks,
-      Vertx vertx,
+      WebhookClients clients,
       LongSupplier clockMillis,
       ZoneDetails details) {
     this.details = details;
     this.settings = settings;
     this.clockMillis = clockMillis;
     places = new Semaphore(settings.concurrency(), true);
-    connections = new WebhookConnections(settings.url(), settings.concurrency(), networks, vertx);
+    connections = new WebhookConnections(settings.url(), networks, clients);
   }
 
   @Override
@@ -73,6 +72,10 @@ final class WebhookDestination implements Destination {
   @Override
   public void deliver(List<Alert> alerts, Backoff.Listener listener) throws InterruptedException {
     Queue<List<Alert>> strands = new ConcurrentLinkedQueue<>(strands(alerts, perRequest()));
+    if (strands.size() == 1) {
+      var _ = drain(strands, listener);
+      return;
+    }
     List<Callable<Boolean>> workers =
         Collections.nCopies(
             Math.min(strands.size(), settings.concurrency()), () -> drain(strands, listener));
@@ -180,7 +183,5 @@ final class WebhookDestination implements Destination {
   }
 
   @Override
-  public void close() {
-    connections.close();
-  }
+  public void close() {}
 }

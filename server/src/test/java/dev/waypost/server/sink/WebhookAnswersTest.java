@@ -74,7 +74,7 @@ class WebhookAnswersTest {
         new WebhookDestination(
             settings,
             new SinkNetworks(List.of("loopback")),
-            vertx,
+            new WebhookClients(vertx),
             System::currentTimeMillis,
             ZoneDetails.NONE)) {
       sink.deliver(
@@ -109,7 +109,7 @@ class WebhookAnswersTest {
             new WebhookDestination(
                 settings,
                 new SinkNetworks(List.of("loopback")),
-                vertx,
+                new WebhookClients(vertx),
                 System::currentTimeMillis,
                 ZoneDetails.NONE);
         var lanes = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -146,7 +146,7 @@ class WebhookAnswersTest {
         new WebhookDestination(
             settings,
             new SinkNetworks(List.of("127.0.0.1/32")),
-            misled,
+            new WebhookClients(misled),
             System::currentTimeMillis,
             ZoneDetails.NONE)) {
       sink.deliver(

@@ -16,6 +16,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +35,7 @@ class WebhookRequestsTest {
           Alert.Type.ENTER, "acme", "van", "depot", 1, "e", 0, 1, 1, 0, 1, 1, 0, 0, 0, 0, 0, 0);
 
   private final Vertx vertx = Vertx.vertx();
+  private final WebhookClients clients = new WebhookClients(vertx);
   private final List<String> called = new CopyOnWriteArrayList<>();
   private final List<MultiMap> heads = new CopyOnWriteArrayList<>();
   private final List<String> failures = new ArrayList<>();
@@ -88,7 +93,8 @@ class WebhookRequestsTest {
     ZoneDetails details = (_, _, _) -> properties;
     var batched = new Webhook(webhook.url(), 1_000, 1);
     var posts =
-        new WebhookDestination(batched, networks("loopback", "127.0.0.1"), vertx, () -> 0, details);
+        new WebhookDestination(
+            batched, networks("loopback", "127.0.0.1"), clients, () -> 0, details);
     try (var sink = new InPortions(posts, details)) {
       sink.deliver(Collections.nCopies(5, ALERT), failure -> failures.add(failure.getMessage()));
     }
@@ -104,11 +110,48 @@ class WebhookRequestsTest {
         .connectHandler(socket -> socket.handler(_ -> socket.write("s3cret is wrong\r\n\r\n")))
         .listen(port, "127.0.0.2")
         .await();
-    try (var connections =
-        new WebhookConnections(webhook.url(), 1, networks("loopback", "127.0.0.2"), vertx)) {
-      assertThatThrownBy(() -> connections.post(Map.of("X-Key", "s3cret"), new byte[1]))
-          .hasMessage("the endpoint's answer is not well-formed HTTP");
+    var connections =
+        new WebhookConnections(webhook.url(), networks("loopback", "127.0.0.2"), clients);
+    assertThatThrownBy(() -> connections.post(Map.of("X-Key", "s3cret"), new byte[1]))
+        .hasMessage("the endpoint's answer is not well-formed HTTP");
+  }
+
+  @Test
+  void sinksShareConnectionsAndSlowOnesHoldUpNoOtherAtTheirAddress() throws Exception {
+    var opened = new AtomicInteger();
+    var hanging = new CountDownLatch(WebhookClients.POOL_SIZE + 1);
+    vertx
+        .createHttpServer()
+        .connectionHandler(_ -> opened.incrementAndGet())
+        .requestHandler(
+            request -> {
+              if (request.path().equals("/slow")) {
+                hanging.countDown();
+              } else {
+                request.end().onSuccess(_ -> request.response().end());
+              }
+            })
+        .listen(port, "127.0.0.2")
+        .await();
+    SinkNetworks networks = networks("loopback", "127.0.0.2");
+    for (int sink = 0; sink < 20; sink++) {
+      deliver(webhook, networks, 1);
     }
+    assertThat(opened).hasValueLessThan(10);
+
+    var slow = new WebhookConnections(URI.create(webhook.url() + "/slow"), networks, clients);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> posts = new ArrayList<>();
+      for (long left = hanging.getCount(); left > 0; left--) {
+        posts.add(threads.submit(() -> slow.post(Map.of(), new byte[1])));
+      }
+      hanging.await();
+      deliver(webhook, networks, 1);
+      deliver(new Webhook(URI.create("http://alias.test:" + port), 0, 1), networks, 1);
+      assertThat(posts).noneMatch(Future::isDone);
+      threads.shutdownNow();
+    }
+    assertThat(failures).isEmpty();
   }
 
   @Test
@@ -157,7 +200,7 @@ class WebhookRequestsTest {
 
   private void deliver(Webhook settings, SinkNetworks networks, int alerts) throws Exception {
     try (var sink =
-        new WebhookDestination(settings, networks, vertx, () -> NOW_MILLIS, ZoneDetails.NONE)) {
+        new WebhookDestination(settings, networks, clients, () -> NOW_MILLIS, ZoneDetails.NONE)) {
       for (int i = 0; i < alerts; i++) {
         sink.deliver(List.of(ALERT), failure -> failures.add(failure.getMessage()));
       }

@@ -1,0 +1,277 @@
+package dev.waypost.server.sink;
+
+import dev.waypost.cluster.shard.Command;
+import dev.waypost.cluster.shard.Ownership;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.model.SlotRange;
+import dev.waypost.server.sink.SavedPlaces.Standing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Delivers one shard's alerts to all sinks. One thread wakes the [SinkLane]s of the operators that
+/// have new alerts, and another saves the places of those that changed, so a sink with no alerts
+/// costs nothing. Safe for any thread.
+final class ShardDelivery {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardDelivery.class);
+
+  /// A sink keeps up if it takes an alert within this time. Its place is saved within twice that.
+  private static final Duration ROUND = Duration.ofMillis(250);
+
+  private static final Duration IDLE_LOOK = Duration.ofSeconds(30);
+  private static final int NOTES_AT_ONCE = 1_000;
+
+  /// A replica, for as long as it leads without a break and has these slots.
+  record Owned(Shard shard, SlotRange slots, Ownership owner) {}
+
+  private final Shard shard;
+  private final Ownership owner;
+  private final SavedPlaces saved;
+  private final BooleanSupplier mayFollow;
+  private final Map<String, SinkLane> bySink = new HashMap<>();
+  private final Map<String, List<SinkLane>> byOperator = new HashMap<>();
+  private final Object telling = new Object();
+  private final List<Thread> threads;
+
+  /// The sinks that the next round of saving must look at.
+  private Set<String> changed;
+
+  /// Lanes have been woken for all alerts up to here.
+  private volatile long toldStamp;
+
+  private long controlVersion;
+  private boolean stopped;
+
+  /// @param outlets all that the control tables have at `controlVersion`
+  /// @param mayFollow as in [SavedPlaces#plan]
+  ShardDelivery(
+      Owned owned, Collection<Outlet> outlets, long controlVersion, BooleanSupplier mayFollow) {
+    shard = owned.shard;
+    owner = owned.owner;
+    this.mayFollow = mayFollow;
+    this.controlVersion = controlVersion;
+    saved = new SavedPlaces(shard.notes(), owned.slots);
+    changed = new HashSet<>(saved.sinkIds());
+    toldStamp = saved.mark();
+    for (Outlet outlet : outlets) {
+      Standing from = saved.of(outlet.sink());
+      add(outlet, from, from.busy());
+    }
+    threads =
+        List.of(
+            Thread.ofVirtual().name("wake sinks").start(this::keepTelling),
+            Thread.ofVirtual().name("save sinks").start(this::keepSaving));
+  }
+
+  /// Takes in all that has changed in the control tables up to a version.
+  synchronized void follow(Collection<Outlet> opened, Collection<String> removed, long version) {
+    controlVersion = version;
+    for (String id : removed) {
+      var _ = remove(id);
+    }
+    for (Outlet outlet : opened) {
+      Sink sink = outlet.sink();
+      Standing from =
+          remove(sink.id())
+              .filter(last -> last.sink().generation() == sink.generation())
+              .orElseGet(() -> saved.of(sink));
+      add(outlet, from, true);
+    }
+  }
+
+  private synchronized void add(Outlet outlet, Standing from, boolean mustLook) {
+    var lane = new SinkLane(outlet, shard, from, this::noteChange);
+    bySink.put(lane.sink().id(), lane);
+    byOperator.computeIfAbsent(lane.sink().operator(), _ -> new ArrayList<>(1)).add(lane);
+    if (mustLook) {
+      wake(lane, 0);
+    }
+  }
+
+  private Optional<Standing> remove(String sinkId) {
+    SinkLane lane = bySink.remove(sinkId);
+    if (lane == null) {
+      return Optional.empty();
+    }
+    lane.stop();
+    noteChange(sinkId);
+    Objects.requireNonNull(byOperator.get(lane.sink().operator())).remove(lane);
+    byOperator.remove(lane.sink().operator(), List.<SinkLane>of());
+    return Optional.of(lane.standing(toldStamp));
+  }
+
+  private void wake(SinkLane lane, long told) {
+    lane.wake(told);
+    noteChange(lane.sink().id());
+  }
+
+  private synchronized void noteChange(String sinkId) {
+    changed.add(sinkId);
+    notifyAll();
+  }
+
+  private void keepTelling() {
+    try {
+      while (!Thread.currentThread().isInterrupted()) {
+        CountDownLatch signal = shard.history().signals().next(null);
+        tell();
+        var _ = signal.await(IDLE_LOOK.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    } catch (InterruptedException _) {
+      // It was stopped.
+    }
+  }
+
+  /// Wakes the lanes for all alerts so far.
+  private void tell() {
+    synchronized (telling) {
+      long through = shard.history().lastStamp();
+      Optional<Set<String>> alerted = alertedAfter(toldStamp);
+      synchronized (this) {
+        for (String operator : alerted.orElse(byOperator.keySet())) {
+          byOperator.getOrDefault(operator, List.of()).forEach(lane -> wake(lane, toldStamp));
+        }
+        toldStamp = through;
+      }
+    }
+  }
+
+  private Optional<Set<String>> alertedAfter(long stamp) {
+    try {
+      return shard.history().alerts().readAlertedAfter(stamp);
+    } catch (IOException | RuntimeException _) {
+      // Every lane then looks for itself, and reports what stops it.
+      return Optional.empty();
+    }
+  }
+
+  private void keepSaving() {
+    boolean knowsNotes = false;
+    while (true) {
+      try {
+        awaitChange();
+        if (!knowsNotes) {
+          // Notes from before a split or a failure may still be on their way.
+          log(new Command.Nothing()).get();
+          saved.sinkIds().forEach(this::noteChange);
+          knowsNotes = true;
+        }
+        tell();
+        long target = toldStamp;
+        Thread.sleep(ROUND);
+        save(target);
+      } catch (InterruptedException _) {
+        return;
+      } catch (ExecutionException | RuntimeException e) {
+        LOG.debug("The sinks' places in shard {} are not saved yet", saved.slots(), e);
+        knowsNotes = false;
+        LockSupport.parkNanos(ROUND.toNanos());
+      }
+    }
+  }
+
+  private synchronized void awaitChange() throws InterruptedException {
+    while (changed.isEmpty()) {
+      wait();
+    }
+  }
+
+  private void save(long target) throws InterruptedException, ExecutionException {
+    List<Standing> standings = new ArrayList<>();
+    List<String> absent = new ArrayList<>();
+    Set<String> unsettled;
+    long version;
+    synchronized (this) {
+      unsettled = changed;
+      changed = new HashSet<>();
+      version = controlVersion;
+      for (String id : unsettled) {
+        Optional.ofNullable(bySink.get(id))
+            .ifPresentOrElse(lane -> standings.add(lane.standing(toldStamp)), () -> absent.add(id));
+      }
+    }
+    try {
+      SavedPlaces.Round round =
+          saved.plan(standings, absent, version, target, mayFollow.getAsBoolean());
+      for (var some :
+          round.places().stream().gather(Gatherers.windowFixed(NOTES_AT_ONCE)).toList()) {
+        List<Future<Void>> logged = new ArrayList<>();
+        for (Command note : some) {
+          logged.add(log(note));
+        }
+        for (Future<Void> each : logged) {
+          each.get();
+        }
+      }
+      if (round.mark() != null) {
+        log(round.mark()).get();
+      }
+      unsettled = round.unsettled();
+    } finally {
+      unsettled.forEach(this::noteChange);
+    }
+  }
+
+  /// Nothing is logged once [#stop()] has returned, since the notes are then another's to keep.
+  private synchronized Future<Void> log(Command command) throws InterruptedException {
+    if (stopped) {
+      throw new InterruptedException();
+    }
+    return owner.log(command);
+  }
+
+  /// Where every sink stands now.
+  List<Standing> standings() {
+    tell();
+    synchronized (this) {
+      return bySink.values().stream().map(lane -> lane.standing(toldStamp)).toList();
+    }
+  }
+
+  Outlet.Status status(String sinkId, long nowMillis) {
+    SinkLane lane;
+    synchronized (this) {
+      lane = bySink.get(sinkId);
+    }
+    if (lane == null) {
+      return Outlet.Status.NONE;
+    }
+    try {
+      Standing standing = lane.standing(0);
+      long lastStamp = shard.history().lastStamp();
+      long first = standing.busy() ? SinkLane.firstUndelivered(standing, shard) : Long.MAX_VALUE;
+      long lagMillis = first > lastStamp ? 0 : Math.max(0, nowMillis - first / 1000);
+      return new Outlet.Status(lagMillis / 1000.0, lane.error(), saved.slots().size());
+    } catch (IOException e) {
+      return new Outlet.Status(0, e.getMessage(), 0);
+    }
+  }
+
+  /// Has a sink's lane let go of its outlet. It keeps its place.
+  synchronized void stop(String sinkId) {
+    Optional.ofNullable(bySink.get(sinkId)).ifPresent(SinkLane::stop);
+  }
+
+  synchronized void stop() {
+    stopped = true;
+    threads.forEach(Thread::interrupt);
+    bySink.values().forEach(SinkLane::stop);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.waypost.server.sink;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.PoolOptions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/// The connections that all of a node's webhooks share. Safe for any thread.
+///
+/// No request waits for another, or a slow sink would hold up others on its host. A client's pool
+/// has a fixed size, so a request goes to the first client that has room for that host.
+final class WebhookClients implements AutoCloseable {
+  static final int POOL_SIZE = 64;
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
+  /// Room for one request at a time.
+  final class Seat implements AutoCloseable {
+    final HttpClient client;
+    private final String host;
+    private final int number;
+
+    private Seat(String host, int number) {
+      this.host = host;
+      this.number = number;
+      client = clients.get(number / POOL_SIZE);
+    }
+
+    @Override
+    public void close() {
+      free(host, number);
+    }
+  }
+
+  private final Vertx vertx;
+  private final List<HttpClient> clients = new ArrayList<>();
+  private final Map<String, BitSet> takenByHost = new HashMap<>();
+
+  WebhookClients(Vertx vertx) {
+    this.vertx = vertx;
+  }
+
+  synchronized Seat seatFor(String name) {
+    String host = name.toLowerCase(Locale.ROOT);
+    BitSet taken = takenByHost.computeIfAbsent(host, _ -> new BitSet());
+    int number = taken.nextClearBit(0);
+    if (number / POOL_SIZE == clients.size()) {
+      clients.add(newClient());
+    }
+    taken.set(number);
+    return new Seat(host, number);
+  }
+
+  private synchronized void free(String host, int number) {
+    BitSet taken = Objects.requireNonNull(takenByHost.get(host));
+    taken.clear(number);
+    if (taken.isEmpty()) {
+      takenByHost.remove(host);
+    }
+  }
+
+  private HttpClient newClient() {
+    return vertx
+        .httpClientBuilder()
+        .with(new HttpClientOptions().setKeepAliveTimeout(30).setMaxHeaderSize(MAX_HEADER_BYTES))
+        .with(new PoolOptions().setHttp1MaxSize(POOL_SIZE))
+        .withConnectHandler(FinalStatus::install)
+        .build();
+  }
+
+  @Override
+  public synchronized void close() {
+    for (HttpClient client : clients) {
+      var _ = client.close();
+    }
+  }
+}
