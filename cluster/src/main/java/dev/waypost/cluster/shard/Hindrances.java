@@ -27,7 +27,11 @@ final class Hindrances {
   private final Map<String, byte[]> notes;
   private final SortedMap<String, Long> stoodMillis = new TreeMap<>();
   private long lastMillis;
-  private Map<String, Hindrance> inCalm;
+  
+  // Two more forms of the sums, which name thousands of operators once a gateway has been held up.
+  private Map<String, Hindrance> inCalm = Map.of();
+  private byte[] written = {};
+  private boolean sumsChanged;
 
   Hindrances(Map<String, byte[]> notes) {
     this.notes = notes;
@@ -36,7 +40,7 @@ final class Hindrances {
     while (in.hasMore()) {
       stoodMillis.put(in.text(), in.varint());
     }
-    inCalm = sums();
+    restate();
   }
 
   /// Takes in an entry, and returns how each operator stands at it.
@@ -55,7 +59,7 @@ final class Hindrances {
         lastMillis = 0;
         stoodMillis.clear();
         notes.remove(NOTE);
-        inCalm = Map.of();
+        restate();
       }
       return inCalm;
     }
@@ -67,12 +71,12 @@ final class Hindrances {
             (operator, delay) ->
                 stand(operator, behind.contains(operator) ? 0 : delay.stoodMillis()));
     lastMillis = nowMillis;
-    var note = new ByteWriter().varint(lastMillis);
-    stoodMillis.forEach((operator, millis) -> note.text(operator).varint(millis));
-    notes.put(NOTE, note.toByteArray());
-    inCalm = sums();
+    if (sumsChanged) {
+      restate();
+    }
+    notes.put(NOTE, new ByteWriter().varint(lastMillis).raw(written).toByteArray());
 
-    Map<String, Hindrance> all = sums();
+    Map<String, Hindrance> all = new HashMap<>(inCalm);
     waits
         .delays()
         .forEach(
@@ -99,12 +103,20 @@ final class Hindrances {
   private void stand(String operator, long millis) {
     if (millis > 0) {
       stoodMillis.merge(operator, millis, Long::sum);
+      sumsChanged = true;
     }
   }
 
-  private Map<String, Hindrance> sums() {
-    Map<String, Hindrance> sums = new HashMap<>();
-    stoodMillis.forEach((operator, millis) -> sums.put(operator, new Hindrance(millis, 0, false)));
-    return sums;
+  private void restate() {
+    Map<String, Hindrance> sums = HashMap.newHashMap(stoodMillis.size());
+    var bytes = new ByteWriter();
+    stoodMillis.forEach(
+        (operator, millis) -> {
+          sums.put(operator, new Hindrance(millis, 0, false));
+          bytes.text(operator).varint(millis);
+        });
+    inCalm = sums;
+    written = bytes.toByteArray();
+    sumsChanged = false;
   }
 }
