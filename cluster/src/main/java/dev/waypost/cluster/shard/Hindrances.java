@@ -27,7 +27,7 @@ final class Hindrances {
   private final Map<String, byte[]> notes;
   private final SortedMap<String, Long> stoodMillis = new TreeMap<>();
   private long lastMillis;
-  
+
   // Two more forms of the sums, which name thousands of operators once a gateway has been held up.
   private Map<String, Hindrance> inCalm = Map.of();
   private byte[] written = {};

@@ -136,6 +136,21 @@ class SchedulerTest {
     assertThat((long) entries).isCloseTo(10_000 / Pacer.INTERVAL.toMillis(), within(3L));
   }
 
+  @Test
+  void aLandingMattersOnlyIfItMayLetAnEntryGoSooner() {
+    for (int i = 0; i < 100; i++) {
+      offer(false, new byte[100]);
+      run(10, false, false);
+    }
+    assertThat(scheduler.awaitsLanding()).isFalse();
+    commitMillis = 2_000;
+    for (int i = 0; i < 100; i++) {
+      offer(false, new byte[100]);
+      run(10, false, false);
+    }
+    assertThat(scheduler.awaitsLanding()).isTrue();
+  }
+
   private void offer(boolean backlog, int batches) {
     for (int i = 0; i < batches; i++) {
       offer(backlog, ROWS);
