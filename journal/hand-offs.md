@@ -47,3 +47,31 @@ so its segments are the owner's byte for byte. It keeps the engine packed, and l
 | Across racks? | No hand-offs | At scale 1 they are 100 TB a month. At an assumed $0.02 a GB between a cloud's zones that is $2,000, to save under one core |
 
 Hand-offs are due by work and not by time, so a faster engine makes them rarer.
+
+## Measured
+
+One run, of one full shard: `day` at scale 1/12 with splits switched off. Three nodes and the generator shared four cores of an overloaded machine. The allowance was then 1.38 s. The owner was killed just as it began a hand-off,
+which is about when its standby has most to do.
+
+| | |
+|---|---|
+| From the kill to the new owner | 2.1 s, of which 1.05 s after the election |
+| The slowest alert | 2.9 s |
+| Promises 1 to 5 | Held |
+| Hand-offs in the 145 s before the kill | 13, of 47 MB each: 64 B a position |
+| The owner's CPU for them, without the sockets | 0.19 µs a position |
+| The standby's thread, against the owner's | 0.95 against 1.25 µs a position |
+
+**So this run saved no CPU.** The standby still judged about three fifths of the profiled minute. Work is counted by the clock, which that machine inflated, and a round may have been one that is checked; I did not find out which.
+The gain of about 0.7 µs is a calculation until it has been measured at scale 1 against `--rest never`. Since 2.9 s leaves no slack, I cut the allowance to 1.28 s, and did not run that again. At scale 1 a node takes over two shards at once.
+
+## What I got wrong
+
+- I expected a hand-off to be little more than a copy of the rows. The rows are a small part of the capture, and sending costs more than packing.
+- I expected to halve the bytes between nodes beside this. Hand-offs alone send more than that target allows. With a state of this size and a failover of 3 s, I found no way to have both.
+
+## Left to try
+
+- Hold a ripe checkpoint back until a hand-off would be due. I estimate 8 B and 0.06 µs a position.
+- Send the keeper the engine with only every second checkpoint: 8 B.
+- Load on two threads, which would add about a sixth to the time between hand-offs.
