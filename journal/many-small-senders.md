@@ -44,10 +44,43 @@ So the time went on being late, and the node's few turns for clients went largel
 With all, it had caught up after 40 s, and p99 fell from 835 ms to 250 ms over the next minute. The compiler took 38% of a node meanwhile.
 The price is that an operator with a sender of its own has its waits lengthened while over 256 gateways are late.
 
+A fourth run added a kill. It never caught up for good while the load lasted, kept promises 1 to 4, and **broke promise 5 with a p99 of 139 s**. Why some senders lagged so far is not known.
+
+## Making a small sender cheaper
+
+Three cold nodes on four cores measure mostly the compiler. So these runs have one node's share of the target: one node, 4 shards, 1,000 senders and 67,000 positions a second, from devices that report every second.
+Its files were in memory, since on the shared disk a commit took 400 ms and the node stayed behind with its cores idle. Figures are cores from 60 to 80 s without the compiler, and each is one run.
+
+| | Node | Its event loops | Of that, writing answers | p99 |
+|---|---|---|---|---|
+| Before | 0.73 | 0.30 | 0.14 | 170 ms |
+| With all three changes below | 0.51 | 0.14 | 0.05 | 400 ms |
+| Before, at idle priority on a full machine | 0.96 | 0.16 | 0.04 | 3 s |
+| With spacing alone, likewise | 0.68 | 0.12 | 0.05 | 900 ms |
+
+My guess had been credit, futures and routing. But the largest single cost was the system call that writes acknowledgements, and the rest is flat: nothing else of ours has over 5% of the event loops.
+The floor for a round is one read and one write, here about 15 µs together. That is 0.15 cores a node at ten rounds a second whatever we do, so only fewer rounds can gain much.
+
+| Change | Its own gain |
+|---|---|
+| A node with many senders asks the small ones to space their rounds, by up to 300 ms | 29% of the node, in the noisier pair of runs |
+| A spaced sender's answers leave in one write, and not at each tick | Not measured: that run was starved of CPU. Writes at ticks had been 7.5% of the node before spacing |
+| A spaced sender that is stalled asks for the layout every 600 ms, and not 100 | Not measured. It matters only while a node is late |
+
+The node decides, since a rule in the client would also delay the only sender of a small fleet. The price is 230 ms at p99. A row's time in its sender is also not counted as our delay, as it is not for a sender with many shards.
+So a position that comes in the last 300 ms of its wait can miss it.
+
+With all changes, three nodes with files in memory kept promises 1 to 5 through a kill, from 1,000 senders at 8,000 positions a second. The slowest alert took 9.3 s, and p99 outside the kill was 1.8 s.
+That run was at idle priority and not held to four cores, so it is no repeat of the one that failed. At 200,000 a second such a cluster fell far behind while cold, and was still catching up after 120 s, on 4.8 cores.
+
+**The target of 3 cores at scale 0.25 has not been measured.**
+
 ## What remains
 
-A small batch is no cheaper than it was: those 8,000 positions a second still took 2.4 cores after 100 s. Nothing below was tried.
+Nothing below was tried.
 
-- `WaitClock.look` visits every busy sender and every holdup up to 50 times a second for each shard, which was 7% of a late node.
-- A lane keeps 16 batches of one row in flight. A sender whose batches are tiny could space its rounds out, as one with many shards does.
-- A sender writes a frame for each shard, and each has its own credit, futures and answer. One frame for each node would share them.
+- A batch could state its oldest row's age, so that spacing lengthens waits.
+- `WaitClock.look` visits every busy sender and every holdup up to 50 times a second for each shard, which was 2 to 7% of a late node.
+- A stalled lane keeps 16 small batches in flight, where two large ones would do.
+- A sender writes a frame for each shard, and each has its own credit, futures and answer. All of that is 16% of the node, and one frame for each node would share part of it.
+- Clients of 0.3.0 ignore the spacing.
