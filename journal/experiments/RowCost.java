@@ -67,6 +67,14 @@ public class RowCost {
     Object numbers = maker.newInstance();
     var carried = new BitSet();
     var batch = new PositionBatch();
+    // A second argument is how many operators are held up once a second.
+    List<Map<String, Hindrance>> hindrances = new ArrayList<>();
+    for (int i = 0; i < entries.size(); i += 10) {
+      hindrances.add(new HashMap<>(Map.of(Hindrance.EVERYONE, new Hindrance(1000 + i / 100 * 50, 0, false))));
+      for (int operator = 0; args.length > 1 && operator < Integer.parseInt(args[1]); operator++) {
+        hindrances.getLast().put("op" + operator, new Hindrance(i, 0, false));
+      }
+    }
     var sum = new CRC32C();
     for (int pass = 0; pass < 7; pass++) {
       time("parse", () -> entries.forEach(RowCost::parse));
@@ -77,7 +85,7 @@ public class RowCost {
       var head = new PositionHead(START * 1000, SegmentSizes.DEFAULT, 100 << 20);
       time("+append", () -> {
         for (int i = 0; i < entries.size(); i++) {
-          head.setHindrances(Map.of(Hindrance.EVERYONE, new Hindrance(1000 + i / 100 * 50, 0, false)));
+          head.setHindrances(hindrances.get(i / 10));
           long stamp = (START + 100 * i + 100) * 1000 + i * 7919 % 3000;
           head.append(Arrival.of(stamp, 0, true), 77, batch.decode(entries.get(i), 0, entries.get(i).length));
         }

@@ -2,17 +2,41 @@ package dev.waypost.store;
 
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Hindrance;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /// Each operator's own [Hindrance] at each batch of a [RowLog], kept as changes. One thread adds to
 /// it, and any may read what is there for the batches that have been added.
 final class HindranceLog {
-  private final Map<String, NavigableMap<Integer, Hindrance>> changes = new ConcurrentHashMap<>();
+  /// The first `count` changes of one operator. Later ones may share its arrays.
+  private record Changes(int[] batches, Hindrance[] values, int count) {
+    static final Changes NONE = new Changes(new int[] {0}, new Hindrance[] {Hindrance.NONE}, 1);
+
+    Changes and(int batch, Hindrance now) {
+      boolean full = count == batches.length;
+      var longer =
+          new Changes(
+              full ? Arrays.copyOf(batches, 2 * count) : batches,
+              full ? Arrays.copyOf(values, 2 * count) : values,
+              count + 1);
+      longer.batches[count] = batch;
+      longer.values[count] = now;
+      return longer;
+    }
+
+    /// That of the last change at or before the batch. The search has no branch to mispredict.
+    Hindrance at(int batch) {
+      int found = 0;
+      for (int left = count; left > 1; left -= left / 2) {
+        found += (left / 2) & ~((batch - batches[found + left / 2]) >> 31);
+      }
+      return values[found];
+    }
+  }
+
+  private final Map<String, Changes> changes = new ConcurrentHashMap<>();
   private Map<String, Hindrance> last = Map.of();
 
   /// `all` must never change.
@@ -34,7 +58,7 @@ final class HindranceLog {
 
   private void put(String operator, int batch, Hindrance now) {
     if (!operator.equals(Hindrance.EVERYONE)) {
-      changes.computeIfAbsent(operator, _ -> new ConcurrentSkipListMap<>()).put(batch, now);
+      changes.put(operator, changes.getOrDefault(operator, Changes.NONE).and(batch, now));
     }
   }
 
@@ -45,12 +69,10 @@ final class HindranceLog {
 
   /// By batch, that which the operator of the device with this key had besides everyone's.
   IntFunction<Hindrance> of(byte[] key) {
-    var own = changes.isEmpty() ? null : changes.get(DeviceKey.operator(key, 0));
-    return batch -> at(own, batch);
-  }
-
-  private static Hindrance at(@Nullable NavigableMap<Integer, Hindrance> changes, int batch) {
-    var change = changes == null ? null : changes.floorEntry(batch);
-    return change == null ? Hindrance.NONE : change.getValue();
+    Changes own =
+        changes.isEmpty()
+            ? Changes.NONE
+            : changes.getOrDefault(DeviceKey.operator(key, 0), Changes.NONE);
+    return own::at;
   }
 }

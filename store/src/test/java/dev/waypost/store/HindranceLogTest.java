@@ -1,0 +1,33 @@
+package dev.waypost.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Hindrance;
+import dev.waypost.testing.Seeds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HindranceLogTest {
+  @Test
+  void givesEachBatchWhatWasLastSetBeforeIt() {
+    var random = new Random(Seeds.ofThisRun());
+    var log = new HindranceLog();
+    List<Hindrance> expected = new ArrayList<>();
+    Hindrance now = Hindrance.NONE;
+    for (int batch = 0; batch < 100; batch++) {
+      for (int changes = random.nextInt(3); changes > 0; changes--) {
+        now = Hindrance.of(random.nextInt(4), 0);
+        log.add(batch, now.equals(Hindrance.NONE) ? Map.of() : Map.of("acme", now));
+      }
+      expected.add(now);
+
+      assertThat(IntStream.rangeClosed(0, batch).mapToObj(log.of(DeviceKey.of("acme", "van"))))
+          .isEqualTo(expected);
+    }
+  }
+}
