@@ -101,9 +101,10 @@ final class Pacer {
     long backlogWanted = !backlogFits ? Long.MAX_VALUE : untilTurn > 0 ? portion : 1;
     if (readyLive >= liveWanted || readyBacklog >= backlogWanted || (wanted && untilTurn == 0)) {
       int held = (int) (PORTION_HELD_POSITIONS * now.cores());
-      // Even with no room it gets a batch, or live positions that fill every place would starve it.
+      // Even with no room it gets some, or live positions that fill every place would starve it.
+      long least = backlogBytes == 0 ? 1 : 0;
       long allowed =
-          backlogFits && !now.liveWaits() ? portion : backlogBytes == 0 && !backlogRests ? 1 : 0;
+          now.liveWaits() ? (backlogRests ? 0 : portion / 2) : backlogFits ? portion : least;
       return new Allowance(
           full, allowed, judgingHeld || now.yields() || now.liveWaits() ? held / 100 : held);
     }

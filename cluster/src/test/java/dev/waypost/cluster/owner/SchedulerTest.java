@@ -100,6 +100,17 @@ class SchedulerTest {
   }
 
   @Test
+  void howeverSmallItsBatchesAre() {
+    for (int i = 0; i < 20_000; i++) {
+      offer(true, new byte[1_000]);
+    }
+    offer(false, 1_000);
+    run(10_000, false, true);
+
+    assertThat(workMillis(BatchQueue.Load::backlog)).isBetween(700L, 1_100L);
+  }
+
+  @Test
   void anOwnerWhoseStandbyIsBehindWorksAQuarterOfTheTime() {
     offer(false, 1_000);
     run(10_000, true, false);
