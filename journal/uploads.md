@@ -21,8 +21,12 @@ So a backlog cannot cost much under 550 ns by the same rules. It saves only cach
 | `Upload`: a row that follows one of its device in a tick, and lengthens the same sound run, is only appended | 270 ns |
 | The counter is reviewed only if two runs are short | 45 ns |
 | Up to 24 runs lie in a list, not a tree | Nothing that could be measured here |
+| `Upload` also takes rows that go on from the front, with two smaller savings | 105 ns, side by side |
 
-Together they give 1,320 ns, with the same alerts. All figures are single runs on a busy machine.
+Run side by side, the start took 2,702 ns, the result 998 and 0.3.0 725. The start and the result give the same alerts. The result also has that day's savings on the live path.
+All figures are single runs on a busy machine. So a backlog does **not** yet cost less than live traffic, nor than it did in 0.3.0.
+
+What is left above the roofline is flat. About one row in eight still goes the whole way: each upload's first, those beside a loss, and the live ones between uploads. Each held row is also made a `Run` again when it is judged.
 
 Keeping no hashes for a sound backlog would also shrink its checkpoint, which has 26 MB where 0.3.0's had 16. It was not built, since it changes which copies are known.
 

@@ -89,21 +89,23 @@ final class Front {
   }
 
   private void takeNew(Device device, Ledger ledger, Fix fix, Run position, boolean within) {
-    WildTimes.forgetLast(ledger, position, Habits.rhythm(device));
+    Rhythm rhythm = Habits.rhythm(device);
+    WildTimes.forgetLast(ledger, position, rhythm);
     Run front = ledger.judged.getLast();
-    Link link = Habits.rhythm(device).link(front, position);
+    Link link = rhythm.link(front, position);
     boolean sameEpoch = (within || link.keepsEpoch()) && fix.seq > device.seq();
     if (sameEpoch && !fix.byTime && fix.seq > device.seq() + 1) {
       Habits.noteSkip(device, fix.seq - device.seq() - 1, fix.timeMillis - device.timeMillis());
       if (Habits.skips(device)) {
         ledger.noteStep(fix.seq - device.seq());
       }
-      link = Habits.rhythm(device).link(front, position);
+      rhythm = Habits.rhythm(device);
+      link = rhythm.link(front, position);
     }
     if (link.isClosed()
         && (link.stepMillis() < 0
             ? mayHideRestart(world, device, fix)
-            : !within && Trail.hidesOutage(front, position, Habits.rhythm(device)))) {
+            : !within && Trail.hidesOutage(front, position, rhythm))) {
       link = new Link(link.kind(), 0, link.stepMillis(), Link.Hole.POSSIBLE);
     }
     fix.epoch = sameEpoch ? device.epoch() : nextEpoch(device, front, position);

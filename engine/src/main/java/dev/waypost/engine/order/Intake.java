@@ -133,7 +133,7 @@ final class Intake {
 
   private Taken reviewCounter(
       Device device, Ledger ledger, Costs costs, boolean settled, Taken taken) {
-    if (!UselessCounter.mayBeShown(ledger)) {
+    if (!UselessCounter.mayBeShown(ledger, costs.rhythm())) {
       return taken;
     }
     List<Run> due = UselessCounter.due(device, ledger, costs);

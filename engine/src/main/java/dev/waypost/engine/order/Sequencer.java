@@ -58,7 +58,7 @@ public final class Sequencer {
     intake = new Intake(world, front, past);
     inquiries = new Inquiries(world);
     vetting = new Vetting(world);
-    upload = new Upload(world);
+    upload = new Upload(world, front);
   }
 
   /// Whether a position follows the device's last, with nothing unusual in the way.

@@ -1,6 +1,7 @@
 package dev.waypost.engine.order;
 
 import static dev.waypost.model.Position.ABSENT;
+import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
@@ -19,7 +20,7 @@ import dev.waypost.engine.tick.Limits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// A short way for a backlog that has to be held: rows of one device that follow each other in a
+/// A short way for a backlog while some of it is held: rows of one device that follow each other in a
 /// tick, and count up or down by one.
 ///
 /// The first goes the [Sequencer]'s whole way, which sorts the held runs and sets their wait. If
@@ -29,11 +30,15 @@ final class Upload {
   /// All the held runs are looked at once for each upload. A lost position begins another.
   private static final int MOST_RUNS = 256;
 
-  /// A held run that grows at one end, and the runs on either side of it.
+  /// A run that grows at one end, and those on either side of it. The front is its own `before`.
   ///
   /// @param hidden whether it is amid so many that they are sorted without it
   private record Growth(
       Run before, Run run, @Nullable Run after, boolean rises, boolean hidden, Costs costs) {
+    boolean isOfFront() {
+      return run == before;
+    }
+
     /// The gap that it grows into.
     @Nullable Gap gap() {
       return !rises ? run.gap : after == null ? null : after.gap;
@@ -65,6 +70,7 @@ final class Upload {
   }
 
   private final World world;
+  private final Front judging;
 
   // The last position, if it had a turn and nothing has been done to its ledger since.
   private @Nullable Ledger ledger;
@@ -76,7 +82,8 @@ final class Upload {
   /// What that position did, once the next has asked.
   private @Nullable Growth growth;
 
-  Upload(World world) {
+  Upload(World world, Front judging) {
+    this.judging = judging;
     this.world = world;
   }
 
@@ -95,8 +102,8 @@ final class Upload {
     ledger = null;
   }
 
-  /// Holds a position if it goes on from the last in this way. Otherwise it changes nothing, and
-  /// returns false.
+  /// Takes a position if it goes on from the last in this way. Otherwise it changes no state and
+  /// returns false, and [#end] must follow.
   boolean goesOn(Device device, Fix fix) {
     Ledger own = ledger;
     if (own == null || device.index() != deviceIndex || !isLikeLast(device, own, fix)) {
@@ -107,17 +114,43 @@ final class Upload {
     if (now == null || now.rises != rises || fix.epoch != now.run.epoch) {
       return false;
     }
-    Run front = own.judged.getLast();
     Run position = Front.runOf(device, fix, own.turns + 1);
-    long hash = Recent.hash(fix);
-    if (!now.takes(position)
-        || (rises ? now.costs.runsAhead(front, position) : !now.costs.goesOn(front, position))
-        || (now.hidden && Trail.isInReach(front, position, now.costs.rhythm().intervalMillis()))
-        || own.recent.contains(hash)) {
+    if (own.recent.contains(Recent.hash(fix))) {
       return false;
     }
-    own.recent.add(hash, ++own.turns);
-    own.held.lengthen(now.run, position, fix, now.costs.rhythm().intervalMillis(), world.spill);
+    boolean taken =
+        now.isOfFront()
+            ? judge(device, own, now, fix, position)
+            : hold(device, own, now, fix, position);
+    growth = now;
+    seq = position.firstSeq;
+    return taken;
+  }
+
+  private boolean judge(Device device, Ledger own, Growth was, Fix fix, Run position) {
+    Costs costs = Costs.of(world, device, own); // Each judged position may change the rhythm.
+    if (was.run != own.front()
+        || !new Growth(was.run, was.run, was.after, true, false, costs).takes(position)
+        || Doubts.holdsBack(own, position, costs)) {
+      return false;
+    }
+    own.recent.add(Recent.hash(fix), ++own.turns);
+    judging.take(device, own, fix, position, false);
+    Gaps.noteFilling(device, own, requireNonNull(was.gap()));
+    Ledgers.close(device, own);
+    return true;
+  }
+
+  private boolean hold(Device device, Ledger own, Growth now, Fix fix, Run position) {
+    Run front = own.judged.getLast();
+    long intervalMillis = now.costs.rhythm().intervalMillis();
+    if (!now.takes(position)
+        || (now.rises ? now.costs.runsAhead(front, position) : !now.costs.goesOn(front, position))
+        || (now.hidden && Trail.isInReach(front, position, intervalMillis))) {
+      return false;
+    }
+    own.recent.add(Recent.hash(fix), ++own.turns);
+    own.held.lengthen(now.run, position, fix, intervalMillis, world.spill);
     Gap gap = now.gap();
     if (gap != null) {
       Gaps.noteFilling(device, own, gap);
@@ -126,8 +159,6 @@ final class Upload {
     own.waiting++;
     world.count(Counter.HELD);
     world.count(Counter.WAITED, now.hidden ? 0 : 1);
-    growth = now;
-    seq = fix.seq;
     return true;
   }
 
@@ -145,11 +176,18 @@ final class Upload {
 
   private @Nullable Growth growthOf(Device device, Ledger own, boolean rises) {
     Run front = own.front();
-    if (front == null || front.lastTurn == own.turns || !onlyWaits(device, own)) {
+    if (front == null || !onlyWaits(device, own)) {
       return null;
     }
     Costs costs = Costs.of(world, device, own);
     List<Run> line = own.held.all();
+    if (front.lastTurn == own.turns) {
+      Growth found = new Growth(front, front, line.getFirst(), true, false, costs);
+      // A lone position may come to lie nearer to a hole than to the front.
+      boolean mayStray =
+          own.judged.size() > 1 && Math.min(line.getFirst().size, line.getLast().size) == 1;
+      return front.toSeq == seq && !mayStray && isSettled(device, own, line, found) ? found : null;
+    }
     for (int i = 0; i < line.size(); i++) {
       Run run = line.get(i);
       if (run.lastTurn == own.turns && (rises ? run.toSeq : run.fromSeq) == seq) {
@@ -157,14 +195,14 @@ final class Upload {
         boolean hidden = !own.held.areFew() && !own.nearest().contains(run);
         Growth found =
             new Growth(i == 0 ? front : line.get(i - 1), run, after, rises, hidden, costs);
-        return areSound(own, line, costs)
-                && costs.goesOn(front, run)
-                && keepsWait(device, own, found)
-            ? found
-            : null;
+        return costs.goesOn(front, run) && isSettled(device, own, line, found) ? found : null;
       }
     }
     return null;
+  }
+
+  private static boolean isSettled(Device device, Ledger ledger, List<Run> line, Growth growth) {
+    return keepsWait(device, ledger, growth) && areSound(ledger, line, growth.costs);
   }
 
   /// Whether a gap that is not yet due is all that keeps the device from being ordinary.

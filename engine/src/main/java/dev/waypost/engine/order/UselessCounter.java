@@ -85,15 +85,14 @@ final class UselessCounter {
         && rhythm.missingIn(run.fromMillis - before.toMillis) == 0;
   }
 
-  static boolean mayBeShown(Ledger ledger) {
+  static boolean mayBeShown(Ledger ledger, Rhythm rhythm) {
     if (ledger.held.count() < 2 || ledger.ignoresCounter) {
       return false;
     }
-    int scraps = 0;
-    for (Run run : ledger.nearest()) {
-      scraps += isScrap(run) ? 1 : 0;
-    }
-    return scraps > 1;
+    List<Run> scraps = ledger.nearest();
+    scraps.removeIf(run -> !isScrap(run));
+    return scraps.size() > 2
+        || (scraps.size() == 2 && breaks(scraps.getFirst(), scraps.getLast(), rhythm));
   }
 
   private static boolean isScrap(Run run) {
