@@ -36,3 +36,15 @@ Keeping no hashes for a sound backlog would also shrink its checkpoint, which ha
 
 - I had missed that a run which grows downwards changes the `seq` that the device is shown to await.
 - A reused `Fix` kept four fields of whichever position it had carried before, and a held position was saved with them. Two replicas' checkpoints could differ so, though their digests could not.
+
+## In a cluster
+
+`bench all --scale 0.05 --seed 11` ran three times on three local nodes. Other work starved the machine, by a different amount each time, so **the runs cannot be compared**. Promises 1 to 4 held in each.
+
+| Build | Storm drained | Its last alert | Live p99 | Slowest | Redraw, silent |
+|---|---|---|---|---|---|
+| The start, on four cores, with a shorter warm-up | 168 s | 248 s | 10 s | 30 s | 31 s |
+| With `Upload` for held runs | 92 s | 169 s | 45 s | 69 s | 74 s |
+| With all of it, and [backlog's tenth](bugs/small-backlog-batches-starve.md) | 33 s | 213 s | 2 s | 24 s | 35 s |
+
+In the third, the last alert came three minutes after the drain, of which one is the wait for lost positions. The cause was not traced. While live positions wait, `Pacer` grants a hundredth of the held positions, which is about one device an entry.

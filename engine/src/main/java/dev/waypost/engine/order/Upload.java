@@ -20,8 +20,8 @@ import dev.waypost.engine.tick.Limits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// A short way for a backlog while some of it is held: rows of one device that follow each other in a
-/// tick, and count up or down by one.
+/// A short way for a backlog while some of it is held: rows of one device that follow each other in
+/// a tick, and count up or down by one.
 ///
 /// The first goes the [Sequencer]'s whole way, which sorts the held runs and sets their wait. If
 /// those are sound, the rest can change neither, and only make their run longer. The state that
