@@ -1,5 +1,7 @@
 package dev.waypost.engine.order;
 
+import org.jspecify.annotations.Nullable;
+import dev.waypost.engine.order.Placement.Slot;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.judge.Tracker;
@@ -46,26 +48,26 @@ final class Mishaps {
         && !Tracker.isUnusable(device, fix);
   }
 
-  /// The serial of the outage that lacks only this position, by number, time and place, or else 0.
-  static int outageFilledBy(Device device, Ledger ledger, Run position) {
+  /// The remembered hole that lacks only this position, by number, time and place.
+  static @Nullable Slot holeFilledBy(Device device, Ledger ledger, Run position) {
     List<Run> judged = ledger.judged;
     int index = judged.size() - 1;
     while (index > 0 && judged.get(index).firstSeq > position.lastSeq + 1) {
       index--;
     }
     if (index == 0 || Copies.source(ledger, position) != null) {
-      return 0;
+      return null;
     }
     Run before = judged.get(index - 1);
     Run after = judged.get(index);
     Rhythm rhythm = Habits.rhythm(device);
-    return rhythm.isNext(before, position)
+    return after.outage != 0 && position.isTimed() && rhythm.isNext(before, position)
             && rhythm.isNext(position, after)
             && rhythm.adjoins(before, position)
             && rhythm.adjoins(position, after)
             && before.metersTo(position) + position.metersTo(after)
                 <= 2 * (before.metersTo(after) + Trail.NOISE_METERS)
-        ? after.outage
-        : 0;
+        ? new Slot(before, after)
+        : null;
   }
 }

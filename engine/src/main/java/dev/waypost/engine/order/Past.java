@@ -59,11 +59,17 @@ final class Past {
     for (boolean first = true; ; first = false) {
       ledger.letGoAt = Limits.NEVER;
       ledger.mayBeLate = false;
+      if (ledger.held.isEmpty()) {
+        return List.of();
+      }
       List<Run> runs = ledger.nearest();
       Costs costs = costs(device, ledger);
       boolean doubted = Doubts.areInDoubt(ledger, runs, costs.rhythm());
       if (!doubted && arePlain(ledger.front(), runs, costs)) {
         return runs;
+      }
+      if (arriving == runs.getFirst() && takeIfStraggler(device, ledger, runs.getFirst())) {
+        continue;
       }
       if (!first && isPutOff(device, ledger, now)) {
         return List.of();
@@ -141,6 +147,16 @@ final class Past {
     ledger.mayBeLate = true;
     world.meter.putOff(device);
     return true;
+  }
+
+  /// Lets go of the only held position if it is all that a hole lacks, and returns whether it was.
+  private boolean takeIfStraggler(Device device, Ledger ledger, Run run) {
+    Slot hole =
+        ledger.held.positions() == 1 && !run.seen ? Mishaps.holeFilledBy(device, ledger, run) : null;
+    if (hole != null) {
+      takeLate(device, ledger, run, hole);
+    }
+    return hole != null;
   }
 
   private static boolean followsOneAhead(Ledger ledger, Run run, Costs costs) {
@@ -460,8 +476,8 @@ final class Past {
   /// Counts a position as late and forgets its outage unread, if that lacked nothing else. Returns
   /// whether it did.
   boolean fill(Device device, Ledger ledger, Run position) {
-    int serial = Mishaps.outageFilledBy(device, ledger, position);
-    boolean fills = serial != 0 && LateVisits.forgetIfSmall(device, serial);
+    Slot hole = Mishaps.holeFilledBy(device, ledger, position);
+    boolean fills = hole != null && LateVisits.forgetIfSmall(device, serialOf(hole));
     if (fills) {
       countLate(device, position);
     }
