@@ -223,13 +223,19 @@ public final class Mender {
       keepLoggedStarts(device, wasReported, theirs, ours);
     }
     Standing.takeOver(device, timely.device);
+    if (!theirs.isEmpty() || !ours.isEmpty()) {
+      keepZonesThatDiffer(theirs, ours);
+    }
+    return new Mending(
+        device.key(), straggler.timeMillis, device.timeMillis(), wasReported, theirs, ours);
+  }
+
+  private static void keepZonesThatDiffer(List<Stay> theirs, List<Stay> ours) {
     Set<String> zones = new HashSet<>();
     addZonesOfOthers(theirs, ours, zones);
     addZonesOfOthers(ours, theirs, zones);
     theirs.removeIf(stay -> !zones.contains(stay.zone()));
     ours.removeIf(stay -> !zones.contains(stay.zone()));
-    return new Mending(
-        device.key(), straggler.timeMillis, device.timeMillis(), wasReported, theirs, ours);
   }
 
   private static void addZonesOfOthers(List<Stay> stays, List<Stay> known, Set<String> zones) {

@@ -31,7 +31,7 @@ final class Hearing {
     Unheard unheard = ledger.unheard;
     Run front = ledger.front();
     if (front == null
-        || ledger.judged.stream().anyMatch(run -> run.lastTurn > turnsBefore)
+        || ledger.hasJudgedAfter(turnsBefore)
         || (unheard.alone == Patience.RELAPSE_POSITIONS && !unheard.fixes.isEmpty())
         || Tracker.isUnusable(device, fix)
         || front.endsWith(Run.of(fix, true))) {

@@ -56,7 +56,7 @@ final class Outset {
   }
 
   static byte[] of(Device device) {
-    ByteWriter out = new ByteWriter(128);
+    ByteWriter out = device.rows.scratch().bytes;
     out.varint(device.viewUndatedVersion());
     for (int i = 0; i < TrackFilter.LONGS; i++) {
       out.signed(device.row()[device.filterAt() + i]);
@@ -80,8 +80,7 @@ final class Outset {
     out.varint(device.flags() & FLAGS).varint(device.episodeCount());
     Episodes open = device.episodes();
     if (open != null) {
-      for (int zone : Arrays.stream(open.zones()).sorted().toArray()) {
-        int pair = open.find(zone);
+      for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
         int revision = open.revision(pair);
         out.varint(revision).bool(Borderline.isInMargin(open, revision));
         out.signed(device.believedTimeMillis() - open.enteredAtMillis(pair))

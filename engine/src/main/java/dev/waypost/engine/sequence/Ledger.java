@@ -132,6 +132,16 @@ public final class Ledger {
     return judged.isEmpty() ? null : judged.getLast();
   }
 
+  /// Whether a position that came after a turn has been judged.
+  public boolean hasJudgedAfter(long turn) {
+    for (int i = judged.size() - 1; i >= 0; i--) {
+      if (judged.get(i).lastTurn > turn) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /// Notes how far a counter that skips by habit rose between two judged positions.
   public void noteStep(long rise) {
     if (rise == step) {

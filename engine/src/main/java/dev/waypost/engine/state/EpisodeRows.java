@@ -234,7 +234,18 @@ public final class EpisodeRows {
         Arrays.copyOfRange(objects, first, end));
   }
 
-  /// Reads what [Page#write] wrote. `blocks` are in the [Spill].
+  /// Writes a device's episodes as they are, whether or not they have been put away.
+  void write(int device, StateWriter out) {
+    Episodes open = read(device);
+    out.bytes.bool(open != null);
+    if (open != null) {
+      writer.clear();
+      EpisodeCodec.encode(open, writer);
+      out.bytes.blob(writer.array(), 0, writer.size());
+    }
+  }
+
+  /// Reads what that or [Page#write] wrote. `blocks` are in the [Spill].
   public void readFrom(int device, ByteReader in, Iterator<MemorySegment> blocks) {
     drop(device);
     if (!in.bool()) {

@@ -23,7 +23,7 @@ public final class LoneDevice {
 
   /// For a device of any world, which it leaves as it is.
   public static byte[] withoutExtras(Device device) {
-    StateWriter out = new StateWriter();
+    StateWriter out = device.rows.scratch();
     writeRowAndEpisodes(device, out);
     writeUndecided(device, out.bytes);
     return out.bytes.toByteArray();
@@ -33,7 +33,7 @@ public final class LoneDevice {
     for (int word = 0; word < DeviceRow.STATE_WORDS; word++) {
       out.bytes.signed(device.row()[device.at() + word]);
     }
-    out.optional(device.episodes(), episodes -> episodes.copy(0).writeTo(out));
+    device.rows.episodes.write(device.index(), out);
   }
 
   static void writeUndecided(Device device, ByteWriter out) {

@@ -1,5 +1,6 @@
 package dev.waypost.engine.state;
 
+import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Suspects;
 import java.util.Arrays;
@@ -43,6 +44,7 @@ public final class Rows {
   final long firstVersion;
 
   private final Fix copied = new Fix();
+  private final StateWriter scratch = new StateWriter();
 
   Rows(EpisodeRows episodes, long firstVersion) {
     this.firstVersion = firstVersion;
@@ -95,6 +97,13 @@ public final class Rows {
     suspects.drop(index);
     tentatives.drop(index);
     longKeys[index] = NO_KEY;
+  }
+
+  /// An empty writer, good until the next call. Unlike a new one, it is in the processor's cache.
+  public StateWriter scratch() {
+    scratch.bytes.clear();
+    scratch.blocks.clear();
+    return scratch;
   }
 
   void noteOpened(int index) {
