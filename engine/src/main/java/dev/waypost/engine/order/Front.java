@@ -70,6 +70,26 @@ final class Front {
     return rows.size() == 0;
   }
 
+  /// Judges a device's first position with no ledger, if it begins a count and so has nothing to wait
+  /// for. Returns whether it did.
+  boolean beginIfPlain(Device device, Fix fix) {
+    if (device.has(Device.BUSY | Device.EXTRAS | Device.BY_TIME)
+        || fix.byTime
+        || fix.seq > 1
+        || world.meter.isSpent(device.operator())) {
+      return false;
+    }
+    Run position = runOf(device, fix, 1);
+    if (!Ledgers.beginInRow(device, position)) {
+      return false;
+    }
+    world.releasable--;
+    fix.epoch = position.judgedEpoch;
+    timeline.begin(device, fix);
+    world.meter.chargeHeld(device);
+    return true;
+  }
+
   /// Judges a position. `within` says that it is of one run with the last.
   void take(Device device, Ledger ledger, Fix fix, Run position, boolean within) {
     Run front = ledger.front();

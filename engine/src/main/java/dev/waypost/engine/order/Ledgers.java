@@ -124,6 +124,18 @@ public final class Ledgers {
         && (front.timeless || front.toMillis == device.timeMillis());
   }
 
+  /// Writes a device's first position into its row, if that can hold it. Returns whether it can.
+  static boolean beginInRow(Device device, Run position) {
+    long seconds = Math.floorDiv(position.fromMillis, Limits.SECOND);
+    position.judgedEpoch = position.epoch == ABSENT ? 0 : position.epoch;
+    if (Trait.FIRST_SECONDS.fit(seconds) != seconds || position.judgedEpoch > Integer.MAX_VALUE) {
+      return false;
+    }
+    device.setEpoch(position.judgedEpoch);
+    Trait.SENDERS_EPOCH.set(device, tagOf(position.epoch));
+    return fold(position, device);
+  }
+
   /// Writes a device's only run into its row, and returns whether that holds it.
   private static boolean fold(Run run, Device device) {
     long seconds = run.timeless ? 0 : Math.floorDiv(run.fromMillis, Limits.SECOND);

@@ -89,6 +89,9 @@ public final class Sequencer {
     if (isNext(device, fix) && timeline.passIfPlain(device, fix)) {
       return;
     }
+    if (!device.has(Device.STARTED) && front.beginIfPlain(device, fix)) {
+      return;
+    }
     if (Mishaps.repeatsLast(device, fix)) {
       world.count(Counter.DUPLICATES);
       return;
