@@ -76,6 +76,7 @@ public final class Snapshot implements ShardEngine.Saved {
     StateWriter extras = new StateWriter();
     Fix suspect = new Fix();
     Fix previous = new Fix();
+    rows.touchExtrasOfAll(first, end);
     for (int index = first; index < end; index++) {
       Extras each = rows.extras[index];
       if (each != null) {

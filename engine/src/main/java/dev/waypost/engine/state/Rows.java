@@ -1,5 +1,6 @@
 package dev.waypost.engine.state;
 
+import java.util.stream.IntStream;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Suspects;
@@ -45,6 +46,9 @@ public final class Rows {
 
   private final Fix copied = new Fix();
   private final StateWriter scratch = new StateWriter();
+
+  /// Keeps early reads from being optimised away.
+  long readSum;
 
   Rows(EpisodeRows episodes, long firstVersion) {
     this.firstVersion = firstVersion;
@@ -134,6 +138,12 @@ public final class Rows {
       }
     }
     return read;
+  }
+
+  /// The same for a range of devices.
+  public void touchExtrasOfAll(int first, int end) {
+    int[] devices = IntStream.range(first, end).filter(index -> extras[index] != null).toArray();
+    readSum += touchExtras(devices, devices.length, false);
   }
 
   long touchLongKey(int index) {
