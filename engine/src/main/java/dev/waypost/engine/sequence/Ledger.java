@@ -214,17 +214,17 @@ public final class Ledger {
         .varint(steps)
         .varint(turns)
         .varint(untangledTurns)
-        .signed(filledAt)
+        .signed(filledAt - Limits.LONG_AGO)
         .signed(fillMillis)
         .bool(mayBeLate)
         .bool(ofRetired);
     out.bytes.u8(awaited.ordinal()).signed(awaitedSeq);
     out.bytes
-        .signed(retriesUntil)
-        .signed(letGoAt)
-        .signed(unsettledAt)
-        .signed(waitEnd)
-        .signed(deadline)
+        .signed(retriesUntil - Limits.LONG_AGO)
+        .varint(Limits.NEVER - letGoAt)
+        .varint(Limits.NEVER - unsettledAt)
+        .varint(Limits.NEVER - waitEnd)
+        .varint(Limits.NEVER - deadline)
         .varint(waiting)
         .varint(failedWith)
         .varint(failures);
@@ -256,17 +256,17 @@ public final class Ledger {
     ledger.steps = bytes.count();
     ledger.turns = bytes.varint();
     ledger.untangledTurns = bytes.varint();
-    ledger.filledAt = bytes.signed();
+    ledger.filledAt = bytes.signed() + Limits.LONG_AGO;
     ledger.fillMillis = bytes.signed();
     ledger.mayBeLate = bytes.bool();
     ledger.ofRetired = bytes.bool();
     ledger.awaited = Awaited.values()[bytes.u8()];
     ledger.awaitedSeq = bytes.signed();
-    ledger.retriesUntil = bytes.signed();
-    ledger.letGoAt = bytes.signed();
-    ledger.unsettledAt = bytes.signed();
-    ledger.waitEnd = bytes.signed();
-    ledger.deadline = bytes.signed();
+    ledger.retriesUntil = bytes.signed() + Limits.LONG_AGO;
+    ledger.letGoAt = Limits.NEVER - bytes.varint();
+    ledger.unsettledAt = Limits.NEVER - bytes.varint();
+    ledger.waitEnd = Limits.NEVER - bytes.varint();
+    ledger.deadline = Limits.NEVER - bytes.varint();
     ledger.waiting = bytes.count();
     ledger.failedWith = bytes.count();
     ledger.failures = bytes.count();

@@ -353,7 +353,7 @@ public final class Run {
         .varint(firstTurn)
         .varint(lastTurn);
     out.bytes.signed(floor - ABSENT).varint(outage).varint(judgedEpoch);
-    out.bytes.varint(lookedUp).i64(follows);
+    out.bytes.varint(lookedUp).varint(follows ^ NOWHERE);
     out.bytes.signed(datedMillis).signed(datedMillis - firstDatedMillis);
     gap.writeTo(out.bytes);
     out.optional(rows, held -> held.writeTo(out));
@@ -388,7 +388,7 @@ public final class Run {
     run.outage = bytes.count();
     run.judgedEpoch = bytes.varint();
     run.lookedUp = bytes.count();
-    run.follows = bytes.i64();
+    run.follows = bytes.varint() ^ NOWHERE;
     run.datedMillis = bytes.signed();
     run.firstDatedMillis = run.datedMillis - bytes.signed();
     run.gap = Gap.readFrom(bytes);

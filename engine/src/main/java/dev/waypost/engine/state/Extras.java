@@ -106,7 +106,7 @@ public final class Extras {
     out.bytes.varint(doubts).signed(doubtedMillis);
 
     out.bytes.signed(clockErrorMillis).signed(noFixUntilMillis).signed(earlyDateMillis);
-    out.bytes.signed(earlyUntilMillis);
+    out.bytes.varint(earlyUntilMillis ^ Long.MIN_VALUE);
     earlyRevisions.writeTo(out, true);
     doubtfulSteps.writeTo(out);
   }
@@ -125,7 +125,7 @@ public final class Extras {
     extras.noFixUntilMillis = bytes.signed();
     extras.earlyDateMillis = bytes.signed();
 
-    extras.earlyUntilMillis = bytes.signed();
+    extras.earlyUntilMillis = bytes.varint() ^ Long.MIN_VALUE;
     extras.earlyRevisions.readFrom(in, true);
     extras.doubtfulSteps.readFrom(in);
     return extras;

@@ -15,8 +15,11 @@ public final class StateWriter {
   public final List<MemorySegment> blocks = new ArrayList<>();
 
   public <T> void each(Collection<T> items, Consumer<T> write) {
-    bytes.varint(items.size());
-    items.forEach(write);
+    int count = items.size();
+    bytes.varint(count);
+    if (count > 0) {
+      items.forEach(write);
+    }
   }
 
   public <T> void optional(@Nullable T item, Consumer<T> write) {
