@@ -1,5 +1,7 @@
 package dev.waypost.engine.order;
 
+import dev.waypost.engine.sequence.Intervals;
+import dev.waypost.engine.track.TrackFilter;
 import org.jspecify.annotations.Nullable;
 import dev.waypost.engine.order.Placement.Slot;
 import static dev.waypost.model.Position.ABSENT;
@@ -15,7 +17,7 @@ import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.tick.Limits;
 import java.util.List;
 
-/// Knows what any link does now and then to a sound device's positions: it repeats the last, or
+/// Knows what any link does now and then to a sound device's positions: it repeats one, or
 /// delays one. [Intake] and [Placement] come to the same answers, but take many times as long.
 final class Mishaps {
   private static final int SOUND = Device.STARTED | Device.PLACED;
@@ -25,19 +27,33 @@ final class Mishaps {
 
   private Mishaps() {}
 
-  /// Whether a position repeats the believed and last one of a device with no ledger, and ends no
-  /// silence.
-  static boolean repeatsLast(Device device, Fix fix) {
-    return fix.seq == device.seq()
-        && fix.seq == device.believedSeq()
+  /// Whether a position repeats one of the last few of a device with no ledger, and ends no silence.
+  static boolean isRepeat(Device device, Fix fix) {
+    return (fix.seq == device.seq() ? isLast(device, fix) : isJustBeforeLast(device, fix))
+        && (fix.epoch == ABSENT || fix.epoch == device.epoch())
+        && fix.arrivedAt - device.heardAt() <= Limits.CLOCK_TOLERANCE_MILLIS
+        && !device.has(Device.LEDGER)
+        && Trait.TIMELESS.of(device) == 0
+        && isSound(device, fix);
+  }
+
+  private static boolean isLast(Device device, Fix fix) {
+    return fix.seq == device.believedSeq()
         && fix.timeMillis == device.timeMillis()
         && fix.latE7 == device.latE7()
         && fix.lonE7 == device.lonE7()
-        && (fix.epoch == ABSENT || fix.epoch == device.epoch())
-        && fix.arrivedAt - device.heardAt() <= Limits.CLOCK_TOLERANCE_MILLIS
-        && !device.has(Device.LEDGER | Device.SUSPECTS)
-        && Trait.TIMELESS.of(device) == 0
-        && isSound(device, fix);
+        && !device.has(Device.SUSPECTS);
+  }
+
+  /// The filter must know the place, or [Hearing] would miss a device whose counter and clock stick.
+  private static boolean isJustBeforeLast(Device device, Fix fix) {
+    long behind = device.seq() - fix.seq;
+    return behind > 0
+        && behind <= Limits.SMALL_GAP_POSITIONS
+        && behind <= Integer.numberOfTrailingZeros(device.missed())
+        && device.usualIntervalMillis() > 0
+        && Intervals.addUpTo(device.intervals(), (int) behind, device.timeMillis() - fix.timeMillis)
+        && TrackFilter.remembers(device.row(), device.filterAt(), fix.latE7, fix.lonE7);
   }
 
   /// Whether nothing is held or in doubt, and a position has a counter, a time and a fix.

@@ -92,7 +92,7 @@ public final class Sequencer {
     if (!device.has(Device.STARTED) && front.beginIfPlain(device, fix)) {
       return;
     }
-    if (Mishaps.repeatsLast(device, fix)) {
+    if (Mishaps.isRepeat(device, fix)) {
       world.count(Counter.DUPLICATES);
       return;
     }

@@ -19,6 +19,17 @@ public final class Intervals {
     return millis(word) + (most ? millis(word) >>> (VALUE_BITS - 1) : 0);
   }
 
+  /// Whether so many of the newest may have taken this long together.
+  public static boolean addUpTo(long word, int count, long spanMillis) {
+    long least = 0;
+    long most = 0;
+    for (int i = 0; i < count; i++) {
+      least += newestMillis(word >>> (i * Short.SIZE), false);
+      most += newestMillis(word >>> (i * Short.SIZE), true);
+    }
+    return least <= spanMillis && spanMillis <= most;
+  }
+
   /// The median of the last three, or 0 until there have been four.
   public static long usualMillis(long word) {
     if (word >>> (3 * Short.SIZE) == 0) {

@@ -304,6 +304,11 @@ public final class TrackFilter {
     Track.setUnbroken(row, at);
   }
 
+  /// Whether a place has the hash of one of the device's latest.
+  public static boolean remembers(long[] row, int at, int latE7, int lonE7) {
+    return StaleFixes.isKnown(row, at, latE7, lonE7);
+  }
+
   /// Whether the device was standing at its last believed position.
   public static boolean isStanding(long[] row, int at) {
     return Track.isStanding(row, at);
