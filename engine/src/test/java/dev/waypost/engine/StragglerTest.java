@@ -58,6 +58,36 @@ class StragglerTest {
   }
 
   @Test
+  void oneThatIsAWholeVisitIsLoggedAsLate() {
+    Trip trip = Trip.nearA().strict().stay(Trip.EDGE.east(5), 10);
+    List<Position> straggler = trip.record(Trip.EDGE.east(-5), 1);
+    trip.stay(Trip.EDGE.east(5), 4).send(straggler);
+
+    assertThat(trip.count(Counter.LATE_VISITS)).isOne();
+  }
+
+  @Test
+  void oneAtAKnownPlaceIsLateOnceAndThenARepeat() {
+    Trip trip = Trip.nearA().stay(IN, 10);
+    List<Position> straggler = trip.record(IN, 1);
+    trip.stay(IN, 2).send(straggler).send(straggler);
+
+    assertThat(trip.count(Counter.LATE)).isOne();
+    assertThat(trip.count(Counter.DUPLICATES)).isOne();
+    assertThat(trip.waits()).isEmpty();
+  }
+
+  @Test
+  void aTruckWhoseCounterAndClockStickOneStepBackIsNotTakenForRepeats() {
+    Trip trip = Trip.nearA().drive(OUT, 50, 10);
+    for (int step = 10; step < 20; step++) {
+      trip.seconds(5).send(Trip.at(OUT.east(50 * step), 9, timeOf(9)));
+    }
+
+    assertThat(trip.count(Counter.RESTARTS)).isPositive();
+  }
+
+  @Test
   void aStayThatOneBeginsKeepsItsLoggedStart() {
     Trip trip = Trip.nearA().strict().stay(OUT, 10);
     List<Position> straggler = trip.record(IN, 1);

@@ -39,14 +39,17 @@ public final class Mender {
   private final Twin logged;
   private final Twin timely;
 
+  /// Whether that one has had a tentative enter at the straggler, or before.
+  private boolean mayHaveEntered;
+
   public Mender(World world) {
     this.world = world;
     logged = new Twin(world);
     timely = new Twin(world);
   }
 
-  /// Looks at a position that has just come, which goes on to the order stage in any case. Returns
-  /// whether it has been mended, and came so near to no zone that it can show no late visit.
+  /// Looks at a position that has just come, which goes on to the order stage in any case.
+  /// Returns whether it has been mended, and can begin no late visit.
   public boolean offer(Device device, Fix fix) {
     Retrace retrace = fix.seq < device.seq() ? Retraces.of(device) : null;
     if (retrace == null
@@ -69,10 +72,12 @@ public final class Mender {
     }
     if (retrace.straggler == null) {
       boolean unrevised = !timely.device.isBehindEdits() && !device.has(Device.JOBS);
-      return mend(device, retrace, steps, inTime(fix, steps.get(index).fix()))
+      Fix straggler = inTime(fix, steps.get(index).fix());
+      return mend(device, retrace, steps, straggler)
           && unrevised
-          && !retrace.isSpent()
-          && timely.wasUneventfulBy(steps.get(index).fix().seq);
+          && !mayHaveEntered
+          && !timely.hasEnteredBy(straggler.mark())
+          && straggler.compareTo(timely.device.believedMark()) < 0;
     }
     if (retrace.straggler.seq != fix.seq) {
       retrace.spend();
@@ -139,7 +144,7 @@ public final class Mender {
     long version = index == 0 ? timely.device.viewVersion() : steps.get(index - 1).version();
     List<Step> filled = new ArrayList<>(steps);
     filled.add(index, new Step(straggler, Math.max(version, straggler.undatedVersion)));
-    if (!isRetraced(device, retrace, steps) || !runInTime(device, filled)) {
+    if (!isRetraced(device, retrace, steps) || !runInTime(device, filled, straggler.mark())) {
       retrace.spend();
     } else if (!canTakeOver(device)) {
       retrace.straggler = straggler;
@@ -166,12 +171,14 @@ public final class Mender {
     return Retraces.isPlain(device) && Standing.isSame(device, logged.device);
   }
 
-  private boolean runInTime(Device device, List<Step> steps) {
+  private boolean runInTime(Device device, List<Step> steps, Mark straggler) {
+    mayHaveEntered = Borderline.mayEnterBy(timely.device, straggler);
     for (Step step : steps) {
       if (timely.mayPresumeBy(step.fix().timeMillis, step.version())
           || !timely.take(device, step)) {
         return false;
       }
+      mayHaveEntered |= Borderline.mayEnterBy(timely.device, straggler);
     }
     long silence = Math.max(0, device.now() - device.heardAt());
     return !timely.mayPresumeBy(device.timeMillis() + silence, world.version);

@@ -1,5 +1,6 @@
 package dev.waypost.engine.mend;
 
+import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.edit.Edits;
 import dev.waypost.engine.episode.Transitions;
@@ -35,8 +36,6 @@ final class Twin {
   private final Edits edits;
   private final ZoneView view = new ZoneView();
 
-  private boolean wasTentative;
-
   Twin(World world) {
     this.world = world;
     aside = world.aside();
@@ -53,7 +52,6 @@ final class Twin {
     device.create(original.key(), 0, original.operator());
     LoneDevice.readWithoutExtras(device, StateReader.of(retrace.outset));
     device.set(Device.JOBS, original.has(Device.JOBS));
-    wasTentative = device.has(Device.TENTATIVE);
   }
 
   /// Returns whether it can take another.
@@ -61,7 +59,6 @@ final class Twin {
     int alerts = aside.alerts.alerts();
     aside.version = step.version();
     timeline.retake(device, step.fix().copy());
-    wasTentative |= device.has(Device.TENTATIVE);
     world.meter.chargeHeld(original);
     world.meter.chargeWork(original, (long) aside.alerts.alerts() - alerts);
     return Retraces.isPlain(device) && aside.alerts.alerts() <= MOST_ALERTS;
@@ -79,9 +76,14 @@ final class Twin {
             && !edits.planInPlace(device, view).changes().isEmpty());
   }
 
-  /// Whether it has had no alert and nothing tentative, and has ruled on its steps up to a `seq`.
-  boolean wasUneventfulBy(long seq) {
-    return aside.alerts.alerts() == 0 && !wasTentative && device.believedSeq() >= seq;
+  /// Whether it has had an enter at a mark, or before.
+  boolean hasEnteredBy(Mark mark) {
+    for (Alert alert : alerts()) {
+      if (alert.type() == Alert.Type.ENTER && Mark.compare(alert.epoch(), alert.seq(), mark.epoch(), mark.seq()) <= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   List<Alert> alerts() {
