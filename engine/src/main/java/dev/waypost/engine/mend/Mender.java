@@ -48,8 +48,8 @@ public final class Mender {
     timely = new Twin(world);
   }
 
-  /// Looks at a position that has just come, which goes on to the order stage in any case.
-  /// Returns whether it has been mended, and can begin no late visit.
+  /// Looks at a position that has just come, which goes on to the order stage in any case. Returns
+  /// whether it has been mended, and can begin no late visit.
   public boolean offer(Device device, Fix fix) {
     Retrace retrace = fix.seq < device.seq() ? Retraces.of(device) : null;
     if (retrace == null

@@ -1,11 +1,11 @@
 package dev.waypost.engine.mend;
 
-import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.edit.Edits;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Judge;
 import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Retrace;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
@@ -79,7 +79,8 @@ final class Twin {
   /// Whether it has had an enter at a mark, or before.
   boolean hasEnteredBy(Mark mark) {
     for (Alert alert : alerts()) {
-      if (alert.type() == Alert.Type.ENTER && Mark.compare(alert.epoch(), alert.seq(), mark.epoch(), mark.seq()) <= 0) {
+      if (alert.type() == Alert.Type.ENTER
+          && Mark.compare(alert.epoch(), alert.seq(), mark.epoch(), mark.seq()) <= 0) {
         return true;
       }
     }

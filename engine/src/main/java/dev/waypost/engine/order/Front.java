@@ -70,8 +70,8 @@ final class Front {
     return rows.size() == 0;
   }
 
-  /// Judges a device's first position with no ledger, if it begins a count and so has nothing to wait
-  /// for. Returns whether it did.
+  /// Judges a device's first position with no ledger, if it begins a count and so has nothing to
+  /// wait for. Returns whether it did.
   boolean beginIfPlain(Device device, Fix fix) {
     if (device.has(Device.BUSY | Device.EXTRAS | Device.BY_TIME)
         || fix.byTime

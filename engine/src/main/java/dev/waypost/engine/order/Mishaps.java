@@ -1,13 +1,11 @@
 package dev.waypost.engine.order;
 
-import dev.waypost.engine.sequence.Intervals;
-import dev.waypost.engine.track.TrackFilter;
-import org.jspecify.annotations.Nullable;
-import dev.waypost.engine.order.Placement.Slot;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.order.Placement.Slot;
 import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
@@ -15,10 +13,12 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.track.TrackFilter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/// Knows what any link does now and then to a sound device's positions: it repeats one, or
-/// delays one. [Intake] and [Placement] come to the same answers, but take many times as long.
+/// Knows what any link does now and then to a sound device's positions: it repeats one, or delays
+/// one. [Intake] and [Placement] come to the same answers, but take many times as long.
 final class Mishaps {
   private static final int SOUND = Device.STARTED | Device.PLACED;
 
@@ -27,7 +27,8 @@ final class Mishaps {
 
   private Mishaps() {}
 
-  /// Whether a position repeats one of the last few of a device with no ledger, and ends no silence.
+  /// Whether a position repeats one of the last few of a device with no ledger, and ends no
+  /// silence.
   static boolean isRepeat(Device device, Fix fix) {
     return (fix.seq == device.seq() ? isLast(device, fix) : isJustBeforeLast(device, fix))
         && (fix.epoch == ABSENT || fix.epoch == device.epoch())
@@ -45,7 +46,8 @@ final class Mishaps {
         && !device.has(Device.SUSPECTS);
   }
 
-  /// The filter must know the place, or [Hearing] would miss a device whose counter and clock stick.
+  /// The filter must know the place, or [Hearing] would miss a device whose counter and clock
+  /// stick.
   private static boolean isJustBeforeLast(Device device, Fix fix) {
     long behind = device.seq() - fix.seq;
     return behind > 0
@@ -77,7 +79,9 @@ final class Mishaps {
     Run before = judged.get(index - 1);
     Run after = judged.get(index);
     Rhythm rhythm = Habits.rhythm(device);
-    return after.outage != 0 && position.isTimed() && rhythm.isNext(before, position)
+    return after.outage != 0
+            && position.isTimed()
+            && rhythm.isNext(before, position)
             && rhythm.isNext(position, after)
             && rhythm.adjoins(before, position)
             && rhythm.adjoins(position, after)

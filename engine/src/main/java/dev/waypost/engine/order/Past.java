@@ -152,7 +152,9 @@ final class Past {
   /// Lets go of the only held position if it is all that a hole lacks, and returns whether it was.
   private boolean takeIfStraggler(Device device, Ledger ledger, Run run) {
     Slot hole =
-        ledger.held.positions() == 1 && !run.seen ? Mishaps.holeFilledBy(device, ledger, run) : null;
+        ledger.held.positions() == 1 && !run.seen
+            ? Mishaps.holeFilledBy(device, ledger, run)
+            : null;
     if (hole != null) {
       takeLate(device, ledger, run, hole);
     }

@@ -1,10 +1,10 @@
 package dev.waypost.engine.state;
 
-import java.util.stream.IntStream;
-import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Suspects;
+import dev.waypost.engine.storage.StateWriter;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The storage of devices, by number. Everything that an ordinary position touches is in [#words];
