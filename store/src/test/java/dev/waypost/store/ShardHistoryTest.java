@@ -139,9 +139,10 @@ class ShardHistoryTest {
   void mergedFilesStayFewHoldEverythingAndAreMadeAlikeByAStandby() throws IOException {
     Packing packing = new Packing(200_000, Long.MAX_VALUE);
     ShardHistory owner = open("owner", Manifest.empty(SlotRange.ALL));
-    var disk = Executors.newSingleThreadExecutor();
+    var disk = Executors.newCachedThreadPool();
     ShardHistory standby =
-        ShardHistory.open(folder("standby"), SlotRange.ALL, Manifest.empty(SlotRange.ALL), disk);
+        ShardHistory.open(
+            folder("standby"), SlotRange.ALL, Manifest.empty(SlotRange.ALL), disk, Traffic.SMALL);
     owner.setPacking(packing);
     standby.setCodesPositions(false);
     for (int round = 0; round < 60; round++) {
