@@ -31,6 +31,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,7 +139,9 @@ class ShardHistoryTest {
   void mergedFilesStayFewHoldEverythingAndAreMadeAlikeByAStandby() throws IOException {
     Packing packing = new Packing(200_000, Long.MAX_VALUE);
     ShardHistory owner = open("owner", Manifest.empty(SlotRange.ALL));
-    ShardHistory standby = open("standby", Manifest.empty(SlotRange.ALL));
+    var disk = Executors.newSingleThreadExecutor();
+    ShardHistory standby =
+        ShardHistory.open(folder("standby"), SlotRange.ALL, Manifest.empty(SlotRange.ALL), disk);
     owner.setPacking(packing);
     standby.setCodesPositions(false);
     for (int round = 0; round < 60; round++) {
@@ -157,6 +160,7 @@ class ShardHistoryTest {
       assertThat(standby.adopt(manifest)).isTrue();
       standby.keepOnly(manifest);
     }
+    disk.close(); // It may still be writing its own copy of a segment that it has fetched.
 
     long bytes = owner.segments().stream().mapToLong(owner::sizeBytes).sum();
     assertThat(DurableFiles.list(root.resolve("standby")))
