@@ -75,3 +75,14 @@ The gain of about 0.7 µs is a calculation until it has been measured at scale 1
 - Hold a ripe checkpoint back until a hand-off would be due. I estimate 8 B and 0.06 µs a position.
 - Send the keeper the engine with only every second checkpoint: 8 B.
 - Load on two threads, which would add about a sixth to the time between hand-offs.
+
+## A first probe at scale 1
+
+This is one run of each setting, with `waypost bench day --scale 1 --seed 310201 --warm-up 60s --duration 90s`. Every promise held in both.
+
+| Setting | Per CPU-second | p99, ms | Slowest, ms | Seconds that the machine's cores waited for their host |
+|---|---|---|---|---|
+| `--rest never` | 125,906 | 261 | 1,015 | 595 |
+| Hand-offs | 165,872 | 208 | 367 | 96 |
+
+It decides nothing. A quiet host makes them wait 5 to 10 s, and an earlier run with 968 s lost a sixth. Nor does it show a gain over [the 166,000](cost-of-the-new-order-stage.md) from before all the work on speed.
