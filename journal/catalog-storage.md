@@ -83,3 +83,14 @@ an index only to throw it away. The same restore then took 45 s in all, and a re
 
 With a fiftieth of the fleet (`--slice 0/50 --by-owner`), it judged 16,000 positions/s on a quarter of its core, at a p99 of 152 ms, with 0.72 wrong visits per 10,000. Its first 45 s were far behind, while 80,000 devices
 each read their first zones from the disk.
+
+## Where each part lives
+
+These details of 0.4.0 go with [the manual](../docs/zones.md).
+
+| Part | Lives in | Bound |
+|---|---|---|
+| Journal | Disk, and memory outside the Java heap | Grows with every revision, until it is [compacted](../docs/storage.md#old-zones). Beyond a fifth of the machine's memory it is in the page cache only |
+| Index | Memory outside the Java heap | A fifth of the machine's memory; the rest goes to mapped temporary files beside the journal. Its two hash tables stay in memory unless one is over a tenth |
+| Index, once over half of all revisions are deleted or replaced | `zones.index` and page cache | Only the pages that are used or edited are in memory |
+| Tiles and patches | Java heap | An eighth of the heap; the least recently used are dropped |

@@ -116,3 +116,17 @@ So a node dismisses only while reviews take over 1% of a thread, and a small clu
 
 `Window`, `SavedTrack`, `TimelyRun`, `Splice` and `Findings` take any stretch. A recomputation differs in three ways: `TimelyRun` would give every position the newest catalog version, verdicts would be kept aside until they are applied,
 and a month needs slices, since a review holds at most 250,000 positions. Imported history would be saved without touching a dossier. An erasure can announce its visits as `Correction.Kind.REMOVED`, and must also drop the device's dossier, whose stragglers are places.
+
+## How far a review reaches
+
+These details of 0.4.0 go with [the manual](../docs/visits.md).
+
+A review begins at least 512 positions before the late ones, so that the [filter](../docs/alerts.md#what-is-believed) is in the state that it would have had. If any visit moves, it begins at least
+four hours before them. The device stays under review for its next 512 positions, while the live filter still remembers the gap.
+
+A device is also reviewed in these cases:
+
+- An alert was `presumed` from a silence that turns out to be an outage, or a backlog holds a silence from which one would have been.
+- The engine has guessed that the device's clock changed, since a shuffled backlog can look like that. If the whole track joins up in the order of its times, the review overrules the guess.
+
+A review takes a clock to be wrong if the counter, or the rhythm in which positions came, leaves off at one time and goes on at another. With no `seq`, it cannot tell a lone wrong time that comes out of rhythm from a late position.

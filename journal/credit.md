@@ -141,3 +141,32 @@ Named numbers and durations in the classes that were `cluster.shard`'s owner and
 | All | 62 | 67 |
 
 There are fewer rules, but no fewer numbers.
+
+## Credit and pace in detail
+
+These details of 0.4.0 go with [the manual](../docs/overload.md).
+
+| What | Rule |
+|---|---|
+| A node's window | What it has had saved in about the last 3 s, plus 1 MiB. At most a 32nd of the heap |
+| Live positions and backlog | Each have a window. Backlog is what was over 30 s old when its sender got it. Once a connection has sent 128 KiB more of that than of live positions, all that it sends is backlog until it has caught up |
+| An operator's share | No more than it leaves free, so one flood has half. An operator that holds under 64 KiB does not wait for others |
+| A binary connection that waits | Gets heartbeats, for as long as it takes. If its batches do not say [when they were sent](../docs/protocol.md#saying-what-is-on-the-way), those that may have lain for 4 s get a 429, before the client sends them twice |
+| An HTTP body | Counts by its size unpacked, and queues as backlog if its first 16 KiB hold nothing else. The rest may be live, so its delay lengthens its operator's waits all the same. One of 4 KiB or more that waits gets a 429 after 10 s |
+| An HTTP body of over 64 KiB, unpacked | Is parsed in its operator's turn. Those of over 1 MiB have threads apart |
+| An MQTT packet | Is left unread until it has memory and credit. It is parsed in its operator's turn, and its rows are saved in parts |
+| MQTT, Kafka and pipelined HTTP | Each connection or source stops reading at a fixed amount of unsaved positions |
+| Bytes that take over 1 s to arrive | Give up their credit, so that a bad link holds up no other |
+
+Senders that mix operators share one account. Batches for a shard with no owner wait at the node that took
+them, for up to 1 s, and go on as soon as there is one.
+
+A node gives its link to an owner only 256 KiB more than that link has carried in the last half second. Small batches go first, then live
+positions, then backlog. A batch that waits for a slow link is neither failed nor sent again while the other node keeps answering.
+
+| What | Pace |
+|---|---|
+| Entries that are logged and not yet judged | About 80 ms of work for each owner, and less where owners share a core. One full entry at a time while the other owners have two for each core |
+| A device's held positions, if over 16, whose wait has ended | 30,000 at a time for each core. The other devices wait a little longer |
+| While live positions wait over 0.2 s on the node, or it is taking over a shard | Backlog gets a tenth of the time |
+| While the standby is behind | The owner works a quarter of the time |

@@ -111,3 +111,24 @@ Reading Ratis for this explained the new groups in tests that elected nobody for
 | RATIS-2906: a write could complete before its flush, at the start or after a truncation | `SyncedLog` decides what is on disk, and does not use those futures |
 
 These three were judged by reading their patches.
+
+## Connections and time-outs
+
+These details of 0.4.0 go with [the manual](../docs/replication.md).
+
+Load should not cause an election, and an election must not cause the next. To keep heartbeats out of the way of both, each node has six connections to each peer that it calls:
+
+| Connection | Carries | Thread |
+|---|---|---|
+| Control | Heartbeats | Its own. A heartbeat takes no lock, and waits for neither the disk nor the engine |
+| Election | Votes, and questions about who owns a shard. All questions for a node go in one call at a time, and a search that finds nobody slows down | Its own |
+| Log | Entries to followers | Its own |
+| Ordinary | Relayed batches, queries and the feed | Shared with bulk |
+| Bulk | Checkpoints, segments and zones | |
+| Word | What each node [is holding up](../docs/overload.md#how-our-delay-lengthens-waits) | Shared with bulk |
+
+A follower stands for election after about a second of silence. A node whose own threads keep running late bears a longer silence, of up to 8 s, which
+`waypost_election_timeout_seconds` shows. One pause does not raise it, and it does not apply to an owner whose process has died, since calls to that one fail at once.
+The rounds of an election also grow, up to 8 s, while votes come too late to count.
+
+An election needs the new term on the voter's disk. A voter whose syncs are slow writes terms ahead of need, so it costs a few rounds.

@@ -120,3 +120,43 @@ These ran on a busy machine, on builds with the new order stage.
 | 160 shards on four cores, seeds 51 to 54, with 420 s allowed for the verdict in place of 150 | Every promise but 5 held. All 160 shards had an owner, and entries were logged, in every sample. The slowest alerts took 62 to 65 s |
 | The fault test with slow links, starved nodes and rollouts, seeds 36201 to 36203 | Held. The slowest alerts took 51, 42 and 28 s |
 | The upgrade from 0.3.0, seed 4101 | One device broke promise 6, because [its backlog waited past the change of rules](bugs/upgrade-rehearsal-blames-waiting-backlogs.md) |
+
+## Every case that lengthens a wait
+
+These details of 0.4.0 go with [the manual](../docs/overload.md).
+
+A wait runs down only on evidence that nothing of ours is behind it. Each node asks the nodes with which it shares a shard what they know
+to be held up: four times a second while the cluster takes positions, and once a second otherwise. An answer that is 0.5 s overdue counts as an
+outage, and so does a node's failure to look at its own requests for 0.6 s.
+
+**The clock of waits stands until it trails the present by the delay, and then runs again.** A delay of up to 0.5 s is not counted.
+
+| What happens | A wait |
+|---|---|
+| Saves take a steady time d | Is lengthened once, by 2d at most |
+| A sender falls further and further behind | Runs as fast as its positions are saved |
+| Nothing is saved | Stands still |
+| A node is slow to look at its sockets, as when it is cold and starved of CPU | Is lengthened for every operator, by the last four turns of the node's event loop, up to 15 s |
+| A sender waits for its key to be checked, because the key is too new for its node | Is lengthened for every operator, by up to 15 s |
+| A node's answers take a steady time d, as over a slow link | Is lengthened once, by about d. This spares operators whose senders all name themselves and have been heard in the last 0.5 s |
+| A late sender falls silent on a shard | Stands still for as long as its last batch was old, up to 15 s. Beyond that, it stands during an outage, or while any node holds rows of that sender as old as the silence |
+| Any shard refuses the operator's live positions, except for a limit | Stands still, until 3 s after the last refusal |
+| Backlog waits for credit, takes over 2 s or is refused | For a backlog, starts again when that ends. Live devices' waits run on |
+| There is an outage | Stands still, unless each of the operator's senders names itself and has been heard in the last 0.5 s |
+
+A sender that mixes operators, a **gateway**, holds up only the operators that it has carried to that shard. If a shard's gateways carry over 256 operators between
+them, large ones that are late at the same time share the longest of their delays. Each Kafka source with no operator is a gateway. HTTP requests with the admin key count as one
+until their rows are read. After that, a request or an MQTT connection of up to 64 operators holds up just those. A delay counts for every operator if over 512 have it, each by its own sender, if over 256 gateways are late at once, or if
+the names of a gateway's operators pass 96 KiB, which is about 5,000 of them.
+
+| Outage | Lasts |
+|---|---|
+| A hand-over, a split or a first election | 0.4 s on that shard |
+| A shard has had no owner for 0.5 s | Until 0.6 s after it has one; 3 s after, if that took over 3 s or it restarted. 15 minutes at most |
+| A node dies | 3 s. For the operators of Kafka sources, the consumers' session time-out and 5 s |
+| A node is frozen, starved or cut off | Until 3 s after it answers again, or 0.6 s after a hiccup of under 2 s. 18 s at most |
+
+That holds for any member, with or without replicas. A node that has not reached most of a shard's replicas for 6 s answers 503 at once for that shard, so nothing lies there when waits run again.
+After a slow link or a starved node has recovered, waits can stay lengthened for up to about 20 s.
+
+A shard remembers a named sender for 15 minutes, and an operator that has other senders for a day.

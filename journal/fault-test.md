@@ -59,3 +59,20 @@ Seeds 901 to 905, with 41 faults each on one build (6e20c4b), held promises 1 to
 Before that, on three builds: seeds 5 to 8 hold, with 200 faults or a few more between them: 50, 45 while growing to six nodes and shrinking to four, 50 and 55, two of
 the runs with clock jumps. Seeds 6 and 8 are the runs repeated after the test was corrected. Back-to-back faults during a rebuild kept a
 shard down for up to 85 s on a very busy machine. In that longest case it came back 37 s after the last restart began, and its logs were not kept. [elections.md](elections.md) has the traps that could explain it.
+
+## What a run consists of
+
+These details of 0.4.0 go with [the manual](../docs/testing.md).
+
+`faults` starts a local cluster and drives the `all` workload, with dated edits and with backlogs spread through the run.
+One reader follows the feed through failovers, and another stays with each node. At the end it reads the log and every
+position back, and tests promises 1 to 4 and 6. For promise 6 it compares the log with a calm run, which is the engine alone on the same load.
+That load's edits are sent up to 2 minutes ahead, so that no outage holds it up.
+
+Two more operators run beside it:
+
+- One moves a zone three times a second. As soon as each move is acknowledged, it sends positions inside the new place through another node. Each must enter by its own movement.
+- One watches for [silence and speeding](../docs/watching.md), on a local cluster of this release only. Its trucks report throughout and must never be `silent`. Its trailers stop once, and must each have one `silent` and one `resumed`.
+
+In an upgrade the rules change during the run, so promise 6 accepts several calm runs. Each device may match one whose rules change at
+some moment of the last node's upgrade, or one whose backlogs wait until that upgrade begins. Or all devices may match one that has the current rules throughout.

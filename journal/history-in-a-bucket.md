@@ -74,3 +74,10 @@ clock that says 1970, so an object has up to eight runs of hours. A large fleet 
 - A page of positions ends after 2 s in the archive. A shard's page of a feed ends after 16 objects. Pages of visits have [no such bound](bugs/archive-is-read-whole.md).
 - A reader that waits for the store holds one of its operator's turns. A store that hangs holds it for 4 s, after which reads fail at once until a try in the background succeeds.
 - Nothing scrubs the archive, and the main number has not been measured with it on.
+
+## The timing of marks
+
+These details of 0.4.0 go with [the manual](../docs/archive.md).
+
+A cluster that was started from copies of another's disks has the same id, and so do both sides of an [override](../docs/operations.md#override). Each may need objects that the other has dropped or never knew.
+So every node writes an empty mark to `PATH/CLUSTER-ID/nodes/` every three seconds, and a cluster deletes objects only after it has seen no marks but its own for twelve seconds.

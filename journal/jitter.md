@@ -90,3 +90,20 @@ A receiver in a canyon that reports no accuracy, once a minute or less, is taken
 | Learn from the whole step, and from the step of arrival | 14 | 22 | 47 | 34 | 67 |
 
 The last row is the trade: its first steps are the same as those of a good receiver that moves 30 m, and the contract wants that exit at once. I kept the second row and the higher ceiling. A receiver that reports its accuracy does not have the problem.
+
+## Thresholds of the filter
+
+These details of 0.4.0 go with [the manual](../docs/alerts.md).
+
+| Kind | How it is known |
+|---|---|
+| No fix | It lies at 0,0, one coordinate drops to exactly 0 from afar, its accuracy is worse than 500 m, or `valid` is false |
+| A lost fix | It repeats the last place, but its accuracy has turned poor, its speed says that it is moving, or the step before was too fast to end in a stop |
+| An old fix | It repeats one of the last eight places, or the last place where the device stood. It is still used if it lies on the track, if the next position goes on from it, or if it has four decimals or fewer |
+
+At one position every 12 to 40 s, most turns and stops are therefore held until the next position. At intervals up to 90 s, so is a start from a stop, or a step that is 10 m/s faster than the last.
+At intervals of 67 to 90 s, any unforeseen step of up to 520 m is held too, unless the receiver reports 5 m/s or more, since the vehicle may have stood throughout.
+At intervals over 20 s, these holds do not apply to places with five decimals or fewer.
+
+A standing device is judged by the average of its positions, so its error shrinks as it stands. The average starts again after a step that is too long for noise, or when the device rolls on in a straight line.
+A moving device is judged by its latest position. So is one whose average may lag behind it, as in a queue or at the first step of a stop.

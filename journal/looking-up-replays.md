@@ -54,3 +54,17 @@ We also meant to call a row a copy if the archive has it twice. But our own fail
 - Rows that another gateway cut to six or five decimals count as copies. For any others within noise of the old track, such as a parked truck's by a new clock, pace decides. If those come in batches, they may not be heard until it moves.
 - Two more limits, of 4,096 positions in a run and 25 million in a file, [have since gone](looking-up-each-position.md).
 - One look-up is not cut short. In a very long archive it can hold up other operators' look-ups, though nothing else of theirs. This was not measured under load.
+
+## Which positions are looked up
+
+These details of 0.4.0 go with [the manual](../docs/order.md).
+
+A **run** is a stretch of positions in which counter and clock rise together. A position that goes on from the latest run is judged at once, and one that lies inside
+a run is a copy. All others are held, and are put where the fewest counters and clocks must have gone wrong. Positions that arrive at the pace at which they were taken
+are live, so whatever arrived before them lies in their past. Where two counts or two clocks overlap, the engine waits half a second for the batch to end, and takes the likeliest way through a moving vehicle's places.
+
+A position that lies inside a run is looked up too, with a `seq` or without, while its device holds positions that show a restart or a step, or sends a backlog after one.
+So are five or more old positions with a `seq`, unless the device's last position comes again with them, or its next shows that its clock has run on. They are looked up before its count goes on, or after a minute.
+So is one that fits a counter which has been given up, if it is timed just after the device's last but does not come at its turn.
+So is one that has the device's next `seq` and comes at its turn, though its time fits an earlier count.
+The device's later positions wait behind it for the answer, for 15 minutes at most. An ordinary repeat is not looked up. For these look-ups, `replay` keeps 32 bytes of each row in temporary files.

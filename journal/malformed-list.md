@@ -20,3 +20,10 @@ I first meant to group causes with their values taken out, so that `lat "x1"` an
 Items are now exact, and the stripped form only chooses what to drop when the list is full: the oldest of the commonest kind. One rare cause thus outlives a thousand common ones.
 
 An item shows the start of its message, which may hold a place. Whatever erases a device's data will have to clear these too. Anything shaped like a key is hidden, since a reader may have fewer rights than the sender.
+
+## How the list is kept
+
+These details of 0.4.0 go with [the manual](../docs/trackers.md).
+
+Any node gives the whole cluster's list. An item is copied to another node before its message is acknowledged, and is on disk within 5 s.
+A node keeps up to 100 items of each operator for 7 days, and lists up to 20 rows of one message. When the list is full, the commonest kind of cause makes room.

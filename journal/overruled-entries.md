@@ -70,3 +70,23 @@ Cutting the journal would save that fetch, but would tie this to the journal's l
 | Alerts of the lost time | The log is never rewritten. The positions come back late, and correct the visits |
 | A change that A logged, in the moment before it died, and never recorded as committed | An ordinary failover leaves the same bytes. Making it then would change a zone or a key long after its client saw it fail. It is kept in `state/unconfirmed/` if an append overrules it, and not if a checkpoint does |
 | The restarted nodes' clocks are behind the last leap of terms | Their terms do not leap, and Raft cannot see the fork |
+
+## The rule in full
+
+These details of 0.4.0 go with [the manual](../docs/replication.md).
+
+A replica that returns may hold entries that the others have gone on without. As a rule they were never acknowledged, and their senders have sent the positions again.
+But the disks look the same if they were, and one of the others was [rolled back](../docs/operations.md#vouching-for-a-folder). So the replica writes those positions to disk before it drops the entries.
+After 20 s it asks the shard which of them it lacks, and saves those. `waypost_positions_rescued_total` counts them. A position that got a 503 may thus be saved later.
+
+It does the same with positions that are already in its checkpoint, and before it takes the owner's checkpoint or is deleted. Each shard remembers where its last 1,000 owners stopped, which shows where two histories part.
+
+A node also notices if it has zone edits, keys, sinks or settings that the others lack. For zone edits it starts again, within its process, and fetches the catalog anew.
+
+| The lost change | Outcome |
+|---|---|
+| Nobody has changed that zone, key or setting since | It is made again, and the log says so. A zone edit with no `effective_at` takes effect from then on |
+| It has been changed since, or it moved or split a shard | The later state stays. The lost one is in `state/not-restored/`, with zones as GeoJSON that you can import. The status names the node until you delete those files |
+| The node had logged it, but stopped before it recorded the commit | An ordinary failover leaves the same, of changes that were never acknowledged, so it is not made. Zones and control rows go to `state/unconfirmed/`, which keeps its newest 100 files |
+
+A replica that starts while another voter is down goes on in a term that it takes from the time of day, so that the two sides never use one term for different entries.

@@ -105,3 +105,10 @@ That run was saturated, so it cannot tell waiting for the storm from waiting for
 
 The engine alone, on the comparisons' files and the same machine, one run each: `day` 2.11M positions a CPU-second (0.1.0: 2.35M; S2: 241,000), and `port` 180,000 (270,000; S2: 29,500). That is 8.8 and 6.1 times S2.
 In the profile of `port` the index is 61%, spread thinly over cache misses, and reviewing tentative transitions, which is new, 11%.
+
+## How an edit is dated
+
+These details of 0.4.0 go with [the manual](../docs/zones.md).
+
+Edits are dated by the cluster's clock: a node that is over 2 s out uses the clocks of the catalog's replicas. If it has only ever heard two clocks of three, and they are over 2 s apart, it answers edits with 503 until the third answers.
+An edit is never dated before the previous one, unless that one is over a minute ahead of the cluster's clock.
