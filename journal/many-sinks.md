@@ -23,8 +23,17 @@ A round takes a stamp, waits 250 ms, logs notes for the followers that have not 
 An owner that has not heard of a sink takes it off the mark before moving on. Notes are logged through the `Ownership` that planned them, and a new one first logs an empty entry,
 so that it sees whatever was still on its way from before a split.
 
-One case is argued and not tested. A deposed owner's thread might stall just before logging a sink's joining note, until the same node leads again. The note would then land behind a mark that has moved on.
-To lose alerts, that sink must also be lagging, and the shard must change owners again before its note is next written.
+**A stale note.** A deposed owner's thread might stall just before logging a sink's joining note, until the same node leads again. If that was the first entry of a session, the shard accepted it, behind a mark that had moved on.
+A lagging sink then lost alerts at the next change of owner. We had assumed that a late entry is harmless, which was true only while each note stood alone.
+
+| Option | |
+|---|---|
+| A joining note names the mark that it saw | The mark moves on legitimately too, so the shard would have to compare at apply time. It needs a new command, and protects only sinks |
+| Sessions name their predecessor | A new entry format, and an owner does not know which of its failed entries landed |
+| Refuse in Ratis's `preAppendTransaction` | Ratis 3.3 does not give back the request's permit on that path |
+| An owner logs only in the term in which it was made | Chosen. `RaftGroup.submitIn` compares under the monitor that Ratis needs to step down. It covers every command and batch, and changes no format |
+
+`RaftGroupTest` shows the late entry landing without the comparison. No test stalls a real owner's thread through to a lost alert.
 
 **Connections.** All webhooks share clients with 64 connections to a host. A request takes the first client with room, so none queues behind a slow sink. I did not try one very large pool.
 

@@ -70,6 +70,7 @@ public final class Owner implements Ownership {
   private final Shard shard;
   private final Surroundings node;
   private final Owners owners;
+  private final long term;
   private final BatchQueue queue;
   private final Scheduler scheduler;
   private final Allowances allowances;
@@ -94,7 +95,8 @@ public final class Owner implements Ownership {
   private long catalogVersion;
   private long catalogAwaited;
 
-  Owner(ShardMachine machine, Shard shard, Surroundings node, Owners owners) {
+  Owner(ShardMachine machine, Shard shard, Surroundings node, Owners owners, long term) {
+    this.term = term;
     this.owners = owners;
     this.machine = machine;
     packer = machine.newPacker();
@@ -355,7 +357,7 @@ public final class Owner implements Ownership {
 
     CompletableFuture<Boolean> applied =
         group
-            .submit(packer.pack(bytes))
+            .submitIn(term, packer.pack(bytes))
             .handle((reply, _) -> answer(ShardMachine.wasApplied(reply), batches, taken));
     flights.add(applied);
     var _ =

@@ -56,8 +56,8 @@ public final class Owners implements Ownership.Factory {
   }
 
   @Override
-  public Ownership of(ShardMachine machine, Shard shard, Surroundings node) {
-    return new Owner(machine, shard, node, this);
+  public Ownership of(ShardMachine machine, Shard shard, Surroundings node, long term) {
+    return new Owner(machine, shard, node, this, term);
   }
 
   ClockReading clockAtStart() {

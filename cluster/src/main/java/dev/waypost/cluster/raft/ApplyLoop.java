@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -418,7 +419,7 @@ final class ApplyLoop {
       LOG.info(
           "Took {} ms to catch up with {}, having been elected", took.toMillis(), replica.name());
     }
-    replica.onLeadership(true);
+    replica.onLeadership(OptionalLong.of(pending.term()));
   }
 
   private boolean adopt() throws IOException {

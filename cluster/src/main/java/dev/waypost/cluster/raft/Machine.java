@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /// The deterministic state that one group's log drives.
@@ -137,9 +138,9 @@ public interface Machine {
     return entriesSince >= 10_000 || bytesSince >= Math.max(16 << 20, lastCheckpointBytes);
   }
 
-  /// This replica became the leader and has applied all earlier entries, or it no longer leads. It
-  /// must not block.
-  default void onLeadership(boolean leading) {}
+  /// This replica became the leader in that term and has applied all earlier entries. With no term,
+  /// it no longer leads. It must not block.
+  default void onLeadership(OptionalLong term) {}
 
   /// What the leader sees of this replica in [RaftGroup#followers]. It is sent with every reply to
   /// the leader, so it must be small and ready.

@@ -134,6 +134,17 @@ public final class RaftGroup {
   /// fails with [NotLeaderException]. The future completes on the apply thread, so what is chained
   /// to it must not block. The call itself may wait briefly for the disk.
   public CompletableFuture<byte[]> submit(byte[] entry) {
+    return submit(entry, replica -> replica.submit(entry));
+  }
+
+  /// The same, but it is logged in that term or never. So it cannot land behind another leader's
+  /// entries, however long its thread has stalled.
+  public CompletableFuture<byte[]> submitIn(long term, byte[] entry) {
+    return submit(entry, replica -> replica.submitIn(term, entry));
+  }
+
+  private CompletableFuture<byte[]> submit(
+      byte[] entry, Function<Replica, CompletableFuture<byte[]>> logging) {
     if (entry.length > RaftHost.MAX_ENTRY_BYTES) {
       return failedFuture(
           new IllegalArgumentException(
@@ -141,7 +152,7 @@ public final class RaftGroup {
                   .formatted(entry.length, RaftHost.MAX_ENTRY_BYTES)));
     }
     submittedBytes.add(entry.length);
-    return call(replica -> replica.submit(entry));
+    return call(logging);
   }
 
   /// The size of all entries submitted here.

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -209,6 +210,13 @@ final class Replica {
     }
   }
 
+  /// Ratis appends on the caller's thread, and needs the division's monitor to stop leading.
+  CompletableFuture<byte[]> submitIn(long term, byte[] entry) {
+    synchronized (division) {
+      return term() == term ? submit(entry) : failedFuture(notLeader());
+    }
+  }
+
   CompletableFuture<byte[]> submit(byte[] entry) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
@@ -343,14 +351,15 @@ final class Replica {
   }
 
   /// Ratis tells of gaining and losing on different threads, so the first may come last.
-  synchronized void onLeadership(boolean gained) {
-    boolean now = gained && division.getInfo().isLeaderReady();
+  synchronized void onLeadership(OptionalLong gained) {
+    boolean now =
+        gained.isPresent() && division.getInfo().isLeaderReady() && gained.getAsLong() == term();
     if (!now) {
       followers.clear();
     }
     if (leading != now) {
       leading = now;
-      machine.onLeadership(now);
+      machine.onLeadership(now ? gained : OptionalLong.empty());
     }
   }
 

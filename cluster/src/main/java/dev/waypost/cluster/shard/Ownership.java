@@ -7,14 +7,14 @@ import java.util.concurrent.CompletableFuture;
 /// The maker of a shard's entries, as its replica sees it. It lasts for as long as the replica
 /// leads.
 public interface Ownership {
-  /// Makes one for a replica that has become the leader.
+  /// Makes one for a replica that has become the leader in that term.
   interface Factory {
-    Ownership of(ShardMachine machine, Shard shard, Surroundings node);
+    Ownership of(ShardMachine machine, Shard shard, Surroundings node, long term);
   }
 
   void start();
 
-  /// Does not wait. Whatever is still logged afterwards is harmless: see [Entry].
+  /// Does not wait. What it still logs comes before any entry of a later owner.
   void stop();
 
   CompletableFuture<Void> log(Command command);

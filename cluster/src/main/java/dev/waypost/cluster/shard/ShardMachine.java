@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -488,13 +489,16 @@ public final class ShardMachine implements Machine {
   }
 
   @Override
-  public synchronized void onLeadership(boolean leading) {
+  public synchronized void onLeadership(OptionalLong term) {
     Shard current = shard;
     if (current == null) {
       return;
     }
     Ownership previous = current.owner();
-    Ownership next = leading && !stopping.isDone() ? node.owners().of(this, current, node) : null;
+    Ownership next =
+        term.isPresent() && !stopping.isDone()
+            ? node.owners().of(this, current, node, term.getAsLong())
+            : null;
     current.setOwner(next);
     current.history().setCodesPositions(next != null);
     mark = next == null ? mark : RoleOrders.EVERY_ENTRY;
@@ -560,7 +564,7 @@ public final class ShardMachine implements Machine {
   @Override
   public void onStopping() {
     stopping.complete(null);
-    onLeadership(false);
+    onLeadership(OptionalLong.empty());
   }
 
   @Override

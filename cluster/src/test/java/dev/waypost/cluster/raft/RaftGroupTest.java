@@ -95,6 +95,25 @@ class RaftGroupTest {
   }
 
   @Test
+  void anEntryThatStalledWhileAnotherLedIsNotLoggedOnceItsNodeLeadsAgain() {
+    RaftGroup replica = group.makeLeader(A);
+    TestGroup.Lines machine = group.node(A).machine();
+    long earlier = await().until(() -> machine.ledTerm, term -> term > 0);
+    group.makeLeader(B);
+    group.write(1, 1);
+    group.makeLeader(A);
+
+    assertThatThrownBy(() -> replica.submitIn(earlier, new byte[] {'o'}).join())
+        .hasCauseInstanceOf(NotLeaderException.class);
+    group.assertComplete(A, B, C);
+    await()
+        .ignoreExceptions()
+        .until(
+            () -> group.makeLeader(A).submitIn(machine.ledTerm, new byte[] {'n'}).join() != null);
+    assertThat(machine.lines).endsWith("n");
+  }
+
+  @Test
   void aBusyLeaderGivesUpOnANewcomerThatFallsSilent() throws IOException {
     group.startAndFallSilent(D);
     RaftGroup leader = group.node(group.leader()).group();

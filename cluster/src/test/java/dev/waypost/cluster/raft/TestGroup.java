@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,6 +45,12 @@ final class TestGroup implements AutoCloseable {
     volatile boolean heldUp;
     volatile long listedBytes;
     volatile Pace pace = Pace.IN_STEP;
+    volatile long ledTerm;
+
+    @Override
+    public void onLeadership(OptionalLong term) {
+      term.ifPresent(led -> ledTerm = led);
+    }
 
     @Override
     public boolean isHeldUp() {
