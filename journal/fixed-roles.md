@@ -86,14 +86,3 @@ start the first two nodes up own everything, and are overloaded because the thir
 - An elected replica could hand over only once in 3 s, lest two pass a shard back and forth. A keeper that had done so at the founding then served cold at a kill 2 s later. The guard is now shorter than an election.
 - A segment that retention cut stayed on the owner's disk alone until the next checkpoint, since followers no longer cut their own. Its positions were safe in the logs, but a test that damages a follower's segments found too few.
 - I expected fewer constants. These classes had 26, and had 28 before trailing and sparing added more. What went is the feedback: strain no longer switches followers between judging and resting.
-
-## Why the keeper's vote is independent
-
-These details of 0.4.0 go with [the manual](../docs/replication.md).
-
-Bad memory or a bug could make a replica judge wrongly. So each one that judges keeps a digest of all its alerts, which takes in the
-state of a few devices at each entry and of all of them before a checkpoint. Followers send theirs with every reply.
-
-If the owner's and the standby's differ, the keeper judges too, from its last checkpoint, and the odd one out is [rebuilt](../docs/replication.md#damage).
-After a round that the standby judges in full, the keeper gets the checkpoint only once the standby has confirmed it, so its vote is
-independent. If all three differ, the followers go on from the owner's state, and the log says so.

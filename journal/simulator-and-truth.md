@@ -56,3 +56,21 @@ The simulator was wrong once too. On a cluster, and never in `replay`, `all` gav
 and the redrawn zone. A run cannot wait out a 30-minute outage, so those devices send their pre-outage positions at the start, half an hour
 late. To the engine that is a wrong clock, and an undated edit governs such a device at once, as documented. The truth now accepts either
 revision during a backlog. That leaves a gap: no benchmark shows a backlog meeting the old shape of an *undated* edit. Only the engine's own tests do.
+
+## The model in numbers
+
+Vehicles drive from zone to zone at 8 to 25 m/s (3 to 8 in the port), slow for corners, wait at lights and sometimes creep
+up a queue. One stop in five is anywhere about its zone, the edge included.
+
+| Sky | Share of `day` | Drift on each axis | Positions that begin a jump |
+|---|---|---|---|
+| `open` | 85% | 2 to 4 m | 0.2% |
+| `street` | 13% | 4 to 8 m | 0.3% |
+| `canyon` | 2% | 15 to 30 m | 1% |
+| `port` | The port's trucks | 8 to 12 m | 0.5% |
+
+- Drift is correlated over 30 to 120 s, with 1 m of white noise on top.
+- A jump is 30 to 500 m and lasts one to three positions, moving or not. Six clean positions come before each.
+- 60% of devices report an honest accuracy, 15% claim 2 to 5 m whatever the sky, and 25% report none. Half report speed.
+  Neither shows a jump.
+- Links lose 0.5%, delay 1% and repeat 1% of positions. A tenth of the delays outlast the wait, unless `--punctual`.
