@@ -12,7 +12,6 @@ import dev.waypost.model.ByteWriter;
 /// @param mark as it was last told: see [RoleOrders]
 /// @param savedStamp that of its checkpoint
 /// @param digest of its state and alerts at `stamp`, which is -1 if it holds no engine
-/// @param handedStamp that of the last [HandOff] on which its state rests, or 0
 public record Report(
     long catalogVersion,
     long wallMillis,
@@ -23,24 +22,14 @@ public record Report(
     long mark,
     long savedStamp,
     long stamp,
-    long digest,
-    long handedStamp) {
+    long digest) {
   boolean judges() {
     return mark == RoleOrders.EVERY_ENTRY;
   }
 
-  boolean rests() {
-    return RoleOrders.isRest(mark);
-  }
-
-  /// Where it would go on from, with its engine, a hand-off or its checkpoint.
+  /// Where it would go on from, with its engine or its checkpoint.
   long reachedStamp() {
-    return Math.max(Math.max(savedStamp, handedStamp), stamp);
-  }
-
-  /// The same, but -1 for a replica that would have to read its engine from the disk.
-  long readyStamp() {
-    return stamp >= 0 || handedStamp > 0 || rests() ? reachedStamp() : -1;
+    return Math.max(savedStamp, stamp);
   }
 
   byte[] toBytes() {
@@ -55,7 +44,6 @@ public record Report(
         .varint(savedStamp)
         .signed(stamp)
         .i64(digest)
-        .varint(handedStamp)
         .toByteArray();
   }
 
@@ -71,7 +59,6 @@ public record Report(
         in.i64(),
         in.varint(),
         in.signed(),
-        in.i64(),
-        in.hasMore() ? in.varint() : 0); // Release 0.3.0 sends none.
+        in.i64());
   }
 }
