@@ -68,7 +68,7 @@ The floor for a round is one read and one write, here about 15 µs together. Tha
 | A spaced sender that is stalled asks for the layout every 600 ms, and not 100 | Not measured. It matters only while a node is late |
 
 The node decides, since a rule in the client would also delay the only sender of a small fleet. The price is 230 ms at p99. A row's time in its sender is also not counted as our delay, as it is not for a sender with many shards.
-So a position that comes in the last 300 ms of its wait can miss it.
+So a position that comes in the last 300 ms of its wait could miss it. That is [cured](bugs/batching-shortens-waits.md).
 
 With all changes, three nodes with files in memory kept promises 1 to 5 through a kill, from 1,000 senders at 8,000 positions a second. The slowest alert took 9.3 s, and p99 outside the kill was 1.8 s.
 That run was at idle priority and not held to four cores, so it is no repeat of the one that failed. At 200,000 a second such a cluster fell far behind while cold, and was still catching up after 120 s, on 4.8 cores.
@@ -79,7 +79,6 @@ That run was at idle priority and not held to four cores, so it is no repeat of 
 
 Nothing below was tried.
 
-- A batch could state its oldest row's age, so that spacing lengthens waits.
 - `WaitClock.look` visits every busy sender and every holdup up to 50 times a second for each shard, which was 2 to 7% of a late node.
 - A stalled lane keeps 16 small batches in flight, where two large ones would do.
 - A sender writes a frame for each shard, and each has its own credit, futures and answer. All of that is 16% of the node, and one frame for each node would share part of it.

@@ -51,6 +51,7 @@ final class OwnerTransport implements Transport {
   private boolean carried;
   private volatile boolean lastWasBacklog;
   private volatile int spacingMillis;
+  private volatile long spacingAskedNanos;
 
   /// Blocks until some node has told the layout.
   OwnerTransport(Nodes nodes) {
@@ -86,7 +87,8 @@ final class OwnerTransport implements Transport {
 
   @Override
   public long spacingNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(spacingMillis);
+    boolean lapsed = System.nanoTime() - spacingAskedNanos > Message.Saved.SPACING_LASTS.toNanos();
+    return lapsed ? 0 : TimeUnit.MILLISECONDS.toNanos(spacingMillis);
   }
 
   @Override
@@ -190,6 +192,7 @@ final class OwnerTransport implements Transport {
                 relayed = saved.relayed();
                 lastWasBacklog = saved.backlog();
                 spacingMillis = saved.spacingMillis();
+                spacingAskedNanos = System.nanoTime();
                 choice.heard(connection.address, saved.loadPercent(), System.nanoTime());
               });
     }

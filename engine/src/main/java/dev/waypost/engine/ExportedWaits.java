@@ -143,7 +143,9 @@ public final class ExportedWaits {
       return Tick.of(wallMillis, elapsedMillis, catalogVersion);
     }
     Map<String, Delay> delays = new HashMap<>();
-    delays.put(Tick.EVERYONE, new Delay(0, 0, SLACK_MILLIS));
+    delays.put(
+        Tick.EVERYONE,
+        new Delay(0, Delay.LEAST.lagMillis(), Delay.LEAST.leadMillis() + SLACK_MILLIS));
     Set<String> refused = new HashSet<>();
     Set<String> concerned = new HashSet<>(standing);
     concerned.addAll(now.keySet());

@@ -1,5 +1,7 @@
 package dev.waypost.model;
 
+import java.time.Duration;
+
 /// What a batch tells its shard about its sender, so that waits for missing positions need stand
 /// still no longer than something may really be stuck on the way.
 ///
@@ -8,6 +10,10 @@ package dev.waypost.model;
 ///   shard by then is in this batch or an earlier one
 /// @param backlog from a sender, what its last batch was taken for; between nodes, what this one is
 public record Origin(long sender, int ageMillis, boolean backlog) {
+  /// A sender spaces its rounds out by no more for the cluster's sake. That is no part of a batch's
+  /// age. Much longer, and shards would take the sender for stuck.
+  public static final Duration LONGEST_GATHERING = Duration.ofMillis(300);
+
   /// The sender does not know what is on its way to it, as a node that takes HTTP requests does
   /// not.
   public static final long ANONYMOUS = 0;

@@ -3,7 +3,9 @@ package dev.waypost.server;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.catalog.EditRescue;
 import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.PauseWatch;
+import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.upkeep.Upkeep;
@@ -32,6 +34,7 @@ import dev.waypost.server.api.ZoneUploads;
 import dev.waypost.server.api.ZonesApi;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.binary.BinaryService;
+import dev.waypost.server.binary.Spacing;
 import dev.waypost.server.erasure.ErasuresApi;
 import dev.waypost.server.erasure.OperatorRemoval;
 import dev.waypost.server.http.Budget;
@@ -78,6 +81,7 @@ public final class Server implements AutoCloseable {
       new Credit(
           Math.max(MIN_CREDIT_BYTES, Runtime.getRuntime().maxMemory() / 16), System::nanoTime);
   private final LoopWatch loops = new LoopWatch(System::nanoTime);
+  private final Spacing spacing = new Spacing();
   private final Chore ticking;
   private final PauseWatch pauses;
   private final Ingest ingest;
@@ -116,7 +120,7 @@ public final class Server implements AutoCloseable {
             () ->
                 node.shards()
                     .report(
-                        Stream.of(credit.tick(), loops.tick(), signIns.tick())
+                        Stream.of(credit.tick(), loops.tick(), signIns.tick(), gathering(node))
                             .flatMap(List::stream)
                             .toList()));
     var malformed = new MalformedList(node.catalog()::likelyMillis);
@@ -127,7 +131,7 @@ public final class Server implements AutoCloseable {
         List.of(
             new Listeners.Port(
                 listen.binaryPort(),
-                new BinaryService(signIns, shards, alerts, budget, credit)::serve),
+                new BinaryService(signIns, shards, alerts, budget, credit, spacing)::serve),
             new Listeners.Port(listen.mqttPort(), (socket, _) -> mqtt.serve(socket)));
     sources =
         new KafkaSources(
@@ -207,6 +211,11 @@ public final class Server implements AutoCloseable {
     new ProcessorMetrics().bindTo(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
+  }
+
+  /// Nodes of release 0.3.0 would not lengthen waits for it, so nobody is spaced beside them.
+  private List<Holdup> gathering(Node node) {
+    return Level.isBeforeV4(node.control().view()) ? List.of() : spacing.tick(System.nanoTime());
   }
 
   /// Returns once the node's client ports are open. Closing the server closes the porch.

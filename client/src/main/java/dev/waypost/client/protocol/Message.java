@@ -3,6 +3,7 @@ package dev.waypost.client.protocol;
 import dev.waypost.model.AlertTypes;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,9 @@ public sealed interface Message {
   /// `spacingMillis` is how long the node would like the sender to gather small batches.
   record Saved(boolean relayed, int loadPercent, boolean backlog, int spacingMillis)
       implements Message {
+    /// A spacing lapses after this long, since waits are not lengthened for it for ever.
+    public static final Duration SPACING_LASTS = Duration.ofSeconds(10);
+
     public Saved(boolean relayed, int loadPercent) {
       this(relayed, loadPercent, false, 0);
     }

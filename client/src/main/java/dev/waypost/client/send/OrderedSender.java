@@ -2,6 +2,7 @@ package dev.waypost.client.send;
 
 import dev.waypost.client.WaypostException;
 import dev.waypost.model.Columns;
+import dev.waypost.model.Origin;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
@@ -28,10 +29,10 @@ public final class OrderedSender implements AutoCloseable {
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /// A sender that uses many shards spaces its rounds out, since a batch costs two nodes some time
-  /// however few rows it has. Longer than about 400 ms, and shards would take the sender for stuck.
+  /// however few rows it has.
   private static final long LINGER_NANOS_PER_LANE = TimeUnit.MICROSECONDS.toNanos(1_400);
 
-  private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long MAX_SPACING_NANOS = Origin.LONGEST_GATHERING.toNanos();
 
   /// A turn looks at every lane in use. Beyond this many, answers gather for a while between turns.
   private static final int LANES_PER_RESTING_MILLI = 200;

@@ -9,6 +9,7 @@ import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.model.Causes;
+import dev.waypost.model.Columns;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,9 @@ public final class Gossip {
   public List<Holdup> at(long nowNanos) {
     List<Holdup> all = doubts(nowNanos);
     all.addAll(holdups.at(nowNanos));
+    if (views.get().shardMap().all().size() > Columns.DIRECT_SHARDS) {
+      all.add(Holdup.gathering(nowNanos)); // A sender that uses so many gathers unasked.
+    }
     long lateNanos =
         all.stream()
             .filter(h -> h.kind() == Kind.UNSURE)

@@ -56,6 +56,12 @@ public record Holdup(
         : List.of(new Holdup(Kind.LATE, Tick.EVERYONE, countedNanos, nowNanos + BRIEF.toNanos()));
   }
 
+  /// Senders may space their rounds out until then.
+  public static Holdup gathering(long untilNanos) {
+    return new Holdup(
+        Kind.GATHERING, Tick.EVERYONE, Origin.LONGEST_GATHERING.toNanos(), untilNanos);
+  }
+
   /// Something is out now, and senders will need `recovery` once that ends.
   static Holdup outage(Duration recovery, long nowNanos) {
     return new Holdup(Kind.OUTAGE, Tick.EVERYONE, 0, nowNanos + recovery.toNanos());
@@ -83,6 +89,8 @@ public record Holdup(
     /// far as the shard has heard nothing newer of that sender.
     BEHIND,
     /// Word of some node is this late, so any sender that we do not hear from may be too.
-    UNSURE
+    UNSURE,
+    /// Senders keep their rows for up to this long on our account, before any other delay begins.
+    GATHERING
   }
 }

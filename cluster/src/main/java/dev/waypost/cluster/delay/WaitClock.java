@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.waypost.cluster.shard.WaitTime;
 import dev.waypost.engine.tick.Delay;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class WaitClock {
 
   private final Senders senders;
   private final LongFunction<List<Holdup>> holdupsAt;
+  private final Gathering gathering = new Gathering();
   private final DelayTrail common;
   private final Map<String, DelayTrail> trails = new HashMap<>();
 
@@ -75,11 +77,13 @@ public final class WaitClock {
     Map<String, Long> delays = new HashMap<>();
     long unsureNanos = 0;
     boolean frozen = stepNanos > OutageWatch.FROZEN.toNanos();
-    List<Holdup> reports = holdupsAt.apply(nowNanos);
+    List<Holdup> reports = new ArrayList<>(holdupsAt.apply(nowNanos));
+    long runNanos = gathering.advance(reports, stepNanos);
+    reports.removeIf(report -> report.kind() == Holdup.Kind.GATHERING);
     outage |= reports.stream().anyMatch(report -> report.kind() == Holdup.Kind.OUTAGE);
     for (Holdup holdup : senders.holdups(reports, outage || frozen, nowNanos)) {
       switch (holdup.kind()) {
-        case OUTAGE -> {}
+        case OUTAGE, GATHERING -> {}
         case UNSURE -> unsureNanos = Math.max(unsureNanos, holdup.delayNanos());
         case REFUSED -> stopped.add(holdup.operator());
         case LATE, BEHIND -> delays.merge(holdup.operator(), holdup.delayNanos(), Math::max);
@@ -97,7 +101,7 @@ public final class WaitClock {
       onOutage(OutageWatch.recoveryAfter(stepNanos), nowNanos);
     }
     boolean all = frozen || stopped.contains(EVERYONE) || stopped.size() > Holdup.MOST_NAMED;
-    count(all ? Set.of(EVERYONE) : stopped, delays, stepNanos, nowNanos);
+    count(all ? Set.of(EVERYONE) : stopped, delays, runNanos, nowNanos);
   }
 
   private void count(Set<String> stopped, Map<String, Long> delays, long stepNanos, long nowNanos) {
@@ -166,6 +170,7 @@ public final class WaitClock {
         new HashSet<>(backlogPaused.size() > Holdup.MOST_NAMED ? Set.of(EVERYONE) : backlogPaused);
     stoodNanos.clear();
     backlogPaused.clear();
+    gathering.addTo(delays);
     spellOutCrowd(delays, paused, nowNanos);
     return leaveOutCommonStand(
         elapsedMillis, delays, paused.contains(EVERYONE) ? Set.of(EVERYONE) : paused);
@@ -181,7 +186,7 @@ public final class WaitClock {
     long bytes = crowd.stream().mapToLong(name -> name.getBytes(UTF_8).length + DELAY_BYTES).sum();
     for (String operator : bytes > MAX_CROWD_BYTES ? List.of(EVERYONE) : crowd) {
       if (shared != null) {
-        delays.merge(operator, shared, WaitClock::longer);
+        delays.merge(operator, shared, Delay::orLonger);
       }
       if (pauses) {
         paused.add(operator);
@@ -201,13 +206,6 @@ public final class WaitClock {
                 delay.leadMillis()));
     delays.values().removeIf(Delay.NONE::equals);
     return new WaitTime(elapsedMillis - allStood, delays, paused);
-  }
-
-  private static Delay longer(Delay one, Delay other) {
-    return new Delay(
-        Math.max(one.stoodMillis(), other.stoodMillis()),
-        Math.max(one.lagMillis(), other.lagMillis()),
-        Math.max(one.leadMillis(), other.leadMillis()));
   }
 
   private static Delay delay(long stoodMillis, long lagNanos, long newestAgeNanos) {

@@ -105,7 +105,7 @@ public final class WordCalls implements Gossip.Calls {
     }
     for (Holdup holdup : word.holdups()) {
       long leftNanos = holdup.untilNanos() - nowNanos - (tagged ? 0 : HOP.toNanos());
-      if (leftNanos > 0) {
+      if (leftNanos > 0 && (tagged || holdup.kind() != Kind.GATHERING)) {
         Kind kind = !tagged && holdup.kind() == Kind.UNSURE ? Kind.LATE : holdup.kind();
         out.u8(kind.ordinal()).text(holdup.operator()).i64(holdup.sender());
         out.varint(holdup.delayNanos()).varint(leftNanos);

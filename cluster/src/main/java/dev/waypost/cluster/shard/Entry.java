@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.engine.tick.Delay;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -8,7 +9,9 @@ import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.model.pack.RowUnpacker;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -70,11 +73,15 @@ public record Entry(
   }
 
   Tick tick() {
+    Map<String, Delay> delays = new HashMap<>(waits.delays());
+    if (!rules.isBeforeV4()) {
+      delays.merge(Tick.EVERYONE, Delay.LEAST, Delay::orLonger);
+    }
     return new Tick(
         wallMicros / 1000,
         waits.elapsedMillis(),
         catalogVersion,
-        waits.delays(),
+        delays,
         waits.backlogPaused(),
         backlog);
   }

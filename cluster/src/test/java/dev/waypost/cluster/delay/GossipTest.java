@@ -11,11 +11,13 @@ import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.TestPeers;
+import dev.waypost.model.Columns;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +53,17 @@ class GossipTest {
     raiseLevelIf(upgraded);
     network.cut(A, B);
     assertThat(heard(b::look)).extracting(Holdup::sender).containsOnly(GATEWAY);
+  }
+
+  @Test
+  void sendersAreTakenToGatherOnceThereAreTooManyShardsToSendToDirectly() {
+    assertThat(b.at(System.nanoTime())).noneMatch(h -> h.kind() == Kind.GATHERING);
+    for (int slot = 0; slot <= Columns.DIRECT_SHARDS; slot++) {
+      int end = slot < Columns.DIRECT_SHARDS ? slot + 1 : SlotRange.SLOTS;
+      var shard = GroupPlacement.ofShard(new SlotRange(slot, end), List.of(A, B));
+      control.put(GroupPlacement.TABLE, shard.group(), shard);
+    }
+    assertThat(b.at(System.nanoTime())).anyMatch(h -> h.kind() == Kind.GATHERING);
   }
 
   private void raiseLevelIf(boolean upgraded) {

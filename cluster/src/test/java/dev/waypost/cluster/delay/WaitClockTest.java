@@ -114,6 +114,20 @@ class WaitClockTest {
   }
 
   @Test
+  void sendersThatGatherLengthenEveryWaitOnceAndOnTopOfAnyOtherDelay() {
+    Runnable late = () -> send(GATEWAY, "late", 5_000);
+    run(6_000, late);
+    holdups.add(List.of(Holdup.gathering((nowMillis + 30_000) * MILLI)));
+
+    assertThat(counted("a", run(3_000, late))).as("a wait under way").isEqualTo(2_700);
+    WaitTime later = run(20_000, late);
+    assertThat(counted("a", later)).isEqualTo(20_000);
+    assertThat(lead("a", later)).isEqualTo(Delay.LEAST.leadMillis() + 300);
+    assertThat(delayOf("late", later).lagMillis()).isEqualTo(5_300);
+    assertThat(delayOf("a", run(10_000, late))).isEqualTo(Delay.NONE);
+  }
+
+  @Test
   void backlogThatWaitsLeavesLiveWaitsRunning() {
     run(1_000, () -> send(GATEWAY, "a", 0));
     var sender = senders.onQueued(GATEWAY, "a", true, nowMillis * MILLI, nowMillis * MILLI);

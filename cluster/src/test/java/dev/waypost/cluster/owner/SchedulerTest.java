@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.waypost.cluster.owner.Scheduler.Conditions;
 import dev.waypost.cluster.owner.Scheduler.Draft;
+import dev.waypost.engine.tick.Delay;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayDeque;
@@ -126,6 +127,11 @@ class SchedulerTest {
     }
     assertThat((long) drafts.size())
         .isCloseTo(10_000 / Pacer.STEADY_INTERVAL.toMillis(), within(10L));
+  }
+
+  @Test
+  void noBatchWaitsLongerForItsTurnThanEveryWaitIsLengthened() {
+    assertThat(Pacer.STEADY_INTERVAL.toMillis()).isLessThan(Delay.LEAST.leadMillis());
   }
 
   @Test

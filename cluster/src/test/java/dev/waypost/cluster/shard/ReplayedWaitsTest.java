@@ -78,6 +78,14 @@ class ReplayedWaitsTest {
   }
 
   @Test
+  void evenIfThePositionThenWaitsForItsEntry() throws IOException {
+    List<Position> overtaken = overtake(1);
+    pass(2_990);
+    log(150, calm(150), overtaken);
+    assertReplayedAlike(2);
+  }
+
+  @Test
   void evenIfTheClocksDriftMeanwhile() throws IOException {
     for (int i = 0; i < 100; i++) {
       log(50, calm(i % 2 == 0 ? 30 : 70), List.of());
@@ -95,9 +103,10 @@ class ReplayedWaitsTest {
   void andOneThatJustIsNot() throws IOException {
     nowMillis += 150;
     List<Position> overtaken = overtake(1);
-    pass(3_060);
+    pass(3_060 + Delay.LEAST.leadMillis());
     arrive(overtaken);
-    assertThat(replayed()).isEqualTo(logged()).allMatch(alert -> alert.has(Alert.LATE));
+    pass(Delay.LEAST.leadMillis());
+    assertThat(replayed()).hasSize(2).isEqualTo(logged()).allMatch(alert -> alert.has(Alert.LATE));
   }
 
   @Test

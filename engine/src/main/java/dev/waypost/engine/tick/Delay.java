@@ -14,6 +14,18 @@ import dev.waypost.model.ByteWriter;
 public record Delay(long stoodMillis, long lagMillis, long leadMillis) {
   public static final Delay NONE = new Delay(0, 0, 0);
 
+  /// What a cluster holds any position up by: a client's linger, and then the wait for an entry,
+  /// whose time ends waits before its rows are judged. No entry or export states it, so it is part
+  /// of the rules.
+  public static final Delay LEAST = new Delay(0, 200, 200);
+
+  public Delay orLonger(Delay other) {
+    return new Delay(
+        Math.max(stoodMillis, other.stoodMillis),
+        Math.max(lagMillis, other.lagMillis),
+        Math.max(leadMillis, other.leadMillis));
+  }
+
   public void writeTo(ByteWriter out) {
     out.varint(stoodMillis).varint(lagMillis).varint(leadMillis);
   }

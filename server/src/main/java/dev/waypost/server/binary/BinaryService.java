@@ -21,11 +21,6 @@ public record BinaryService(
     Credit credit,
     Spacing spacing) {
 
-  public BinaryService(
-      Authenticator keys, ShardAccess shards, AlertSource alerts, Budget budget, Credit credit) {
-    this(keys, shards, alerts, budget, credit, new Spacing());
-  }
-
   /// Reads a page of the alert log, blocking up to `wait` for its first alert.
   public interface AlertSource {
     Message.Alerts read(

@@ -1,18 +1,30 @@
 package dev.waypost.server.binary;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.waypost.client.protocol.Message;
+import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.model.Origin;
+import java.time.Duration;
+import java.util.List;
+
 /// Says how far apart a node would like small senders' rounds to be.
 ///
 /// A round costs a read, a write and a batch for each shard, however few rows it has. So the more
-/// senders a node has, the longer it asks the small ones to gather. With few, nobody waits.
-/// Thread-safe. Times are in milliseconds, by any steady clock.
+/// senders a node has, the longer it asks the small ones to gather. With few, nobody waits. It asks
+/// only while a [Holdup] that it has reported lengthens waits to match.
+///
+/// Thread-safe. Times are by [System#nanoTime].
 public final class Spacing {
   private static final int ROUNDS_PER_MILLI = 3;
 
   /// Senders gather for about this long unasked.
   private static final int LEAST_MILLIS = 50;
 
-  /// Much longer, and shards would take the senders for late.
-  private static final int MOST_MILLIS = 300;
+  private static final int MOST_MILLIS = (int) Origin.LONGEST_GATHERING.toMillis();
+
+  /// A report lets the node ask for this long, and is renewed halfway.
+  private static final Duration TERM = Duration.ofSeconds(4);
 
   /// From here on a batch's rows cost more than the batch.
   private static final int SMALL_BYTES = 1 << 10;
@@ -32,7 +44,7 @@ public final class Spacing {
         count(nowSecond);
       }
       usualBytes += (batchBytes - usualBytes) / BATCHES_REMEMBERED;
-      return usualBytes < SMALL_BYTES ? millis : 0;
+      return usualBytes < SMALL_BYTES && nowMillis < asksUntilMillis ? millis : 0;
     }
   }
 
@@ -40,6 +52,19 @@ public final class Spacing {
   private int senders;
   private int sendersBefore;
   private volatile int millis;
+  private volatile long asksUntilMillis = Long.MIN_VALUE;
+
+  /// Returns what the node has to report to the shards now. Called several times a second.
+  public synchronized List<Holdup> tick(long nowNanos) {
+    long nowMillis = NANOSECONDS.toMillis(nowNanos);
+    boolean wanted = millis > 0 && second >= Math.floorDiv(nowMillis, 1_000) - 1;
+    if (!wanted || nowMillis + TERM.toMillis() / 2 < asksUntilMillis) {
+      return List.of();
+    }
+    asksUntilMillis = nowMillis + TERM.toMillis();
+    Duration lasts = TERM.plus(Message.Saved.SPACING_LASTS).plus(Holdup.GRACE);
+    return List.of(Holdup.gathering(nowNanos + lasts.toNanos()));
+  }
 
   Sender newSender() {
     return new Sender();

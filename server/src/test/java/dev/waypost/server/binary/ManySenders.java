@@ -11,5 +11,6 @@ public final class ManySenders {
     for (int i = 0; i < 1_000; i++) {
       spacing.newSender().millisAfter(1, nowMillis);
     }
+    spacing.tick(System.nanoTime());
   }
 }

@@ -2,6 +2,8 @@ package dev.waypost.server.binary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.client.protocol.Message;
+import dev.waypost.cluster.delay.Holdup;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,16 +33,31 @@ class SpacingTest {
   @Test
   void spacingOutlastsAStallButNotTheSenders() {
     round(senders(1_000), TWO_ROWS, -2_000);
+    spacing.tick(-1_900_000_000);
 
     assertThat(round(senders(1), TWO_ROWS, 1_000).getFirst()).isGreaterThan(200);
     assertThat(round(senders(1), TWO_ROWS, 20_000)).containsOnly(0);
+  }
+
+  @Test
+  void nobodyIsSpacedUnlessTheShardsHaveBeenToldForAsLongAsItObeys() {
+    List<Spacing.Sender> senders = senders(1_000);
+    assertThat(round(senders, TWO_ROWS, 0)).containsOnly(0);
+    Holdup told = spacing.tick(0).getFirst();
+
+    assertThat(told.delayNanos()).isEqualTo(300_000_000);
+    assertThat(senders.getFirst().millisAfter(TWO_ROWS, 1)).isEqualTo(300);
+    long tooLateMillis = told.untilNanos() / 1_000_000 - Message.Saved.SPACING_LASTS.toMillis();
+    assertThat(senders).allMatch(sender -> sender.millisAfter(TWO_ROWS, tooLateMillis) == 0);
+    assertThat(spacing.tick(told.untilNanos())).as("once the senders have gone").isEmpty();
   }
 
   private List<Spacing.Sender> senders(int count) {
     return Stream.generate(spacing::newSender).limit(count).toList();
   }
 
-  private static List<Integer> round(List<Spacing.Sender> senders, int bytes, long millis) {
+  private List<Integer> round(List<Spacing.Sender> senders, int bytes, long millis) {
+    spacing.tick(millis * 1_000_000);
     return senders.stream().map(sender -> sender.millisAfter(bytes, millis)).toList();
   }
 }
