@@ -50,3 +50,9 @@ A second reader found that the copies had silently dropped a test: one in `Conne
 
 The first run at normal priority took 26 minutes, with a day's new tests added. `verify` (1,425 s) and `manual` followed by `slowness` were the longest lanes. Two changes followed. `verify` builds two
 modules at a time, so that the small ones overlap the engine's tests. And the manual's 500 seeds of `SimulationTest` joined `builds`: my pattern had missed that example, so it was still queued near the end.
+
+## With the features in
+
+The tests of erasure, recomputing and buckets made `verify` the longest lane again. Test classes that only compute now run in several JVMs at once, in `engine`, `engine-legacy`, `record`, `catalog`, `geo` and `cli`,
+and three short tests with a cluster run at once where two did. No test changed. Two runs in a row from a clean clone of 8ed2a2cc then took 24.7 and 24.8 minutes. Beside other heavy work a run takes 45 to 50 minutes and fails
+on starved clusters, even if that work has idle priority.
