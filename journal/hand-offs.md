@@ -1,8 +1,5 @@
 # Judging once: hand-offs to the standby's memory
 
-**Built, measured and taken out.** It made scale 1 1.18 times as fast, and left no slack in a failover. [The last section](#why-they-were-taken-out) has the decision, and
-[hand-offs.patch](experiments/hand-offs.patch) the code and its tests.
-
 ## Problem
 
 At scale 1 a shard has 333,000 devices and 67,000 positions a second, and its standby [judged every one again](fixed-roles.md#a-standby-that-trails). With no standby at all, 0.3.0 was 1.39 times as fast. But a round is 48 s of
@@ -89,30 +86,3 @@ This is one run of each setting, with `waypost bench day --scale 1 --seed 310201
 | Hand-offs | 165,872 | 208 | 367 | 96 |
 
 It decides nothing. A quiet host makes them wait 5 to 10 s, and an earlier run with 968 s lost a sixth. Nor does it show a gain over [the 166,000](cost-of-the-new-order-stage.md) from before all the work on speed.
-
-## Why they were taken out
-
-One more run of each, on a quiet machine of 32 cores: `day` at scale 1, from 60 to 150 s, with a profiler on. Parts that hand-offs do not touch, such as routing and the clients' sockets, agreed to 3%.
-
-| | `--rest never` | Hand-offs |
-|---|---|---|
-| ns of CPU a position | 5,505 | 4,673 |
-| Of those in the engine | 2,113 | 1,238 |
-| In checkpoints and peer sockets | 425 | 601 |
-| Cores | 4.42 | 3.75 |
-| Cores from 10 to 50 s, while the code is cold | 6.1 | 7.8 |
-| Bytes of requests between nodes a position, without segments | 73 | 116 |
-
-So the gain is real, and about what was calculated. The bytes are fewer than in the first run because 32 cores are allowed 1.8 s. Nodes of four cores would send more and gain less.
-
-| Against them | Evidence |
-|---|---|
-| The 3 s of a failover are not safe | The only kill took 2.9 s, with one shard. At scale 1 a node takes over two, and there [an allowance of 0.9 s took up to 2.4 s](fixed-roles.md#a-standby-that-trails) on four cores. This one is 1.28 s, and begins about 0.6 s sooner. No kill was tried at scale 1 |
-| A safe allowance leaves nothing | At 0.8 s, half goes on the load. A hand-off would be due every 5 s and would cost about as much as the judging that it saves. That is a calculation |
-| A cluster in three racks gains nothing | There they were off, as the bytes cost more than the core. Yet it got the longer allowance too |
-| A wrong owner is caught in 13 minutes, not in a second | By design |
-
-Two thirds of a core for four million vehicles is not worth those. We did not keep them behind a switch either: they are a second way to build a shard's history, of 900 lines, which the fault tests would have to cover as they do the first.
-A takeover's allowance is again what it was in 0.3.0.
-
-They would be worth another look if a device's state were a third of its size, or if a user would trade a failover of 5 s for a sixth of the CPU.

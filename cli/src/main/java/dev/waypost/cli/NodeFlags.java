@@ -67,7 +67,7 @@ final class NodeFlags {
       names = "--rest",
       paramLabel = "WHEN",
       description =
-          "When a standby copies checkpoints in place of judging: auto (where that is cheaper; the default), never, or always (for tests).")
+          "When a standby copies its owner's state in place of judging: auto (where that is cheaper; the default), never, or always (for tests).")
   private Rest rest = Rest.AUTO;
 
   @Option(

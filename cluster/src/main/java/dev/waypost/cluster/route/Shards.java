@@ -26,6 +26,7 @@ import dev.waypost.cluster.shard.Cores;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.DroppedRows;
+import dev.waypost.cluster.shard.HandOffTransfer;
 import dev.waypost.cluster.shard.Lineage;
 import dev.waypost.cluster.shard.MissedSplits;
 import dev.waypost.cluster.shard.Rest;
@@ -135,6 +136,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             new SegmentTransfer(peers, control, this::segmentFolder),
             buckets.newReads(),
             new RoleOrders(peers, control, machines::get),
+            new HandOffTransfer(peers, machines::get),
             disk,
             owners,
             new ShardMetrics(registry, raft, disk, this::local),

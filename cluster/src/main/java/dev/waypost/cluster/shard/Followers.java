@@ -50,6 +50,7 @@ public final class Followers {
   private final Voter self;
   private final Rounds rounds;
   private final Takeover takeover;
+  private final HandOffs handOffs;
   private final long startNanos;
 
   /// When each follower last had no more to do than a takeover has time for.
@@ -65,6 +66,7 @@ public final class Followers {
   private long repeatedNanos;
   private long savedStamp = -1;
   private long savedNanos;
+  private long orderedNanos;
 
   /// A vote failed here. Followers judge again once they have a later checkpoint of the owner's.
   private long restartStamp = -1;
@@ -80,9 +82,11 @@ public final class Followers {
     rounds = new Rounds(node.rest(), progress.load(), now, new SplittableRandom());
     startNanos = now;
     takeover = new Takeover(node.cores().speed(), progress, now);
+    handOffs = new HandOffs(node.rest(), takeover, now);
     couldFailOverNanos = now;
     lookedNanos = now;
     repeatedNanos = now;
+    orderedNanos = now;
     digests.add(self, progress.stamp(), progress.digest());
   }
 
@@ -117,6 +121,12 @@ public final class Followers {
     standbyKeepsUp =
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
     orderCheckpoint(present, seen, canFailOver, now);
+    machine
+        .findings()
+        .forgetThrough(canFailOver ? Report.of(present.getFirst()).savedStamp() : savedStamp);
+    if (canFailOver) {
+      handOffIfDue(present.getFirst(), now);
+    }
     if (now - repeatedNanos >= REPEAT.toNanos()) {
       repeatedNanos = now;
       compareDigests(group, crew.voters());
@@ -155,9 +165,7 @@ public final class Followers {
     if (report.stamp() >= 0 && report.savedStamp() > restartStamp) {
       digests.add(follower.voter(), report.stamp(), report.digest());
     }
-    boolean ready =
-        report.mark() != RoleOrders.NO_ENTRY
-            && takeover.workNanos(report) <= Takeover.LIMIT.toNanos();
+    boolean ready = report.mark() != RoleOrders.NO_ENTRY && takeover.isWithinLimit(report);
     if (ready) {
       readyNanos.put(follower.voter(), now);
     }
@@ -190,7 +198,18 @@ public final class Followers {
         && (full || checkpoints.isWanted() || savedStamp <= restartStamp)) {
       boolean audit = seen.stream().anyMatch(Seen::judges);
       ordering = shard.log(new Command.Checkpoint(full || checkpoints.cuts(), audit));
+      orderedNanos = now;
       rounds.onEnd(progress.load(), confirmed, now);
+    }
+  }
+
+  private void handOffIfDue(Follower standby, long now) {
+    Report report = Report.of(standby);
+    boolean isFar = node.roles().areInDifferentRacks(node.self(), standby.voter().node());
+    handOffs.look(report, isFar, now);
+    if (verdict instanceof DigestCheck.Agreed && rests(standby, now)) {
+      handOffs.sendIfDue(
+          report, now, () -> machine.handOff(standby.voter().node(), report.reachedStamp()));
     }
   }
 
@@ -220,7 +239,7 @@ public final class Followers {
     } else if (!canFailOver) {
       need =
           !present.isEmpty() && checksAlone(present.getFirst(), now) ? Need.STANDBY : Need.NO_JUDGE;
-    } else if (rests(present.getFirst())) {
+    } else if (rests(present.getFirst(), now)) {
       need = Need.NO_JUDGE;
     } else {
       need = (node.cores().hasSurplus() && spared.isEmpty()) ? Need.ANY_STANDBY : Need.STANDBY;
@@ -236,7 +255,7 @@ public final class Followers {
         mark =
             node.rest() == Rest.ALWAYS
                 ? takeover.stampBefore(FORCED_TRAIL, now)
-                : takeover.mark(report, now);
+                : handOffs.isUnderWay() ? 0 : takeover.mark(report, now);
       } else {
         mark = RoleOrders.NO_ENTRY;
       }
@@ -257,8 +276,16 @@ public final class Followers {
         && takeover.coreShare(now) < (report.judges() ? 2 : 1) * SPARE_CORE_SHARE;
   }
 
-  private boolean rests(Follower standby) {
-    return rounds.standbyRests() && takeover.isWorthResting(Report.of(standby));
+  /// A round that is judged in full begins for the standby once it has the checkpoint.
+  private boolean rests(Follower standby, long now) {
+    Report report = Report.of(standby);
+    boolean awaitsCheckpoint =
+        report.rests()
+            && now - orderedNanos < ABSENCE.toNanos()
+            && (!ordering.isDone() || machine.checkpoints().isOwed());
+    return (rounds.standbyRests() || awaitsCheckpoint)
+        && (takeover.isWorthResting(report) || handOffs.pay(report, now))
+        && node.roles().allCanRest();
   }
 
   /// A keeper that took a wrong checkpoint would side with the owner that wrote it.

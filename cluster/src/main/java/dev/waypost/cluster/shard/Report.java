@@ -12,6 +12,7 @@ import dev.waypost.model.ByteWriter;
 /// @param mark as it was last told: see [RoleOrders]
 /// @param savedStamp that of its checkpoint
 /// @param digest of its state and alerts at `stamp`, which is -1 if it holds no engine
+/// @param handedStamp that of the last [HandOff] on which its state rests, or 0
 public record Report(
     long catalogVersion,
     long wallMillis,
@@ -22,14 +23,24 @@ public record Report(
     long mark,
     long savedStamp,
     long stamp,
-    long digest) {
+    long digest,
+    long handedStamp) {
   boolean judges() {
     return mark == RoleOrders.EVERY_ENTRY;
   }
 
-  /// Where it would go on from, with its engine or its checkpoint.
+  boolean rests() {
+    return RoleOrders.isRest(mark);
+  }
+
+  /// Where it would go on from, with its engine, a hand-off or its checkpoint.
   long reachedStamp() {
-    return Math.max(savedStamp, stamp);
+    return Math.max(Math.max(savedStamp, handedStamp), stamp);
+  }
+
+  /// The same, but -1 for a replica that would have to read its engine from the disk.
+  long readyStamp() {
+    return stamp >= 0 || handedStamp > 0 || rests() ? reachedStamp() : -1;
   }
 
   byte[] toBytes() {
@@ -44,6 +55,7 @@ public record Report(
         .varint(savedStamp)
         .signed(stamp)
         .i64(digest)
+        .varint(handedStamp)
         .toByteArray();
   }
 
@@ -59,6 +71,7 @@ public record Report(
         in.i64(),
         in.varint(),
         in.signed(),
-        in.i64());
+        in.i64(),
+        in.hasMore() ? in.varint() : 0); // Release 0.3.0 sends none.
   }
 }

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
@@ -43,6 +45,24 @@ public final class RoleOrders {
           }
           return completedFuture(new byte[0]);
         });
+  }
+
+  static boolean isRest(long mark) {
+    return mark != NO_ENTRY && mark != EVERY_ENTRY;
+  }
+
+  /// A standby of release 0.3.0 takes no hand-offs, and would begin to catch up too late.
+  boolean allCanRest() {
+    return !Level.isBeforeV4(control.view());
+  }
+
+  /// Racks are often a cloud's zones, between which every byte is paid for.
+  boolean areInDifferentRacks(NodeId one, NodeId other) {
+    return !rackOf(one).equals(rackOf(other));
+  }
+
+  private String rackOf(NodeId node) {
+    return control.view().get(Member.TABLE, node.text()).map(Member::rack).orElse("");
   }
 
   void send(NodeId follower, String group, long mark) {

@@ -30,7 +30,7 @@ final class Roles {
 
   /// A replica just after an election.
   ///
-  /// @param stamp that of the last entry in its engine, or -1 if it holds none
+  /// @param stamp see [Report#readyStamp]
   record Candidate(Voter voter, long stamp, long catalogVersion) {}
 
   /// A replica that is less far behind than this catches up sooner than it could hand over.

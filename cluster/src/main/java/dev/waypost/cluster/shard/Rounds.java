@@ -47,6 +47,9 @@ final class Rounds {
   private int rested;
   private long endedNanos;
 
+  /// Brings the second check forward, so that the standbys of a node do not all judge together.
+  private int headStart;
+
   /// Where the round began or, on a quiet shard, where we last began to count anew.
   private Load start = Load.NONE;
 
@@ -58,6 +61,7 @@ final class Rounds {
   Rounds(Rest rest, Load load, long nowNanos, RandomGenerator random) {
     this.rest = rest;
     this.random = random;
+    headStart = rest == Rest.AUTO ? random.nextInt(ROUNDS_PER_CHECK - 1) : 0;
     endedNanos = nowNanos;
     begin(load, nowNanos);
   }
@@ -68,6 +72,11 @@ final class Rounds {
 
   /// Whether a checkpoint now would let the standby skip enough to pay for it.
   boolean isFull(Load load, long nowNanos) {
+    if (load.positions() == 0 && !resting) {
+      // The first round begins with the first position.
+      endedNanos = nowNanos;
+      startNanos = nowNanos;
+    }
     if (nowNanos - startNanos > LONGEST.toNanos()) {
       resting = false;
       begin(load, nowNanos);
@@ -90,7 +99,8 @@ final class Rounds {
   ///
   /// @param confirmed a standby is judging this round to its end
   void onEnd(Load load, boolean confirmed, long nowNanos) {
-    rested = resting ? rested + 1 : 0;
+    rested = resting ? rested + 1 : headStart;
+    headStart = resting ? 0 : headStart;
     resting =
         rest != Rest.NEVER
             && (resting || (confirmed && nowNanos - endedNanos <= MARGIN * LONGEST.toNanos()))

@@ -20,9 +20,11 @@ import dev.waypost.store.DamagedSegmentException;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,12 +70,16 @@ public final class ShardMachine implements Machine {
   private final EntryPacking packing = new EntryPacking();
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private final Checkpoints checkpoints = new Checkpoints();
+  private final Findings findings = new Findings();
+  private final Handed handed = new Handed();
   private final long[] counted = new long[COUNTERS.length];
   private volatile @Nullable Shard shard;
   private volatile Progress progress = Progress.NONE;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
   private volatile long mark = RoleOrders.NO_ENTRY;
   private volatile @Nullable Awaited awaited;
+  private volatile long handedStamp;
+  private volatile long judgedIndex;
   private @Nullable ExecutorService background;
   private long checkpointBytes;
 
@@ -113,6 +119,58 @@ public final class ShardMachine implements Machine {
   void setMark(long mark) {
     Shard current = shard;
     this.mark = current != null && current.isOwner() ? RoleOrders.EVERY_ENTRY : mark;
+    handed.setResting(RoleOrders.isRest(this.mark));
+  }
+
+  Handed handed() {
+    return handed;
+  }
+
+  Findings findings() {
+    return findings;
+  }
+
+  /// Sends the present state to a standby that has reached that stamp.
+  CompletableFuture<Void> handOff(NodeId standby, long afterStamp) {
+    return CompletableFuture.runAsync(
+        () -> {
+          ShardState state = running().state();
+          long index;
+          Capture handOff;
+          synchronized (state) {
+            index = judgedIndex;
+            handOff = state.captureHandOff(findings.after(afterStamp));
+          }
+          try {
+            node.handOffs().send(standby, name, index, handOff);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        task -> Thread.ofPlatform().daemon().name(name + "-hand-off").start(task));
+  }
+
+  @Override
+  public Optional<Shortcut> takeShortcut(long committedIndex) {
+    return Optional.ofNullable(handed.takeArrived(committedIndex))
+        .map(arrived -> new Shortcut(arrived.index(), entries -> follow(arrived.bytes(), entries)));
+  }
+
+  private boolean follow(InputStream bytes, Entries entries) throws IOException {
+    HandOff handOff = HandOff.readFrom(bytes);
+    ShardState state = running().state();
+    if (!handOff.goesOnFrom(state.ledger())
+        || node.catalog().version() < handOff.ledger().catalogVersion()) {
+      return false;
+    }
+    handedStamp = state.ledger().stamp();
+    progress = Progress.NONE;
+    shard = new Shard(name, handOff.copyInto(state, entries, checkpoints::onMarked));
+    handed.setEngineState(bytes);
+    handedStamp = handOff.ledger().stamp();
+    node.metrics().handOffs.increment();
+    node.onChange().run();
+    return true;
   }
 
   @Override
@@ -156,7 +214,7 @@ public final class ShardMachine implements Machine {
   @Override
   public void restore(@Nullable InputStream checkpoint) throws IOException {
     stopping = new CompletableFuture<>();
-    progress = Progress.NONE;
+    forgetEngine();
     mark = RoleOrders.NO_ENTRY;
     if (checkpoint == null) {
       checkpoints.onBlank();
@@ -198,7 +256,10 @@ public final class ShardMachine implements Machine {
       return Pace.UNLOADED;
     }
     Shard current = shard;
-    return current != null && current.ledger().stamp() < through ? Pace.TRAILING : Pace.PAUSED;
+    boolean practises = node.cores().lackPractice() && handed.hasEngineState();
+    return current != null && (practises || current.ledger().stamp() < through)
+        ? Pace.TRAILING
+        : Pace.PAUSED;
   }
 
   public EntryPacking.Packer newPacker() {
@@ -210,15 +271,24 @@ public final class ShardMachine implements Machine {
     return Entry.isRequired(entry);
   }
 
-  /// Leaves the engine on disk.
+  /// Leaves the engine packed: on a keeper's disk, or in a resting standby's memory.
   @Override
   public void skipTo(InputStream checkpoint) throws IOException {
     Preamble preamble = Preamble.readFrom(checkpoint);
-    progress = Progress.NONE;
+    forgetEngine();
     if (preamble.ledger().stamp() > checkpoints.savedStamp()) {
       node.metrics().skipped.increment();
     }
     show(running().state().skipTo(preamble), preamble);
+    if (RoleOrders.isRest(mark)) {
+      handed.setEngineState(new ByteArrayInputStream(checkpoint.readAllBytes()));
+    }
+  }
+
+  private void forgetEngine() {
+    progress = Progress.NONE;
+    handed.setEngineState(null);
+    findings.forgetThrough(Long.MAX_VALUE);
   }
 
   @Override
@@ -228,6 +298,9 @@ public final class ShardMachine implements Machine {
     if (!history.adopt(preamble.manifest())) {
       return false;
     }
+    if (handedStamp > checkpoints.savedStamp()) {
+      node.metrics().skipped.increment(); // A hand-off has overtaken it.
+    }
     checkpoints.startOver();
     checkpoints.onSaved(history, preamble);
     return true;
@@ -236,10 +309,26 @@ public final class ShardMachine implements Machine {
   @Override
   public void resume(InputStream checkpoint) throws IOException {
     Preamble.readFrom(checkpoint);
+    loadEngine(checkpoint);
+  }
+
+  @Override
+  public boolean canResumeFromMemory() {
+    return handed.hasEngineState();
+  }
+
+  @Override
+  public void resumeFromMemory() throws IOException {
+    loadEngine(requireNonNull(handed.takeEngineState()));
+  }
+
+  private void loadEngine(InputStream engineState) throws IOException {
     Shard current = running();
     ShardState state = current.state();
     try (var _ = node.cores().turnToLoad(() -> role(current))) {
-      state.loadEngine(checkpoint);
+      long startNanos = System.nanoTime();
+      state.loadEngine(engineState);
+      node.cores().onLoaded(System.nanoTime() - startNanos);
     }
     count(state, false);
     checkpoints.startOver();
@@ -249,11 +338,12 @@ public final class ShardMachine implements Machine {
   @Override
   public Optional<Voter> successor(List<Follower> followers) {
     Candidate elected =
-        new Candidate(new Voter(node.self(), 0), progress.stamp(), node.catalog().version());
+        new Candidate(
+            new Voter(node.self(), 0), ownReport().readyStamp(), node.catalog().version());
     List<Candidate> all = new ArrayList<>(List.of(elected));
     for (Follower follower : followers) {
       Report report = Report.of(follower);
-      all.add(new Candidate(follower.voter(), report.stamp(), report.catalogVersion()));
+      all.add(new Candidate(follower.voter(), report.readyStamp(), report.catalogVersion()));
     }
     all.sort(Comparator.comparing(each -> each.voter().node(), node.roles().preference(name)));
     return Roles.successor(elected, all);
@@ -285,6 +375,7 @@ public final class ShardMachine implements Machine {
   private void show(ShardState state, Preamble preamble) throws IOException {
     state.history().setCodesPositions(false);
     checkpoints.onSaved(state.history(), preamble);
+    handedStamp = 0;
     shard = new Shard(name, state);
     node.onChange().run();
   }
@@ -321,6 +412,8 @@ public final class ShardMachine implements Machine {
         startNanos = System.nanoTime();
         effects = state.apply(entry, rows);
       }
+      judgedIndex = index;
+      findings.add(current.isOwner() ? effects.finding() : null);
       count(state, current.isOwner());
       long tookNanos = System.nanoTime() - startNanos;
       if (!entry.commands().isEmpty()
@@ -409,6 +502,7 @@ public final class ShardMachine implements Machine {
     current.setOwner(next);
     current.history().setCodesPositions(next != null);
     mark = next == null ? mark : RoleOrders.EVERY_ENTRY;
+    handed.setResting(RoleOrders.isRest(mark));
     if (previous != null) {
       previous.stop();
     }
@@ -421,19 +515,23 @@ public final class ShardMachine implements Machine {
 
   @Override
   public byte[] report() {
+    return ownReport().toBytes();
+  }
+
+  private Report ownReport() {
     Progress now = progress;
     return new Report(
-            node.catalog().version(),
-            System.currentTimeMillis(),
-            node.disk().isFull(),
-            node.cores().count(),
-            node.cores().speed().nanosPerByte(),
-            node.cores().hasSurplus(),
-            mark,
-            checkpoints.savedStamp(),
-            now.stamp(),
-            now.digest())
-        .toBytes();
+        node.catalog().version(),
+        System.currentTimeMillis(),
+        node.disk().isFull(),
+        node.cores().count(),
+        node.cores().speed().nanosPerByte(),
+        node.cores().hasSurplus(),
+        mark,
+        checkpoints.savedStamp(),
+        now.stamp(),
+        now.digest(),
+        handedStamp);
   }
 
   @Override
@@ -472,6 +570,8 @@ public final class ShardMachine implements Machine {
   @Override
   public void release() {
     shard = null;
+    handed.setResting(false);
+    handed.setEngineState(null);
     if (background != null) {
       background.close();
       background = null;

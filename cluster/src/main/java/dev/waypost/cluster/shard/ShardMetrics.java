@@ -17,6 +17,7 @@ public final class ShardMetrics {
   public final Counter loggedBytes;
   final Counter divergences;
   final Counter skipped;
+  final Counter handOffs;
   public final Timer commit;
   final Timer apply;
   final Timer checkpoint;
@@ -34,6 +35,9 @@ public final class ShardMetrics {
             registry,
             "waypost.shard.rounds.skipped",
             "Checkpoints that followers took in place of judging");
+    handOffs =
+        counter(
+            registry, "waypost.shard.handoffs", "Hand-offs that standbys took in place of judging");
     commit = timer(registry, "waypost.shard.commit", "From logging an entry to acknowledging it");
     apply = timer(registry, "waypost.shard.apply", "Judging and storing an entry, on any replica");
     checkpoint = timer(registry, "waypost.shard.checkpoint", "Writing a checkpoint");

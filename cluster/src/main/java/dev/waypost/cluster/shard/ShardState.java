@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
@@ -30,6 +31,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -79,8 +81,10 @@ public final class ShardState {
     }
   }
 
-  /// What an entry did that bears on checkpoints.
-  record Effects(long positions, boolean needsCheckpoint) {}
+  /// What an entry did that bears on checkpoints and hand-offs.
+  ///
+  /// @param finding null if [#copy] could not do the same
+  record Effects(long positions, boolean needsCheckpoint, @Nullable Finding finding) {}
 
   private final ZoneGenerations generations;
   private final Spill spill;
@@ -100,12 +104,22 @@ public final class ShardState {
   /// It has no engine until [#loadEngine].
   ShardState(Preamble preamble, ShardHistory history, ZoneGenerations generations, Spill spill)
       throws IOException {
+    this(preamble.ledger(), preamble.notes(), history, generations, spill);
+  }
+
+  private ShardState(
+      LogTally ledger,
+      Map<String, byte[]> saved,
+      ShardHistory history,
+      ZoneGenerations generations,
+      Spill spill)
+      throws IOException {
     this.generations = generations;
     this.spill = spill;
     this.history = history;
-    ledger = preamble.ledger();
+    this.ledger = ledger;
     zones = generations.zonesAt(ledger.isEmpty() ? Long.MAX_VALUE : ledger.catalogVersion());
-    notes = new ConcurrentSkipListMap<>(preamble.notes());
+    notes = new ConcurrentSkipListMap<>(saved);
     hindrances = new Hindrances(notes);
     erasures = new ErasureNotes(notes, history);
     dossiers = new Dossiers(notes, ledger.slots());
@@ -149,7 +163,8 @@ public final class ShardState {
   /// Judges and stores the rows left in `rows`, then carries out every command but a split.
   Effects apply(Entry logged, ByteReader rows) throws IOException {
     Entry entry = new Pieces(notes).join(logged, ledger.session());
-    long stamp = Math.max(ledger.stamp() + 1, entry.wallMicros());
+    long stamp = stampOf(entry);
+    boolean canBeCopied = canBeCopied(logged);
     int generation = ledger.isEmpty() ? 0 : zones.horizon().generation();
     if (ledger.isEmpty()) {
       zones = generations.zonesAt(entry.catalogVersion());
@@ -180,32 +195,66 @@ public final class ShardState {
     }
     engine.apply(tick, positions, alerts);
     devices = engine.count(Counter.DEVICES);
-    keepResults(stamp, verdicts, contextOf(entry, hindered, engine.takeReclassifications()));
-    boolean needsCheckpoint = zones.horizon().generation() != generation;
+    var context = contextOf(entry, hindered, engine.takeReclassifications());
+    keepResults(stamp, verdicts, context);
     for (Command command : entry.commands()) {
-      switch (command) {
-        case Command.Import _, Command.Recompute _, Command.Apply _ -> {}
-        case Command.Note note -> notes.compute(note.key(), (_, _) -> note.value());
-        case Command.Reclassify edit -> engine.reclassify(edit.operator(), edit.editVersion());
-        case Command.Retire retire -> engine.retire(retire.operator(), retire.device());
-        case Command.Retain retain ->
-            needsCheckpoint |= history.retain(++stamp, retain.retention());
-        case Command.Checkpoint checkpoint -> {
-          if (checkpoint.cut()) {
-            history.cut();
-          }
-          if (checkpoint.audit()) {
-            engine.audit();
-          }
-          needsCheckpoint = true;
+      if (command instanceof Command.Reclassify edit) {
+        engine.reclassify(edit.operator(), edit.editVersion());
+      } else if (command instanceof Command.Retire retire) {
+        engine.retire(retire.operator(), retire.device());
+      } else if (command instanceof Command.Checkpoint checkpoint && checkpoint.audit()) {
+        engine.audit();
+      }
+    }
+    Finding finding =
+        canBeCopied && context != null
+            ? new Finding(ledger.stamp(), Arrays.copyOf(alerts.array(), alerts.size()), context)
+            : null;
+    boolean needsCheckpoint = finish(stamp, entry) || zones.horizon().generation() != generation;
+    return new Effects(positions.size() + imported, needsCheckpoint, finding);
+  }
+
+  private long stampOf(Entry next) {
+    return Math.max(ledger.stamp() + 1, next.wallMicros());
+  }
+
+  private boolean canBeCopied(Entry next) {
+    return !ledger.isEmpty()
+        && !next.rules().isBeforeV4()
+        && next.catalogVersion() <= zones.version()
+        && !erasures.sifts()
+        && next.commands().stream().allMatch(Command::canBeCopied);
+  }
+
+  /// Stores an entry with what its owner found, and returns whether it needs a checkpoint. That
+  /// leaves the engine and some notes behind, so after the last such entry comes [#withNotes].
+  boolean copy(Entry entry, ByteReader rows, Finding found) {
+    engine = null;
+    long stamp = stampOf(entry);
+    positions.decode(rows.array(), rows.position(), rows.remaining());
+    history.append(stamp, positions, found.alerts(), found.alerts().length, found.context());
+    return finish(stamp, entry);
+  }
+
+  /// The state that takes this one's place. It has no engine until [#loadEngine].
+  ShardState withNotes(Map<String, byte[]> owners) throws IOException {
+    return new ShardState(ledger, owners, history, generations, spill);
+  }
+
+  /// Carries out the commands that need no engine, and returns whether they need a checkpoint.
+  private boolean finish(long rowsStamp, Entry entry) {
+    long stamp = rowsStamp;
+    boolean needsCheckpoint = false;
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.Note note) {
+        notes.compute(note.key(), (_, _) -> note.value());
+      } else if (command instanceof Command.Retain retain) {
+        needsCheckpoint |= history.retain(++stamp, retain.retention());
+      } else if (command instanceof Command.Checkpoint checkpoint) {
+        if (checkpoint.cut()) {
+          history.cut();
         }
-        case Command.Nothing _,
-            Command.Meter _,
-            Command.Correct _,
-            Command.Answer _,
-            Command.RuleOut _,
-            Command.Split _ -> {}
-        case Command.Erase _, Command.EraseVisits _, Command.Piece _ -> {}
+        needsCheckpoint = true;
       }
     }
     if (entry.session() != ledger.session() && !entry.rules().isBeforeV4()) {
@@ -214,7 +263,7 @@ public final class ShardState {
     ledger =
         new LogTally(
             ledger.slots(), stamp, entry.catalogVersion(), entry.session(), entry.number());
-    return new Effects(positions.size() + imported, needsCheckpoint);
+    return needsCheckpoint;
   }
 
   private void keepResults(
@@ -316,6 +365,16 @@ public final class ShardState {
 
   Image capture() {
     return new Image(ledger, new TreeMap<>(notes), history.checkpoint(), engine().capture());
+  }
+
+  /// @param findings of the newest entries
+  Machine.Capture captureHandOff(List<Finding> findings) {
+    var handOff = new HandOff(ledger, new TreeMap<>(notes), findings);
+    ShardEngine.Saved saved = engine().capture();
+    return out -> {
+      handOff.writeTo(out);
+      saved.writeTo(out);
+    };
   }
 
   long devices() {

@@ -17,6 +17,7 @@ public record Surroundings(
     SegmentTransfer segments,
     ArchiveReads archive,
     RoleOrders roles,
+    HandOffTransfer handOffs,
     DiskSpace disk,
     Ownership.Factory owners,
     ShardMetrics metrics,

@@ -9,23 +9,29 @@ import java.util.TreeMap;
 /// What a follower would have to do if it were elected now, and how much of that is allowed. Work
 /// is counted in the time that the owner took for it. Times are by [System#nanoTime].
 final class Takeover {
-  /// An election takes a second, senders need most of another, and an alert may take three.
-  static final Duration BUDGET = Duration.ofSeconds(1);
+  /// A standby begins after a third of a second of silence, senders need most of a second once it
+  /// has done, and an alert may take three.
+  static final Duration BUDGET = Duration.ofMillis(1_600);
 
-  /// With more than this left to do, a standby holds its owner back.
-  static final Duration LIMIT = Duration.ofMillis(1_400);
+  /// With more than this left to do, a standby that judges holds its owner back.
+  private static final Duration LIMIT = Duration.ofMillis(1_400);
 
-  /// A node that takes over has about so many more threads at work. On four cores, a takeover took
-  /// twice as long as its entries had taken the owner.
-  private static final int RIVAL_THREADS = 4;
+  /// The same for one that rests.
+  static final Duration RESTING_LIMIT = BUDGET.plusMillis(400);
+
+  /// A node that takes over two shards, beside its own and the compiler, keeps so many cores busy.
+  static final double BUSY_CORES = 5;
 
   /// A load also leaves garbage and cold caches, so resting must save this many times its length.
   private static final int LEAST_SKIPPED_PER_LOAD = 5;
 
+  /// A hand-off costs about as much as a load, and what it skips is the budget less a load.
+  private static final double LEAST_LOADS_IN_BUDGET = 2.5;
+
   private static final long LOAD_NANOS_PER_CHECKPOINT_BYTE = 7;
 
   /// An order to judge takes this long to be sent and obeyed.
-  private static final Duration REACTION = Duration.ofMillis(500);
+  static final Duration REACTION = Duration.ofMillis(500);
 
   private static final Duration LATELY = Duration.ofSeconds(3);
 
@@ -56,7 +62,7 @@ final class Takeover {
   /// The most that a follower may have to do. Its node may be slower than ours, and busy on every
   /// core.
   long budgetNanos(Report follower) {
-    double share = (double) follower.cores() / (follower.cores() + RIVAL_THREADS);
+    double share = Math.min(1, follower.cores() / BUSY_CORES);
     double slowness = Math.max(1, follower.nanosPerByte() / owners.nanosPerByte());
     return (long) (BUDGET.toNanos() * share / slowness);
   }
@@ -72,13 +78,35 @@ final class Takeover {
             + (follower.stamp() < 0 ? loadNanos() : 0);
   }
 
+  boolean isWithinLimit(Report follower) {
+    return workNanos(follower) <= (follower.rests() ? RESTING_LIMIT : LIMIT).toNanos();
+  }
+
+  /// Whether it will have too much to do after so long, at the present load.
+  boolean isOverBudgetAfter(Duration period, Report follower, long nowNanos) {
+    return workNanos(follower) > budgetNanos(follower) - workWithin(period, nowNanos);
+  }
+
+  /// The same for one that has just been brought up to date.
+  boolean usesUpBudgetWithin(Duration period, Report follower, long nowNanos) {
+    return loadNanos() + workWithin(period, nowNanos) > budgetNanos(follower);
+  }
+
+  long ownersStamp() {
+    return progress.stamp();
+  }
+
+  boolean isWorthHandingOff(Report follower) {
+    return budgetNanos(follower) > LEAST_LOADS_IN_BUDGET * loadNanos();
+  }
+
   /// How long ago the owner applied the first entry that a follower has not.
   long lagNanos(Report follower, long nowNanos) {
     Map.Entry<Long, Applied> next = byStamp.higherEntry(follower.reachedStamp());
     return next == null ? 0 : nowNanos - next.getValue().atNanos();
   }
 
-  /// Whether it would skip enough to pay for loading checkpoints.
+  /// Whether it would skip enough to pay for loading checkpoints, even with no hand-offs.
   boolean isWorthResting(Report follower) {
     return budgetNanos(follower) > LEAST_SKIPPED_PER_LOAD * loadNanos();
   }

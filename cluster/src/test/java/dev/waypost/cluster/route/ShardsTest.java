@@ -146,6 +146,24 @@ class ShardsTest {
     assertComplete(followers.getFirst());
   }
 
+  @Test
+  void aStandbyGoesOnFromAHandOffWithEveryAlertPositionAndNote() throws IOException {
+    assumeTrue(rest == Rest.ALWAYS);
+    NodeId owner = cluster.owner(FIRST);
+    NodeId standby = IDS.stream().filter(id -> !id.equals(owner)).findFirst().orElseThrow();
+    Counter taken = cluster.nodes.get(standby).metrics().counter("waypost.shard.handoffs");
+    cluster.replica(owner, FIRST).putNote("sink", new byte[] {7}).join();
+    double before = taken.count();
+    driveUntil(() -> taken.count() > before);
+
+    cluster.stop(owner);
+    drive(2);
+
+    assertComplete(standby);
+    assertThat(cluster.replica(standby, FIRST).notes().get("sink")).containsExactly(7);
+    assertThat(group(standby).rebuilds()).isZero();
+  }
+
   private boolean holdsEngine(NodeId id) {
     try {
       return cluster.replica(id, FIRST).withEngine(_ -> true);

@@ -36,14 +36,14 @@ class RoundsTest {
     play(600, 3_000, 20_000, 10_000);
 
     assertThat(ended).isGreaterThan(200);
-    assertThat(checked).isEqualTo(Math.ceilDiv(ended, Rounds.ROUNDS_PER_CHECK));
+    assertThat(checked - Math.ceilDiv(ended, Rounds.ROUNDS_PER_CHECK)).isBetween(0, 1);
     assertThat(judgedNanos).isLessThan(load.workNanos() / 12);
     assertWithinBudget();
   }
 
   @Test
   void aLargeFleetsStandbyJudgesOnlyWhatATakeoverHasNoTimeFor() {
-    play(3_600, 200_000, 40_000, 1_000);
+    play(3_600, 200_000, 40_000, 1_800);
 
     assertThat((double) judgedNanos / load.workNanos()).isBetween(0.4, 0.6);
     assertThat(takeover.isWorthResting(report())).isTrue();
@@ -55,7 +55,7 @@ class RoundsTest {
     play(100, 200_000, 40_000, 1_000);
     // Its onset outruns the marks by one reaction, but not so far that the owner must wait.
     play(1, 200_000, 1_000_000, 600);
-    assertThat(longestTakeoverNanos).isLessThan(Takeover.LIMIT.toNanos());
+    assertThat(longestTakeoverNanos).isLessThan(Takeover.RESTING_LIMIT.toNanos());
     longestTakeoverNanos = 0;
     play(60, 200_000, 1_000_000, 600);
     assertWithinBudget();
@@ -105,7 +105,7 @@ class RoundsTest {
   }
 
   private void assertWithinBudget() {
-    assertThat(longestTakeoverNanos * slowness * (cores + 4) / cores)
+    assertThat(longestTakeoverNanos * slowness * Math.max(1, Takeover.BUSY_CORES / cores))
         .isBetween(1.0, (double) Takeover.BUDGET.toNanos());
   }
 
@@ -152,6 +152,6 @@ class RoundsTest {
   }
 
   private Report report() {
-    return new Report(0, 0, false, cores, slowness, false, 0, savedStamp, standbyStamp, 0);
+    return new Report(0, 0, false, cores, slowness, false, 0, savedStamp, standbyStamp, 0, 0);
   }
 }

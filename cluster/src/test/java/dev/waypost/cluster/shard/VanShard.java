@@ -24,10 +24,13 @@ import dev.waypost.store.ShardHistory;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -38,9 +41,15 @@ final class VanShard {
 
   long nowMillis = START_MILLIS + 3_600_000;
   long session = 1;
+  boolean refusesBacklog;
 
   private final Path folder;
   private final CatalogWriter zones = CatalogWriter.inMemory();
+  private final Findings findings = new Findings();
+
+  /// By the stamp of the entry before.
+  private final NavigableMap<Long, byte[]> entries = new TreeMap<>();
+
   private ShardState shard;
 
   VanShard(Path folder, int depots) throws IOException {
@@ -65,6 +74,33 @@ final class VanShard {
   /// Goes on from a checkpoint.
   void reopen() throws IOException {
     open(shard.capture());
+  }
+
+  byte[] checkpoint() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    shard.capture().writeTo(bytes);
+    return bytes.toByteArray();
+  }
+
+  /// Brings another, which has had some of the same entries, up to date.
+  void handOffTo(VanShard standby) throws IOException {
+    long stamp = standby.shard.ledger().stamp();
+    var out = new ByteArrayOutputStream();
+    shard.captureHandOff(findings.after(stamp)).writeTo(out);
+    var in = new ByteArrayInputStream(out.toByteArray());
+    standby.shard =
+        HandOff.readFrom(in)
+            .copyInto(
+                standby.shard,
+                reader -> {
+                  for (byte[] entry : entries.tailMap(stamp).values()) {
+                    reader.read(ByteBuffer.wrap(entry));
+                  }
+                },
+                _ -> {});
+    standby.shard.loadEngine(in);
+    standby.nowMillis = nowMillis;
+    standby.session = session;
   }
 
   ReviewVerdict review() throws IOException {
@@ -133,7 +169,7 @@ final class VanShard {
         new WaitTime(
             shard.ledger().isEmpty() ? 0 : nowMillis - shard.ledger().stamp() / 1000,
             Map.of(),
-            Set.of());
+            refusesBacklog ? Set.of(OPERATOR) : Set.of());
     var bytes = new ByteWriter();
     new Entry(
             session,
@@ -151,7 +187,8 @@ final class VanShard {
 
   private void apply(byte[] entry) throws IOException {
     var in = new ByteReader(entry);
-    shard.apply(Entry.readFrom(in), in);
+    entries.put(shard.ledger().stamp(), entry);
+    findings.add(shard.apply(Entry.readFrom(in), in).finding());
   }
 
   private void open(ShardState.Image image) throws IOException {
