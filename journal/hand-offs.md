@@ -1,5 +1,7 @@
 # Judging once: hand-offs to the standby's memory
 
+They make scale 1 1.18 times as fast, for 42 more bytes a position. [The last section](#the-decision) has the runs that decided to keep them.
+
 ## Problem
 
 At scale 1 a shard has 333,000 devices and 67,000 positions a second, and its standby [judged every one again](fixed-roles.md#a-standby-that-trails). With no standby at all, 0.3.0 was 1.39 times as fast. But a round is 48 s of
@@ -86,3 +88,32 @@ This is one run of each setting, with `waypost bench day --scale 1 --seed 310201
 | Hand-offs | 165,872 | 208 | 367 | 96 |
 
 It decides nothing. A quiet host makes them wait 5 to 10 s, and an earlier run with 968 s lost a sixth. Nor does it show a gain over [the 166,000](cost-of-the-new-order-stage.md) from before all the work on speed.
+
+## The decision
+
+One more run of each, on a quiet machine of 32 cores: `day` at scale 1, from 60 to 150 s, with a profiler on. Parts that hand-offs do not touch, such as routing and the clients' sockets, agreed to 3%.
+
+| | `--rest never` | Hand-offs |
+|---|---|---|
+| ns of CPU a position. Release 0.3.0 took 4,070 | 5,505 | 4,673 |
+| Of those in the engine | 2,113 | 1,238 |
+| In checkpoints and peer sockets | 425 | 601 |
+| Cores | 4.42 | 3.75 |
+| Cores from 10 to 50 s, while the code is cold | 6.1 | 7.8 |
+| Bytes of requests between nodes a position, without segments | 73 | 116 |
+
+So the gain is real, and about what was calculated. The bytes are fewer than in the first run because 32 cores are allowed 1.8 s. Nodes of four cores send more and gain less.
+
+I took them out all the same, and that was too soon. The only kill had taken 2.9 s, and at scale 1 [an allowance of 0.9 s had once taken 2.4 s](fixed-roles.md#a-standby-that-trails), so I expected over 3 s. Then it was measured, once,
+at scale 1 on three nodes of four cores with seed 410301. Every promise held.
+
+| The slowest alert when a node is | 0.3.0, in an earlier run | Hand-offs |
+|---|---|---|
+| Killed, and comes back | 1.5 s | 2.1 s |
+| Frozen, and comes back | 1.5 s | 1.5 s |
+
+So they went back in, since the main number matters most. That run did not record which standbys were resting at the faults, or how much they had put off, so it may not show the worst case. On four cores a state of 58 MB is near the size at which hand-offs stop.
+
+Memory needed no change. A node keeps room for the engines of two replicas in three, loaded or not, and a packed device is a third of a loaded one at most.
+
+What they still cost: the target for bytes is missed by more, a wrong owner may go unnoticed for 13 minutes, and a cluster in three racks gains nothing. `--rest never` undoes the first two, but for the bytes that were over the target before.

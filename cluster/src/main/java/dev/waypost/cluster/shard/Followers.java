@@ -122,7 +122,7 @@ public final class Followers {
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
     orderCheckpoint(present, seen, canFailOver, now);
     machine
-        .findings()
+        .sender()
         .forgetThrough(canFailOver ? Report.of(present.getFirst()).savedStamp() : savedStamp);
     if (canFailOver) {
       handOffIfDue(present.getFirst(), now);
@@ -209,7 +209,7 @@ public final class Followers {
     handOffs.look(report, isFar, now);
     if (verdict instanceof DigestCheck.Agreed && rests(standby, now)) {
       handOffs.sendIfDue(
-          report, now, () -> machine.handOff(standby.voter().node(), report.reachedStamp()));
+          report, now, () -> machine.sender().send(standby.voter().node(), report.reachedStamp()));
     }
   }
 

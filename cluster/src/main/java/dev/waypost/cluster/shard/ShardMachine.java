@@ -23,8 +23,6 @@ import dev.waypost.store.ShardHistory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +68,7 @@ public final class ShardMachine implements Machine {
   private final EntryPacking packing = new EntryPacking();
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private final Checkpoints checkpoints = new Checkpoints();
-  private final Findings findings = new Findings();
+  private final HandOffSender sender;
   private final Handed handed = new Handed();
   private final long[] counted = new long[COUNTERS.length];
   private volatile @Nullable Shard shard;
@@ -79,13 +77,13 @@ public final class ShardMachine implements Machine {
   private volatile long mark = RoleOrders.NO_ENTRY;
   private volatile @Nullable Awaited awaited;
   private volatile long handedStamp;
-  private volatile long judgedIndex;
   private @Nullable ExecutorService background;
   private long checkpointBytes;
 
   public ShardMachine(String name, Surroundings node) {
     this.name = name;
     this.node = node;
+    sender = new HandOffSender(name, node.handOffs(), () -> running().state());
   }
 
   /// Whether the reply to an entry says that it was applied.
@@ -126,28 +124,8 @@ public final class ShardMachine implements Machine {
     return handed;
   }
 
-  Findings findings() {
-    return findings;
-  }
-
-  /// Sends the present state to a standby that has reached that stamp.
-  CompletableFuture<Void> handOff(NodeId standby, long afterStamp) {
-    return CompletableFuture.runAsync(
-        () -> {
-          ShardState state = running().state();
-          long index;
-          Capture handOff;
-          synchronized (state) {
-            index = judgedIndex;
-            handOff = state.captureHandOff(findings.after(afterStamp));
-          }
-          try {
-            node.handOffs().send(standby, name, index, handOff);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
-        task -> Thread.ofPlatform().daemon().name(name + "-hand-off").start(task));
+  HandOffSender sender() {
+    return sender;
   }
 
   @Override
@@ -288,7 +266,7 @@ public final class ShardMachine implements Machine {
   private void forgetEngine() {
     progress = Progress.NONE;
     handed.setEngineState(null);
-    findings.forgetThrough(Long.MAX_VALUE);
+    sender.forgetThrough(Long.MAX_VALUE);
   }
 
   @Override
@@ -412,8 +390,7 @@ public final class ShardMachine implements Machine {
         startNanos = System.nanoTime();
         effects = state.apply(entry, rows);
       }
-      judgedIndex = index;
-      findings.add(current.isOwner() ? effects.finding() : null);
+      sender.onJudged(index, current.isOwner() ? effects.finding() : null);
       count(state, current.isOwner());
       long tookNanos = System.nanoTime() - startNanos;
       if (!entry.commands().isEmpty()
@@ -454,38 +431,7 @@ public final class ShardMachine implements Machine {
     if (current == null) {
       throw new IOException(name + " is blank");
     }
-    checkpoints.onCaptured();
-    ShardState.Image image;
-    synchronized (current.state()) {
-      image = current.state().capture();
-    }
-    return new Capture() {
-      private ShardState.Image written = image;
-
-      @Override
-      public void writeTo(OutputStream out) throws IOException {
-        long startNanos = System.nanoTime();
-        try {
-          written = current.isOwner() ? image.repacked(current.history()) : image;
-          written.writeTo(out);
-        } finally {
-          long tookNanos = System.nanoTime() - startNanos;
-          checkpoints.onWritten(tookNanos);
-          node.metrics().checkpoint.record(tookNanos, NANOSECONDS);
-        }
-      }
-
-      @Override
-      public void saved() throws IOException {
-        Preamble preamble = written.preamble();
-        if (!preamble.manifest().equals(image.preamble().manifest())
-            && !current.history().adopt(preamble.manifest())) {
-          throw new IllegalStateException(
-              "the history of " + name + " went back during a checkpoint");
-        }
-        checkpoints.onSaved(current.history(), preamble);
-      }
-    };
+    return new CheckpointWrite(current, checkpoints, node.metrics());
   }
 
   @Override
