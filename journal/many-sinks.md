@@ -53,10 +53,27 @@ The row for 0.3.0 is from an earlier, calmer run, with fewer connections adding 
 
 So 30,000 webhooks add about 0.3 cores in all. The receiver got as many alerts as were due, also in a later spell in which shards changed owners. Their ids were not compared.
 
+## Listing and scraping
+
+In those runs a scrape took 5 s, and a listing came back `partial`: each node named all 30,000 sinks, and had 1 s to do so. The console did not show `partial` at all.
+
+A node now names only the sinks that are busy, and gives the slots in which the rest have caught up. It first fetches the asker's version of the control tables, so that it cannot vouch for a sink that it has not heard of.
+A stuck lane remembers its oldest alert, and the time to answer grows by 0.25 ms for each sink.
+
+The figures are from `ManySinksTest -Dwaypost.sinks=30000` with timing added: one node, three shards and one stuck sink, on a calmer machine. They are medians of eight. No listing was partial there, even before. A run with all sinks stuck was not made.
+
+| | A node's answer | Listing | Scrape | Heap |
+|---|---|---|---|---|
+| Three Micrometer meters for each sink, and all named | 183 ms | 360 ms | 410 ms | 205 MB |
+| One collector of the Prometheus library | 18 ms | 200 ms | 350 ms | 160 MB |
+| Text written directly (chosen) | 18 ms | 200 ms | 125 ms, which alone includes HTTP | 160 MB |
+
+I had guessed that the gauges' look-ups made the scrape slow. Most of it was the library's own work on 90,000 series. Leaving out idle sinks' series would be faster still, but would break `increase()` on a sink's first failure.
+
 ## What is left
 
 - Receivers on different hosts cannot share connections.
-- Each sink has three series of metrics. With 90,000, a scrape took 5 s on that machine, and a listing of all sinks came back `partial`, since nodes get 1 s to answer.
-- 30,000 sinks add about 210 MB of heap to a node. Their operators took about 350 MB before any sink was added.
+- Each sink still has three series of metrics on each node, and the listing has no pages.
+- 30,000 sinks add about 210 MB of heap to a node, less the 45 MB that their meters took. Their operators took about 350 MB before any sink was added.
 - A new owner reads every sink's note on the thread that tells of ownership.
 - With so many operators, `UsageWatch` and `ReadTurns` go through all of them. That was 19% of the profile, far more than the lanes.

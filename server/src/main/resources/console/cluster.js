@@ -18,7 +18,7 @@ const KEPT_SAMPLES = 90;
  *   shards: Group[]}} Status
  * @typedef {{id: string, at_ms: number, positions: number, alerts: number, cpu_s: number, slowest_save_ms: number}} Activity
  * @typedef {{id: string, operator: string, type: string, url?: string, topic?: string, paused?: string,
- *   status?: {lag_s?: number, error?: string}}} Sink
+ *   status?: {lag_s?: number, error?: string, partial?: boolean}}} Sink
  */
 
 /** @param {AbortSignal} signal */
@@ -147,10 +147,16 @@ function sinkTable(sinks) {
       sink.operator,
       sink.type,
       sink.url ?? sink.topic,
-      duration(sink.status?.lag_s && Math.ceil(sink.status.lag_s)),
+      lagOf(sink),
       flagged(sink.paused ? `Paused: ${sink.paused}` : (sink.status?.error ?? ""), true),
     ]);
   return table(["Operator", "Type", "To", "Lag", "Last error"], rows);
+}
+
+/** @param {Sink} sink */
+function lagOf({ status }) {
+  const lag = duration(status?.lag_s && Math.ceil(status.lag_s));
+  return status?.partial ? flagged(`${lag} or more: a shard did not report`, true) : lag;
 }
 
 /** @param {string} text @param {boolean} isBad */

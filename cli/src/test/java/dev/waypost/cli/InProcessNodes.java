@@ -104,6 +104,10 @@ final class InProcessNodes implements AutoCloseable {
     return Awaitility.await().atMost(PATIENCE).pollInterval(Duration.ofMillis(50));
   }
 
+  Node first() {
+    return nodes.getFirst();
+  }
+
   List<Shard> owned() {
     return nodes.stream()
         .flatMap(node -> node.shards().local().stream())
@@ -153,6 +157,11 @@ final class InProcessNodes implements AutoCloseable {
 
   JsonNode get(String path) throws IOException {
     return call("GET", path, "");
+  }
+
+  /// For every operator.
+  JsonNode getOfAll(String path) throws IOException {
+    return JSON.readTree(client.http().send("GET", "/v1/" + path, "application/json", new byte[0]).body());
   }
 
   /// The head and the body, with one character for each byte.

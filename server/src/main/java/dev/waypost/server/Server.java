@@ -196,7 +196,7 @@ public final class Server implements AutoCloseable {
     new OperatorsApi(edits, keys, node.queries(), node.control()).addTo(routes);
     new LimitsApi(node.shares(), node.usage()).addTo(routes);
     new KeysApi(keys).addTo(routes);
-    new HealthApi(node).addTo(routes);
+    new HealthApi(node, sinks::metrics).addTo(routes);
     new Console(options.tileUrl(), options.tileAttribution()).addTo(routes.router());
 
     Gauge.builder("waypost.requests.held.bytes", budget, Budget::heldBytes)

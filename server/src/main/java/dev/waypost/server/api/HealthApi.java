@@ -1,5 +1,6 @@
 package dev.waypost.server.api;
 
+import java.util.function.Supplier;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.HEAD;
 
@@ -16,7 +17,9 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 
 /// What load balancers and Prometheus ask of one node, without a key.
-public record HealthApi(Node node) {
+///
+/// @param moreMetrics gives those that are not in the node's registry
+public record HealthApi(Node node, Supplier<String> moreMetrics) {
   private static final String LIVENESS = "/healthz";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -46,7 +49,7 @@ public record HealthApi(Node node) {
   }
 
   private void metrics(RoutingContext context) {
-    context.response().putHeader("Content-Type", PROMETHEUS_TEXT).end(node.registry().scrape());
+    context.response().putHeader("Content-Type", PROMETHEUS_TEXT).end(node.registry().scrape() + moreMetrics.get());
   }
 
   private void readiness(RoutingContext context) {

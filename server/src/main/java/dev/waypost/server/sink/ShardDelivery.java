@@ -1,5 +1,7 @@
 package dev.waypost.server.sink;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.stream.Collectors.toMap;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
@@ -245,19 +247,22 @@ final class ShardDelivery {
     }
   }
 
-  Outlet.Status status(String sinkId, long nowMillis) {
-    SinkLane lane;
+  /// Of an operator's sinks, or of all.
+  Statuses statuses(@Nullable String operator, long nowMillis) {
+    List<SinkLane> lanes;
     synchronized (this) {
-      lane = bySink.get(sinkId);
+      lanes = List.copyOf(operator == null ? bySink.values() : byOperator.getOrDefault(operator, List.of()));
     }
-    if (lane == null) {
-      return Outlet.Status.NONE;
-    }
+    return new Statuses(
+        lanes.stream()
+            .filter(SinkLane::isBusy)
+            .collect(toMap(lane -> lane.sink().id(), lane -> status(lane, nowMillis))),
+        saved.slots().size());
+  }
+
+  private Outlet.Status status(SinkLane lane, long nowMillis) {
     try {
-      Standing standing = lane.standing(0);
-      long lastStamp = shard.history().lastStamp();
-      long first = standing.busy() ? SinkLane.firstUndelivered(standing, shard) : Long.MAX_VALUE;
-      long lagMillis = first > lastStamp ? 0 : Math.max(0, nowMillis - first / 1000);
+      long lagMillis = Math.max(0, nowMillis - lane.oldestWaitingStamp() / 1000);
       return new Outlet.Status(lagMillis / 1000.0, lane.error(), saved.slots().size());
     } catch (IOException e) {
       return new Outlet.Status(0, e.getMessage(), 0);

@@ -25,11 +25,15 @@ final class SinkLane {
   private static final Logger LOG = LoggerFactory.getLogger(SinkLane.class);
   private static final Duration PAUSE_AFTER_FAULT = Duration.ofSeconds(1);
 
+  /// The first alert from that place on has this stamp.
+  private record Waiting(LanePlace place, long stamp) {}
+
   private final Outlet outlet;
   private final Shard shard;
   private final Consumer<String> onMoved;
   private volatile LanePlace place;
   private volatile @Nullable String error;
+  private volatile @Nullable Waiting waiting;
   private volatile boolean stopped;
   private @Nullable Thread thread;
   private long movedStamp;
@@ -81,6 +85,27 @@ final class SinkLane {
   /// Why the page in hand has not been delivered yet, if a try has failed.
   @Nullable String error() {
     return error;
+  }
+
+  synchronized boolean isBusy() {
+    return busy;
+  }
+
+  /// The stamp of its oldest undelivered alert, or the greatest long if there is none. A lane that
+  /// is stuck reads the log only once for this.
+  long oldestWaitingStamp() throws IOException {
+    Standing now = standing(0);
+    Waiting known = waiting;
+    if (known != null && known.place.equals(now.place())) {
+      return known.stamp;
+    }
+    long lastStamp = shard.history().lastStamp();
+    long first = now.busy() ? firstUndelivered(now, shard) : Long.MAX_VALUE;
+    if (first > lastStamp) {
+      return Long.MAX_VALUE;
+    }
+    waiting = new Waiting(now.place(), first);
+    return first;
   }
 
   /// The stamp of the first alert that is still to be delivered, or one past the last that is

@@ -35,9 +35,12 @@ public final class Sinks implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sinks.class);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
-  record Question(@Nullable String operator) {}
+  /// For each sink, since all may be behind, and their lags are then read from the alert logs.
+  private static final Duration STATUS_TIME_EACH = Duration.ofNanos(250_000);
 
-  record Statuses(Map<String, Outlet.Status> bySink) {}
+  /// @param controlVersion the answer must hold for every sink that the control tables have by
+  ///     then. Release 0.3.0 gives none, and needs each sink named.
+  record Question(@Nullable String operator, @Nullable Long controlVersion) {}
 
   private static final Method<Question, Statuses> STATUS =
       new Method<>("sinks.status/1", Question.class, Statuses.class);
@@ -59,7 +62,7 @@ public final class Sinks implements AutoCloseable {
     this.networks = networks;
     tags =
         new ZoneTags((operator, zone) -> node.catalog().store().saved().revisions(operator, zone));
-    node.peers().register(STATUS, question -> localStatuses(question.operator()));
+    node.peers().register(STATUS, this::answer);
     node.control().watch(_ -> reconcile());
     node.shards().watch(this::reconcile);
   }
@@ -95,32 +98,53 @@ public final class Sinks implements AutoCloseable {
     return node.catalog().likelyMillis();
   }
 
-  /// The status of an operator's sinks, or of all, by id, from the nodes that answer.
-  Map<String, Outlet.Status> statuses(@Nullable String operator) {
+  /// The statuses of an operator's sinks, or of all, from the nodes that answer.
+  Statuses statuses(@Nullable String operator) {
+    ControlView view = node.control().view();
+    var question = new Question(operator, Level.isBeforeV4(view) ? null : view.version());
+    Duration timeout =
+        STATUS_TIMEOUT.plus(STATUS_TIME_EACH.multipliedBy(view.ofOperator(Sink.TABLE, operator).size()));
     List<CompletableFuture<Statuses>> asked =
-        node.control().view().members().stream()
+        view.members().stream()
             .map(
                 member ->
                     node.peers()
-                        .call(member.id(), STATUS, new Question(operator), STATUS_TIMEOUT)
-                        .exceptionally(_ -> new Statuses(Map.of())))
+                        .call(member.id(), STATUS, question, timeout)
+                        .exceptionally(_ -> Statuses.NONE))
             .toList();
-    return asked.stream()
-        .flatMap(answer -> answer.join().bySink().entrySet().stream())
-        .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, Outlet.Status::plus));
+    return asked.stream().map(CompletableFuture::join).reduce(Statuses.NONE, Statuses::plus);
+  }
+
+  private Statuses answer(Question question) {
+    Long wanted = question.controlVersion();
+    if (wanted != null && node.control().view().version() < wanted && node.control().refresh().version() < wanted) {
+      return Statuses.NONE;
+    }
+    ControlView view = node.control().view();
+    reconcile();
+    Statuses local = localStatuses(question.operator());
+    return wanted != null
+        ? local
+        : new Statuses(
+            view.ofOperator(Sink.TABLE, question.operator()).stream()
+                .collect(toMap(Sink::id, sink -> local.of(sink.id()))),
+            0);
   }
 
   private Statuses localStatuses(@Nullable String operator) {
-    return new Statuses(
-        node.control().view().ofOperator(Sink.TABLE, operator).stream()
-            .collect(toMap(Sink::id, this::statusOf)));
-  }
-
-  private Outlet.Status statusOf(Sink sink) {
     long nowMillis = nowMillis();
     return deliveries.values().stream()
-        .map(delivery -> delivery.status(sink.id(), nowMillis))
-        .reduce(Outlet.Status.NONE, Outlet.Status::plus);
+        .map(delivery -> delivery.statuses(operator, nowMillis))
+        .reduce(Statuses.NONE, Statuses::plus);
+  }
+
+  /// The series of all sinks, in Prometheus's text format.
+  public String metrics() {
+    List<Outlet> all;
+    synchronized (this) {
+      all = List.copyOf(outlets.values());
+    }
+    return SinkMetrics.of(all, localStatuses(null));
   }
 
   /// Of every sink that there is. In a shard that is not owned here, by their saved places.
@@ -206,8 +230,6 @@ public final class Sinks implements AutoCloseable {
         sink,
         sink.includesZone() ? new InPortions(destination, wanted) : destination,
         tags,
-        node.registry(),
-        () -> statusOf(sink),
         () -> pauseGone(sink));
   }
 

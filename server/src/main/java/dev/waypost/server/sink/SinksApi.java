@@ -105,15 +105,14 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
 
   private void list(Call call) {
     List<Sink> all = sinksOf(control.refresh(), call.operatorOrAll());
-    Map<String, Outlet.Status> statuses =
-        all.isEmpty() ? Map.of() : sinks.statuses(call.operatorOrAll());
+    Statuses statuses = all.isEmpty() ? Statuses.NONE : sinks.statuses(call.operatorOrAll());
     call.json(
         Map.of(
             "sinks",
             all.stream()
                 .map(
                     sink ->
-                        shown(sink, false, statuses.getOrDefault(sink.id(), Outlet.Status.NONE)))
+                        shown(sink, false, statuses.of(sink.id())))
                 .toList()));
   }
 
@@ -123,7 +122,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
         shown(
             sink,
             false,
-            sinks.statuses(sink.operator()).getOrDefault(sink.id(), Outlet.Status.NONE)));
+            sinks.statuses(sink.operator()).of(sink.id())));
   }
 
   private void redeliver(Call call) throws InterruptedException {
