@@ -20,7 +20,10 @@ public class RowCost {
 
   static void time(String name, Step step) throws Exception {
     long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocated = threads.getCurrentThreadAllocatedBytes();
     step.run();
+    NANOS.computeIfAbsent(name + " B", _ -> new ArrayList<>()).add((double) (threads.getCurrentThreadAllocatedBytes() - allocated) / rows);
     long took = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before;
     NANOS.computeIfAbsent(name, _ -> new ArrayList<>()).add((double) took / rows);
   }
@@ -76,11 +79,14 @@ public class RowCost {
       }
     }
     var sum = new CRC32C();
-    for (int pass = 0; pass < 7; pass++) {
+    for (int pass = 0; pass < 11; pass++) {
       time("parse", () -> entries.forEach(RowCost::parse));
       time("check", () -> entries.forEach(RowCost::check));
       time("flow", () -> entries.forEach(entry -> sink += FlowKey.ofBatch(entry, START).hashCode()));
       time("operators", () -> { for (byte[] entry : entries) addTo.invoke(numbers, carried, entry); });
+      var packer = new dev.waypost.model.pack.RowPacker();
+      var packed = new ByteWriter();
+      time("pack", () -> entries.forEach(entry -> { packed.clear(); packer.pack(entry, 0, entry.length, packed); }));
       time("decode", () -> entries.forEach(entry -> batch.decode(entry, 0, entry.length)));
       var head = new PositionHead(START * 1000, SegmentSizes.DEFAULT, 100 << 20);
       time("+append", () -> {

@@ -161,7 +161,8 @@ final class InProcessNodes implements AutoCloseable {
 
   /// For every operator.
   JsonNode getOfAll(String path) throws IOException {
-    return JSON.readTree(client.http().send("GET", "/v1/" + path, "application/json", new byte[0]).body());
+    return JSON.readTree(
+        client.http().send("GET", "/v1/" + path, "application/json", new byte[0]).body());
   }
 
   /// The head and the body, with one character for each byte.

@@ -1,9 +1,7 @@
 package dev.waypost.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.URI;
-import java.io.IOException;
 import static dev.waypost.cli.InProcessNodes.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +11,8 @@ import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.sink.Sinks;
+import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,14 +59,25 @@ class ManySinksTest {
   private static void addQuietSinks(Node node, String url) {
     var webhook = Map.of("url", url + "/never-called", "secret", "whsec_AAAA", "concurrency", 1);
     var none = List.of();
-    var filter = Map.of("types", none, "causes", none, "zones", none, "tags", none, "devices", none);
+    var filter =
+        Map.of("types", none, "causes", none, "zones", none, "tags", none, "devices", none);
     for (int from = 0; from < QUIET; from += 500) {
       var change = new Change();
       for (int i = from; i < from + 500; i++) {
         change.put(
             SINKS,
             "s" + i,
-            Map.of("id", "s" + i, "operator", "o\"\\" + i, "webhook", webhook, "filter", filter, "from", "start"));
+            Map.of(
+                "id",
+                "s" + i,
+                "operator",
+                "o\"\\" + i,
+                "webhook",
+                webhook,
+                "filter",
+                filter,
+                "from",
+                "start"));
       }
       node.control().commit(change);
     }

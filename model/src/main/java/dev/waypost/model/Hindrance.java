@@ -18,12 +18,10 @@ public record Hindrance(long stoodMillis, long leadMillis, boolean refusing) {
 
   /// What an operator has of this one, which everyone had, and of its own.
   public Hindrance and(Hindrance own) {
-    return own.equals(NONE)
-        ? this
-        : new Hindrance(
-            stoodMillis + own.stoodMillis,
-            Math.max(leadMillis, own.leadMillis),
-            refusing || own.refusing);
+    return new Hindrance(
+        stoodMillis + own.stoodMillis,
+        Math.max(leadMillis, own.leadMillis),
+        refusing || own.refusing);
   }
 
   /// The lead and the refusal as one number.

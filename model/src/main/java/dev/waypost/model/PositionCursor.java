@@ -60,6 +60,30 @@ public final class PositionCursor {
     return true;
   }
 
+  /// Where the row at `offset` ends, among valid rows that end at `limit`. It decodes only an
+  /// unusual row.
+  public static int endOfRow(byte[] rows, int offset, int limit) {
+    int flagsAt = offset + DeviceKey.length(rows, offset);
+    int tail = flagsAt + 1 + 2 * Integer.BYTES;
+    if (tail + 2 * Long.BYTES <= limit && (rows[flagsAt] & PositionRow.LOGGED_AT) == 0) {
+      int length =
+          Varints.lengthOfFirst(
+              Integer.bitCount(rows[flagsAt]),
+              LittleEndian.getLong(rows, tail),
+              LittleEndian.getLong(rows, tail + Long.BYTES));
+      if (length <= 2 * Long.BYTES) {
+        return tail + length;
+      }
+    }
+    return offset + decodedLength(rows, offset, limit);
+  }
+
+  private static int decodedLength(byte[] rows, int offset, int limit) {
+    PositionCursor row = new PositionCursor().wrap(rows, offset, limit - offset);
+    row.next();
+    return row.length();
+  }
+
   private void readLogged() {
     logged = in.signed();
     catalogVersion = in.varint();

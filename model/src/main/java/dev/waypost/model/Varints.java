@@ -4,6 +4,7 @@ package dev.waypost.model;
 /// [Long#compress] would be shorter, but is slow on many processors.
 public final class Varints {
   private static final long TOPS = 0x8080_8080_8080_8080L;
+  private static final long ONES = TOPS >>> 7;
 
   private Varints() {}
 
@@ -12,7 +13,18 @@ public final class Varints {
     return 1 + (Long.numberOfTrailingZeros(~word & TOPS) >>> 3);
   }
 
-  /// The value of that varint.
+  /// The bytes of the `count` varints that start two words, or 17 if they do not end there.
+  public static int lengthOfFirst(int count, long word, long next) {
+    // Each byte of these is the number of varints that have ended by then.
+    long ended = ((~word & TOPS) >>> 7) * ONES;
+    long endedInNext = (((~next & TOPS) >>> 7) + (ended >>> 56)) * ONES;
+    long lacking = TOPS - count * ONES;
+    return Long.bitCount(~(ended + lacking) & TOPS)
+        + Long.bitCount(~(endedInNext + lacking) & TOPS)
+        + Math.min(count, 1);
+  }
+
+  /// The value of the varint that starts the word.
   public static long valueIn(long word) {
     long ends = ~word & TOPS;
     long own = word & (ends ^ (ends - 1));

@@ -85,12 +85,20 @@ final class TrackCodec {
     rows = 0;
   }
 
-  /// Adds a row to the track. Its entry's [Arrival], catalog version and hindrance give what it
-  /// lacks.
-  void add(PositionCursor row, long arrival, long version, Hindrance ofEntry) {
+  /// Adds a row that holds its own times and version.
+  void add(PositionCursor row) {
+    add(row, new RowLog.Batch(0, 0, Hindrance.NONE), Hindrance.NONE);
+  }
+
+  /// Adds a row to the track. Its batch and its operator's hindrance give what it lacks.
+  void add(PositionCursor row, RowLog.Batch batch, Hindrance ofOperator) {
+    long arrival = batch.arrival();
     Rules own = row.rules();
     boolean exact = own == null ? Arrival.isExact(arrival) : !own.isBeforeV4();
-    Hindrance hindrance = own == null ? ofEntry : row.hindrance();
+    // Choosing between numbers, not objects, lets the compiler leave this one unallocated.
+    Hindrance ofEntry = batch.hindrance().and(ofOperator);
+    long stoodMillis = own == null ? ofEntry.stoodMillis() : row.hindrance().stoodMillis();
+    long terms = own == null ? ofEntry.terms() : row.hindrance().terms();
     long received =
         row.receivedAtMillis() == ABSENT ? Arrival.receivedMillis(arrival) : row.receivedAtMillis();
     long logged =
@@ -110,8 +118,8 @@ final class TrackCodec {
     }
     fields = (rows == 0 ? 0 : fields) | has;
     fields |= logged == ABSENT || logged == received ? 0 : 1 << LOGGED;
-    fields |= hindrance.stoodMillis() == 0 ? 0 : 1 << STOOD;
-    fields |= hindrance.terms() == 0 ? 0 : 1 << TERMS;
+    fields |= stoodMillis == 0 ? 0 : 1 << STOOD;
+    fields |= terms == 0 ? 0 : 1 << TERMS;
     int at = rows++;
     columns[SEQ][at] = row.seq() - at;
     columns[TIME][at] = row.timeMillis();
@@ -120,10 +128,10 @@ final class TrackCodec {
     columns[ACCURACY][at] = row.accuracyDm();
     columns[SPEED][at] = row.speedDmps();
     columns[LAG][at] = received - lagOrigin(row.timeMillis());
-    columns[VERSION][at] = row.loggedAtMillis() == ABSENT ? version : row.markedVersion();
+    columns[VERSION][at] = row.loggedAtMillis() == ABSENT ? batch.version() : row.markedVersion();
     columns[LOGGED][at] = logged - startMillis;
-    columns[STOOD][at] = hindrance.stoodMillis();
-    columns[TERMS][at] = hindrance.terms();
+    columns[STOOD][at] = stoodMillis;
+    columns[TERMS][at] = terms;
     columns[LAT][at] = row.latE7();
     columns[LON][at] = row.lonE7();
   }

@@ -5,7 +5,6 @@ import static dev.waypost.model.Position.UNKNOWN;
 
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
-import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
@@ -99,9 +98,9 @@ final class TrackPurge {
         return true;
       }
       for (; blanksOwed > 0; blanksOwed--) {
-        writing.add(blank, 0, 0, Hindrance.NONE);
+        writing.add(blank);
       }
-      writing.add(row, 0, 0, Hindrance.NONE);
+      writing.add(row);
       isEmpty = false;
       return true;
     }

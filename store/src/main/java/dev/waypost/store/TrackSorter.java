@@ -196,8 +196,7 @@ final class TrackSorter {
       }
       row.wrap(block, offset, block.length - offset).next();
       RowLog.Batch batch = rows.batch(batches[number]);
-      Hindrance hindrance = batch.hindrance().and(hindrances.apply(batches[number]));
-      codec.add(row, batch.arrival(), batch.version(), hindrance);
+      codec.add(row, batch, hindrances.apply(batches[number]));
     }
     return true;
   }

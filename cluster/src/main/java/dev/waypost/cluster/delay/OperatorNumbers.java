@@ -44,8 +44,8 @@ final class OperatorNumbers {
   /// overlap.
   boolean addTo(BitSet set, byte[] rows) {
     hashes.clear();
-    for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
-      hashes.add(hash(row));
+    for (int at = 0; at < rows.length; at = PositionCursor.endOfRow(rows, at, rows.length)) {
+      hashes.add(DeviceKey.operatorCode(rows, at));
     }
     boolean grows = false;
     for (int i = 0; i < hashes.size(); i++) {

@@ -11,7 +11,6 @@ import java.util.Arrays;
 /// Packs position rows as [RowBlock]s, for [RowUnpacker]. No loop over rows branches on what a row
 /// holds. One instance serves one thread.
 public final class RowPacker {
-  private final PositionCursor row = new PositionCursor();
   private final WordColumn words = new WordColumn();
   private final NumberColumn numbers = new NumberColumn();
   private final BitWriter bits = new BitWriter();
@@ -25,14 +24,16 @@ public final class RowPacker {
 
   private final int[] tails = new int[RowBlock.ROWS];
 
+  private int nextRow;
+
   /// Adds the rows to `out`. It adds nothing and returns false if they would be no shorter, or
   /// would not come back byte for byte, as when a sender has padded a varint.
   public boolean pack(byte[] rows, int offset, int length, ByteWriter out) {
     padded.clear();
     byte[] bytes = padded.raw(rows, offset, length).i64(0).array();
-    row.wrap(bytes, 0, length);
+    nextRow = 0;
     bits.clear();
-    for (int count = startBlock(bytes); count > 0; count = startBlock(bytes)) {
+    for (int count = startBlock(bytes, length); count > 0; count = startBlock(bytes, length)) {
       if (!writeBlock(bytes, count)) {
         return false;
       }
@@ -44,16 +45,18 @@ public final class RowPacker {
     return size < length;
   }
 
-  private int startBlock(byte[] bytes) {
+  private int startBlock(byte[] bytes, int length) {
     int rows = 0;
-    for (; rows < RowBlock.ROWS && row.next(); rows++) {
-      int flagsAt = row.offset() + row.keyLength();
+    int at = nextRow;
+    for (; rows < RowBlock.ROWS && at < length; rows++) {
+      int flagsAt = at + DeviceKey.length(bytes, at);
       shapes[rows] =
-          (LittleEndian.getInt(bytes, row.offset()) & 0xffff)
-              | (bytes[flagsAt] & 0xff) << RowBlock.FLAGS;
-      heads[rows] = row.offset() + DeviceKey.HEADER_BYTES;
+          (LittleEndian.getInt(bytes, at) & 0xffff) | (bytes[flagsAt] & 0xff) << RowBlock.FLAGS;
+      heads[rows] = at + DeviceKey.HEADER_BYTES;
       tails[rows] = flagsAt + RowBlock.FIXED_BYTES;
+      at = PositionCursor.endOfRow(bytes, at, length);
     }
+    nextRow = at;
     bits.reserve(1);
     bits.put(rows, RowBlock.ROWS_BITS);
     return rows;

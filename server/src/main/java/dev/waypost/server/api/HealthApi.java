@@ -1,6 +1,5 @@
 package dev.waypost.server.api;
 
-import java.util.function.Supplier;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.HEAD;
 
@@ -15,6 +14,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /// What load balancers and Prometheus ask of one node, without a key.
 ///
@@ -49,7 +49,10 @@ public record HealthApi(Node node, Supplier<String> moreMetrics) {
   }
 
   private void metrics(RoutingContext context) {
-    context.response().putHeader("Content-Type", PROMETHEUS_TEXT).end(node.registry().scrape() + moreMetrics.get());
+    context
+        .response()
+        .putHeader("Content-Type", PROMETHEUS_TEXT)
+        .end(node.registry().scrape() + moreMetrics.get());
   }
 
   private void readiness(RoutingContext context) {

@@ -1,10 +1,10 @@
 package dev.waypost.server.sink;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.waypost.model.Alert;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +30,7 @@ final class Outlet implements AutoCloseable {
   private final AtomicLong failures = new AtomicLong();
 
   /// `onGone` pauses the sink, when its receiver asks for nothing more.
-  Outlet(
-      Sink sink,
-      Destination destination,
-      Function<Alert, Set<String>> tags,
-      Runnable onGone) {
+  Outlet(Sink sink, Destination destination, Function<Alert, Set<String>> tags, Runnable onGone) {
     this.sink = sink;
     this.destination = destination;
     this.tags = tags;

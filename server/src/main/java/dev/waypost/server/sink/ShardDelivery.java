@@ -1,7 +1,7 @@
 package dev.waypost.server.sink;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.toMap;
+
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -251,7 +252,9 @@ final class ShardDelivery {
   Statuses statuses(@Nullable String operator, long nowMillis) {
     List<SinkLane> lanes;
     synchronized (this) {
-      lanes = List.copyOf(operator == null ? bySink.values() : byOperator.getOrDefault(operator, List.of()));
+      lanes =
+          List.copyOf(
+              operator == null ? bySink.values() : byOperator.getOrDefault(operator, List.of()));
     }
     return new Statuses(
         lanes.stream()

@@ -35,7 +35,10 @@ final class SinkMetrics {
   private void add(String name, String type, String help, ToDoubleFunction<Outlet> value) {
     text.append("# HELP " + name + " " + help + "\n# TYPE " + name + " " + type + "\n");
     for (int i = 0; i < outlets.size(); i++) {
-      text.append(name).append(labels.get(i)).append(value.applyAsDouble(outlets.get(i))).append('\n');
+      text.append(name)
+          .append(labels.get(i))
+          .append(value.applyAsDouble(outlets.get(i)))
+          .append('\n');
     }
   }
 

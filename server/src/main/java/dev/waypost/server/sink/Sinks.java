@@ -39,7 +39,7 @@ public final class Sinks implements AutoCloseable {
   private static final Duration STATUS_TIME_EACH = Duration.ofNanos(250_000);
 
   /// @param controlVersion the answer must hold for every sink that the control tables have by
-  ///     then. Release 0.3.0 gives none, and needs each sink named.
+  ///   then. Release 0.3.0 gives none, and needs each sink named.
   record Question(@Nullable String operator, @Nullable Long controlVersion) {}
 
   private static final Method<Question, Statuses> STATUS =
@@ -103,7 +103,8 @@ public final class Sinks implements AutoCloseable {
     ControlView view = node.control().view();
     var question = new Question(operator, Level.isBeforeV4(view) ? null : view.version());
     Duration timeout =
-        STATUS_TIMEOUT.plus(STATUS_TIME_EACH.multipliedBy(view.ofOperator(Sink.TABLE, operator).size()));
+        STATUS_TIMEOUT.plus(
+            STATUS_TIME_EACH.multipliedBy(view.ofOperator(Sink.TABLE, operator).size()));
     List<CompletableFuture<Statuses>> asked =
         view.members().stream()
             .map(
@@ -117,7 +118,9 @@ public final class Sinks implements AutoCloseable {
 
   private Statuses answer(Question question) {
     Long wanted = question.controlVersion();
-    if (wanted != null && node.control().view().version() < wanted && node.control().refresh().version() < wanted) {
+    if (wanted != null
+        && node.control().view().version() < wanted
+        && node.control().refresh().version() < wanted) {
       return Statuses.NONE;
     }
     ControlView view = node.control().view();

@@ -109,20 +109,12 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
     call.json(
         Map.of(
             "sinks",
-            all.stream()
-                .map(
-                    sink ->
-                        shown(sink, false, statuses.of(sink.id())))
-                .toList()));
+            all.stream().map(sink -> shown(sink, false, statuses.of(sink.id()))).toList()));
   }
 
   private void show(Call call) {
     Sink sink = find(call);
-    call.json(
-        shown(
-            sink,
-            false,
-            sinks.statuses(sink.operator()).of(sink.id())));
+    call.json(shown(sink, false, sinks.statuses(sink.operator()).of(sink.id())));
   }
 
   private void redeliver(Call call) throws InterruptedException {
