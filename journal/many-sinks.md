@@ -60,13 +60,15 @@ In those runs a scrape took 5 s, and a listing came back `partial`: each node na
 A node now names only the sinks that are busy, and gives the slots in which the rest have caught up. It first fetches the asker's version of the control tables, so that it cannot vouch for a sink that it has not heard of.
 A stuck lane remembers its oldest alert, and the time to answer grows by 0.25 ms for each sink.
 
-The figures are from `ManySinksTest -Dwaypost.sinks=30000` with timing added: one node, three shards and one stuck sink, on a calmer machine. They are medians of eight. No listing was partial there, even before. A run with all sinks stuck was not made.
+The figures are from `ManySinksTest -Dwaypost.sinks=30000` with timing added: one node, three shards and one stuck sink, on a calmer machine. They are medians of eight. No listing was partial there, even before.
 
 | | A node's answer | Listing | Scrape | Heap |
 |---|---|---|---|---|
 | Three Micrometer meters for each sink, and all named | 183 ms | 360 ms | 410 ms | 205 MB |
 | One collector of the Prometheus library | 18 ms | 200 ms | 350 ms | 160 MB |
 | Text written directly (chosen) | 18 ms | 200 ms | 125 ms, which alone includes HTTP | 160 MB |
+
+With all 30,000 paused, every node names every sink. Three nodes with nine shards in one JVM then took 0.7 s for a listing (1.9 s for the first) and 0.3 s for a scrape, and no listing was partial. Those sinks had no alerts waiting.
 
 I had guessed that the gauges' look-ups made the scrape slow. Most of it was the library's own work on 90,000 series. Leaving out idle sinks' series would be faster still, but would break `increase()` on a sink's first failure.
 
