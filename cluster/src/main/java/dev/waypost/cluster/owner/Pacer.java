@@ -34,6 +34,9 @@ final class Pacer {
   /// The held positions that one core judges in a portion of backlog, when their wait has ended.
   private static final int PORTION_HELD_POSITIONS = 30_000;
 
+  /// About how long they take.
+  private static final Duration PORTION = WORK_IN_FLIGHT.dividedBy(3);
+
   /// An owner that yields works one part in this many of its time.
   private static final int YIELDING = 4;
 
@@ -105,8 +108,14 @@ final class Pacer {
       long least = backlogBytes == 0 ? 1 : 0;
       long allowed =
           now.liveWaits() ? (backlogRests ? 0 : portion / 2) : backlogFits ? portion : least;
-      return new Allowance(
-          full, allowed, judgingHeld || now.yields() || now.liveWaits() ? held / 100 : held);
+      if (judgingHeld || now.yields() || (now.liveWaits() && (readyBacklog > 0 || backlogRests))) {
+        held /= 100;
+      } else if (now.liveWaits()) {
+        // No rows of backlog are using its share of the time, so its held positions have that.
+        long earned = held * (nowNanos - loggedNanos) / (BACKLOG_YIELDING * PORTION.toNanos());
+        held = Math.clamp(earned, held / 100, held / 2);
+      }
+      return new Allowance(full, allowed, held);
     }
     return new Pause(untilTurn > 0 ? untilTurn : Long.MAX_VALUE, liveWanted, backlogWanted);
   }

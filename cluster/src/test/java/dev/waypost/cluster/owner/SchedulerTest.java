@@ -112,6 +112,16 @@ class SchedulerTest {
   }
 
   @Test
+  void onceItHasAllComeItsHeldPositionsHaveThatTenth() {
+    offer(false, 1_000);
+    run(10_000, false, true);
+
+    assertThat(drafts.stream().mapToLong(draft -> draft.backlog().heldPositions()).sum())
+        .as("at about a microsecond each")
+        .isBetween(1_000_000L, 1_200_000L);
+  }
+
+  @Test
   void anOwnerWhoseStandbyIsBehindWorksAQuarterOfTheTime() {
     offer(false, 1_000);
     run(10_000, true, false);
