@@ -49,3 +49,22 @@ One run of `day` on three 4-core machines, one of which was four times slower th
 Promises 1 to 4 held. The slow node came up last, and owned nothing, so the others caught up five and seven shards each. Nodes that started together now share shards out even under overload, which I have not measured at this scale.
 
 What is left is the replay: on average half a round, 20 s of the whole load, in a cold JVM with a cold page cache. Shorter rounds would cut it, and cost CPU and archive bytes all day.
+
+## What the compiler does for so long
+
+In 0.4.0's profile, compiling was still 18% of all CPU from second 70 to 130. I expected a few methods that kept being thrown away. It is mostly a long tail of first compilations.
+
+Each node of one cluster had other flags, under `day` at scale 0.04 for 150 s. The first node also took the zones, so its figures are somewhat too high. Work is counted in the bytecode that the optimising compiler inlined.
+
+| Flags | Compilations | First time, MB | Again, MB | Apply threads, CPU-seconds |
+|---|---|---|---|---|
+| None | 5,644 | 20.4 | 7.3 | 20.5 |
+| `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` | 4,292 | 19.8 | 2.4 | 21.1 |
+| `FreqInlineSize=100`, `InlineSmallCode=1000` | 5,238 | 11.0 | 4.2 | 20.0 |
+
+The dearest method, `TrackFilter.review`, was compiled 12 times and is 1.5% of the work. The engine and `geo` are a third, and `cluster`, Ratis and Netty another third.
+Less inlining costs a warm engine 7 to 9% in its own benchmark, which this small cluster could not show. So I took neither. The trap limits have yet to be tried on a warm engine.
+
+Making the ahead-of-time cache kept a node from exiting for 30 s after SIGTERM, which is all that `waypost.service` allows, and the file was 103 MB. So a launcher could not simply make it at
+each first stop. A restart with it was timed while other work starved the machine, and shows nothing.
+In that restart, judging 3.8M positions again took the apply threads over 20 CPU-seconds, while each node's compiler got under half as much CPU as they did.

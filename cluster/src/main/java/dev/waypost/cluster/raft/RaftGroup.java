@@ -89,6 +89,11 @@ public final class RaftGroup {
     return read(Replica::appliedIndex, -1L);
   }
 
+  /// The last entry on this replica's disk, or -1.
+  public long syncedIndex() {
+    return read(replica -> replica.synced().index(), -1L);
+  }
+
   /// Null while the replica is not running.
   public @Nullable LogEnd logEnd() {
     Replica replica = running;
@@ -174,6 +179,12 @@ public final class RaftGroup {
   /// On the leader: hands over. Entries are refused meanwhile, for under a second.
   public CompletableFuture<Void> transferLeadership(NodeId to) {
     return call(replica -> replica.membership().transferLeadership(to));
+  }
+
+  /// On the leader: sends nothing for a while, so that the others elect one of themselves. Returns
+  /// false if they could not, or if it is silent already.
+  public boolean fallSilent() {
+    return read(replica -> replica.diskWatch().fallSilent(), false);
   }
 
   /// Makes this replica the only voter, without a quorum. Entries that it lacks are lost, and the

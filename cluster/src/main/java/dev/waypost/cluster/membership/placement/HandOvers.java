@@ -10,12 +10,18 @@ import dev.waypost.cluster.raft.RaftGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Decides when this node gives a group that it owns to another replica, and does it. It needs no
 /// control group. Calls for one group must not overlap, and may block.
 final class HandOvers {
+  private static final Logger LOG = LoggerFactory.getLogger(HandOvers.class);
+
   /// A node that has just started is slow until its code is compiled.
   private static final long WARM_UP_MILLIS = 10_000;
 
@@ -48,7 +54,11 @@ final class HandOvers {
       return;
     }
     long minUptimeMillis = Math.min(WARM_UP_MILLIS, reports.uptimeMillis() - SAME_START_MILLIS);
-    List<NodeId> preferred = placement.replicas().stream().takeWhile(n -> !n.equals(self)).toList();
+    List<NodeId> preferred =
+        placement.replicas().stream()
+            .takeWhile(node -> !node.equals(self))
+            .filter(node -> !reports.promptness().lags(node))
+            .toList();
     handOver(
         group,
         preferred,
@@ -56,6 +66,27 @@ final class HandOvers {
             report.hasRoomFor(group.name())
                 && report.uptimeMillis() >= minUptimeMillis
                 && isWorthIt(reports.own(), report));
+  }
+
+  /// For a node that is slow to get entries saved: has the others elect a leader, if one of them
+  /// has time. A planned hand-over would wait for this node's disk and links.
+  boolean giveWay(RaftGroup group, GroupPlacement placement) {
+    List<Optional<Boolean>> answers =
+        placement.replicas().stream()
+            .filter(node -> !node.equals(self))
+            .map(reports::hasTime)
+            .toList()
+            .stream()
+            .map(CompletableFuture::join)
+            .toList();
+    boolean gaveWay =
+        answers.contains(Optional.of(true))
+            && !answers.contains(Optional.<Boolean>empty())
+            && group.fallSilent();
+    if (gaveWay) {
+      LOG.info("Giving up {}, since this node's disk, links or CPU are slow", group.name());
+    }
+    return gaveWay;
   }
 
   static boolean isWorthIt(NodeReport giver, NodeReport taker) {

@@ -4,6 +4,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.joining.AddressBook;
 import dev.waypost.cluster.membership.report.NodeReport;
@@ -61,13 +62,23 @@ public final class Mover {
 
   /// Starts the next step of each group that needs one and is not in the middle of another.
   public void runOnce() {
+    reports.watchLogs();
     ControlView view = control.view();
+    boolean slow = reports.promptness().isSlow() && !Level.isBeforeV4(view);
     for (RaftGroup group : raft.groups()) {
       Optional<GroupPlacement> found = view.get(GroupPlacement.TABLE, group.name());
       if (group.isLeader() && found.isPresent()) {
         GroupPlacement placement = found.get();
         if (!isInLine(group, placement)) {
           inBackground(group, () -> align(group));
+        } else if (slow) {
+          inBackground(
+              group,
+              () -> {
+                if (!handOvers.giveWay(group, placement)) {
+                  handOvers.toPreferred(group, placement);
+                }
+              });
         } else if (!placement.replicas().getFirst().equals(self)) {
           inBackground(group, () -> handOvers.toPreferred(group, placement));
         }

@@ -4,9 +4,13 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.Body;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.cluster.peer.Lane;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.shard.DiskSpace;
@@ -17,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /// Gives this node's [NodeReport], and asks for those of others.
 public final class Reports {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final String HAS_TIME = "node.hasTime";
   private static final String VERSION =
       Objects.requireNonNullElse(Reports.class.getPackage().getImplementationVersion(), "unknown");
 
@@ -41,6 +47,7 @@ public final class Reports {
   private final Path folder;
   private final BooleanSupplier overloaded;
   private final long startNanos = System.nanoTime();
+  private final Promptness promptness = new Promptness(startNanos);
   private volatile boolean stopping;
 
   public Reports(
@@ -57,10 +64,36 @@ public final class Reports {
     this.listen = listen;
     this.folder = folder;
     peers.register(NodeReport.ASK, _ -> own());
+    peers.register(
+        HAS_TIME,
+        _ ->
+            CompletableFuture.completedFuture(
+                Json.write(promptness.isPrompt() && !stopping && !overloaded.getAsBoolean())));
   }
 
   public long uptimeMillis() {
     return Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+  }
+
+  public Promptness promptness() {
+    return promptness;
+  }
+
+  /// Keeps the [#promptness] up to date. To be called several times a second.
+  public void watchLogs() {
+    Map<String, Promptness.Ends> led = new HashMap<>();
+    for (RaftGroup group : raft.groups()) {
+      LogEnd end = group.isLeader() ? group.logEnd() : null;
+      if (end != null && GroupPlacement.isShard(group.name())) {
+        Map<NodeId, Long> followers = new HashMap<>();
+        var voters = group.members();
+        group.followers().stream()
+            .filter(each -> voters.contains(each.voter()))
+            .forEach(each -> followers.merge(each.voter().node(), each.matchIndex(), Math::max));
+        led.put(group.name(), new Promptness.Ends(end.index(), group.syncedIndex(), followers));
+      }
+    }
+    promptness.look(led, System.nanoTime());
   }
 
   public void announceStop() {
@@ -76,6 +109,14 @@ public final class Reports {
     return peers
         .call(node, NodeReport.ASK, true, TIMEOUT)
         .handle((report, _) -> Optional.ofNullable(report));
+  }
+
+  /// Whether a node saves its own shards' entries on time, and could take more. A whole report
+  /// would not get through a link that is full. Empty if the node does not answer.
+  public CompletableFuture<Optional<Boolean>> hasTime(NodeId node) {
+    return peers
+        .call(Lane.WORD, node, HAS_TIME, Body.of(new byte[0]), TIMEOUT)
+        .handle((answer, _) -> Optional.ofNullable(answer).map(a -> Json.read(a, Boolean.class)));
   }
 
   /// The reports of those that answer.
