@@ -16,13 +16,28 @@ The slow links carried 0.8 to 1 Mbit/s. I did not run the unchanged code beside 
 |---|---|---|
 | [A planned hand-over](experiments/planned-hand-over-from-a-slow-node.patch), to a node whose report says that nothing of its own is late | Shards went back and forth, and at one time the slow node had five | It gave up one shard of two, after 13 s, and not by this rule |
 | Fall silent, if another node has shown that it saves shards' entries on time | All four shards had moved after 4 s. p99 was 2.2 s in the first 10 s, and then 0.2 s. They were back 5 s after the fault | Two shards of four moved, after 8 s. The rest stayed, and the slowest alert took 38 s. After the fault, shards went back and forth for 7 s |
-| **The same, with two repairs** (chosen) | Not run | Not run |
+| **The same, with two repairs** (chosen) | All four shards had moved after 8 s. p99 was 5.8 s, 3.3 s and 0.5 s in the three spans of 10 s, of which the first two still held the backlog of the fault before. They were back 5 s after the fault | **The rule never fired.** Three shards left by ordinary elections, after 19 to 29 s |
 
-Promises 1 to 4 held in the second run.
+Promises 1 to 4 held in the second run and the third.
 
 - The first failed because a node that led only the idle catalog group looked prompt. Also, a planned hand-over waits for a round trip of under 250 ms on the log's connection, which a full link never gives.
 - In the second, I infer that two shards stayed because a leader fell silent only if it had heard both followers within a second. That is now 5 s, and both must answer a small call.
 - Its flapping came from a node that still remembered being slow when its shards came back. Now entries must be late at that very moment, and a node with no shards forgets.
+
+The third run had the three nodes, the senders and the relay on two shared cores, with the quick compiler. Its links were slowed while the cluster was still 7 s behind from its start.
+I infer that no other node then counted as prompt. **So the target is still missed for slow links**, and no run shows the final rule helping there.
+
+## When all are slow
+
+Shards must not go round among nodes that are equally slow. The third run went on with these, and no node gave up any group in them:
+
+| Fault | Shards owned |
+|---|---|
+| Every node's syncs are 700 ms slower for 30 s | 4, 4 and 4 in each sample |
+| Every node is stopped for 0.2 to 0.5 s and runs for 0.08 s, over and over for 30 s | 4, 4 and 4 in each sample |
+| All are killed and started, and then restarted in turn, far behind their load | 4, 4 and 4 at the end |
+
+`SlowNodeIT` has the slow disk on real nodes.
 
 ## A rolling restart
 
