@@ -73,7 +73,26 @@ So a position that comes in the last 300 ms of its wait could miss it. That is [
 With all changes, three nodes with files in memory kept promises 1 to 5 through a kill, from 1,000 senders at 8,000 positions a second. The slowest alert took 9.3 s, and p99 outside the kill was 1.8 s.
 That run was at idle priority and not held to four cores, so it is no repeat of the one that failed. At 200,000 a second such a cluster fell far behind while cold, and was still catching up after 120 s, on 4.8 cores.
 
-**The target of 3 cores at scale 0.25 has not been measured.**
+## The target's own run
+
+`bench day --gateways 1000 --fault kill --warm-up 60s --duration 120s` ran once at each of two scales, with seed 1 and files on a real disk. **The target of 3 cores and a p99 of 1 s outside the kill was missed, and both runs broke promise 5.** Promises 1 to 4 held.
+
+| | Scale 0.01 | Scale 0.25 (bce2a809) |
+|---|---|---|
+| Cores for three nodes and the generator, shared with other work | 5 | 14 |
+| The machine's load average | 130 to 270 | 90 to 160 |
+| Nodes' cores from 60 to 180 s | 2.84 | 5.38 |
+| p99 outside the kill | 105 s | 21.4 s |
+| Healthy again, after the kill at 75 s | 150 s | 123 s |
+| Cores in each of the last four spans of 10 s | 3.0, 3.1, 2.8, 2.8 | 3.5, 3.4, 3.6, 2.4 |
+| Alerts' p99 in those spans, in ms | 6,399, 3,951, 5,503, 2,239 | 463, 459, 1,103, 443 |
+
+At 0.25 the cluster had nearly caught up after 40 s. It then stalled from about 55 s, before the kill, and took only 11,479 positions a second from 60 to 70 s.
+That run had a mistake of mine: `-XX:MaxRAM=9g` was shared out among the nodes, which left each a heap of 1.8 GiB. One node had made nine full collections by 90 s, and paused for 18 s in all. That is the likely cause of the stall, but there was no run with larger heaps.
+A profile of that node from 40 to 50 s gave the compiler 27%, applying entries 25%, the collector 20%, the event loops 8% and the owners 5%. So serving the senders was not the main cost.
+
+The small run shows that the p99 of 139 s was no accident. Its saves took seconds for most of the run, and twice next to no alerts came for 30 s while positions were being saved.
+My guess is that some sender was always late, so that all waits stood, and alerts behind a lost position were held until the end. That was not traced.
 
 ## What remains
 
