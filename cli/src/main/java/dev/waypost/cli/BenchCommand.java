@@ -21,6 +21,7 @@ import dev.waypost.fleet.faults.Saboteur;
 import dev.waypost.fleet.faults.TestBed;
 import dev.waypost.fleet.sim.Fleet;
 import dev.waypost.fleet.sim.FleetSlice;
+import dev.waypost.fleet.sim.Load;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Territory;
 import dev.waypost.fleet.world.Workload;
@@ -341,9 +342,8 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private void loadZones(BenchSubject subject, WaypostClient client) throws IOException {
-    if (!skipZones) {
-      Zones.load(subject.load(), client.http(), System.err::println);
-    }
+    Load load = subject.load();
+    Zones.load(load, skipZones ? load.jobZones() : load.zones(), client.http(), System.err::println);
   }
 
   private List<Double> speeds() throws IOException {
@@ -364,7 +364,7 @@ final class BenchCommand implements Callable<Integer> {
     try (WaypostClient client = WaypostClient.connect(options)) {
       loadZones(subject, client);
       return new ClusterBench(subject, plan, cpu, System.err::println)
-              .run(client, uplinks(client, options), fleet.webhookHost, mishap, System.out)
+              .run(client, uplinks(client, options), fleet.webhooks(), mishap, System.out)
           ? 0
           : 1;
     }

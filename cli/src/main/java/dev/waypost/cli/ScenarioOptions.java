@@ -1,5 +1,6 @@
 package dev.waypost.cli;
 
+import dev.waypost.fleet.drive.Webhooks;
 import dev.waypost.fleet.sim.FleetSlice;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Sky;
@@ -73,6 +74,22 @@ final class ScenarioOptions {
       description =
           "For platform: the address of this machine that the nodes are to call (default: 127.0.0.1).")
   String webhookHost = "127.0.0.1";
+
+  @Option(
+      names = "--webhook-port",
+      paramLabel = "PORT",
+      description = "For platform: the port that they are to call (default: any free one).")
+  int webhookPort;
+
+  @Option(
+      names = "--webhooks",
+      paramLabel = "KIND",
+      description = "For platform: single (one alert a request, the default), batched or none.")
+  Webhooks.Kind webhookKind = Webhooks.Kind.SINGLE;
+
+  Webhooks.Settings webhooks() {
+    return new Webhooks.Settings(webhookKind, webhookHost, webhookPort);
+  }
 
   Scenario scenario(
       Workload workload,

@@ -118,12 +118,13 @@ final class SimulateCommand implements Callable<Integer> {
             "the fleet has many operators, so this needs the admin key");
       }
       if (!skipZones) {
-        Zones.load(fleet, client.http(), System.err::println);
+        Zones.load(fleet, fleet.lastingZones(), client.http(), System.err::println);
       }
       if (!zonesOnly) {
+        Zones.load(fleet, fleet.jobZones(), client.http(), System.err::println);
         try (Driver driver = new Driver(client, () -> Uplink.binary(client), fleet);
             Webhooks webhooks = new Webhooks(client.http(), Webhooks.Witness.NONE)) {
-          webhooks.open(fleet.webhookOperators(), options.webhookHost);
+          webhooks.open(fleet.webhookOperators(), options.webhooks());
           drive(world, fleet, driver);
         }
       }

@@ -113,12 +113,10 @@ public final class ClusterBench {
 
   /// Prints the report, with the figures last, and returns whether the promises held. The zones
   /// must be in force already.
-  ///
-  /// @param webhookHost as for [Webhooks#open]
   public boolean run(
       WaypostClient client,
       Supplier<Uplink> uplinks,
-      String webhookHost,
+      Webhooks.Settings receiver,
       Mishap mishap,
       PrintStream out)
       throws IOException, InterruptedException {
@@ -126,8 +124,9 @@ public final class ClusterBench {
     var rules =
         new Trial.Rules(
             0, auditOneIn(), plan.readerPerShard() ? client.shards(followed) : List.of(followed));
-    // A slice receives some operators' alerts and reads some devices', so it cannot compare them.
-    boolean checksWebhooks = subject.has(Workload.PLATFORM) && subject.slice().count() == 1;
+    // A slice receives some operators' alerts and reads some devices', so it can only sum them.
+    boolean hasWebhooks = subject.has(Workload.PLATFORM) && receiver.kind() != Webhooks.Kind.NONE;
+    boolean sumsWebhooks = hasWebhooks && subject.slice().count() > 1;
     try (Evidence evidence = new Evidence(subject.slice().asSlots()::holds);
         Trial trial = new Trial(client, uplinks, subject.load(), rules, evidence);
         Webhooks webhooks =
@@ -137,7 +136,7 @@ public final class ClusterBench {
                     evidence.addAlertLines(
                         Evidence.Role.SEEN, new ByteArrayInputStream(alert), "a webhook"));
         Workers crew = new Workers()) {
-      webhooks.open(subject.load().webhookOperators(), webhookHost);
+      webhooks.open(subject.load().webhookOperators(), receiver);
       RunClocks pace =
           RunClocks.starting(plan.startEpochMillis(), plan.speeds().getFirst(), plan.batchPeriod());
       for (int stage = 1; stage < plan.speeds().size(); stage++) {
@@ -145,7 +144,8 @@ public final class ClusterBench {
       }
       // Played fast, the devices' clocks run ahead. Dated back, they would be metered as backlog.
       long datedFromMillis = pace.startEpochMillis();
-      trial.start(pace, datedFromMillis, checksWebhooks ? webhooks::expect : _ -> {});
+      Consumer<byte[]> watcher = sumsWebhooks ? webhooks::count : webhooks::expect;
+      trial.start(pace, datedFromMillis, hasWebhooks ? watcher : _ -> {});
       crew.start("mishap", () -> trouble = mishap.happen(pace));
       measure(trial, pace, 0, plan.warmUp().toMillis(), true);
       List<Stage> stages = plan.search() ? search(trial, pace) : climb(trial, pace);
@@ -153,13 +153,24 @@ public final class ClusterBench {
       crew.join();
       progress.accept("Waiting for the last alerts");
       trial.finish();
+      if (sumsWebhooks) {
+        webhooks.awaitSilence();
+      }
       long undelivered = webhooks.finish();
       if (subject.has(Workload.PLATFORM)) {
         trial.readOn(pace);
       }
       progress.accept(String.format(Locale.ROOT, "Checking %,d alerts", trial.alerts()));
       Verdict verdict = Checker.check(evidence, subject.truth(datedFromMillis, endMillis));
-      report(stages, trial.driver().latencies(), pace, verdict, undelivered, out);
+      Figures figures = report(stages, trial.driver().latencies(), pace, verdict, undelivered, out);
+      if (sumsWebhooks) {
+        figures
+            .whole("logged", webhooks.logged().count())
+            .whole("logged_checksum", webhooks.logged().checksum())
+            .whole("delivered", webhooks.delivered().count())
+            .whole("delivered_checksum", webhooks.delivered().checksum());
+      }
+      out.println(figures.line(verdict));
       return Figures.counts(verdict) && undelivered == 0;
     }
   }
@@ -234,7 +245,7 @@ public final class ClusterBench {
         to.cpuSeconds() - from.cpuSeconds());
   }
 
-  private void report(
+  private Figures report(
       List<Stage> stages,
       Latencies latencies,
       RunClocks pace,
@@ -290,7 +301,7 @@ public final class ClusterBench {
           .whole("edit_p99_ms", edits.getValueAtPercentile(99))
           .whole("undelivered", undelivered);
     }
-    out.println(figures.line(verdict));
+    return figures;
   }
 
   private Histogram outsideTrouble(Latencies latencies, Stage stage, Set<Kind> kinds) {

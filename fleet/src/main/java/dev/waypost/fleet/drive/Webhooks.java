@@ -1,5 +1,7 @@
 package dev.waypost.fleet.drive;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -19,15 +21,36 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/// Gives each of some operators a webhook, with the default settings, and receives them all.
+/// Gives each of some operators a webhook, and receives them all.
 /// Closing removes the sinks.
 public final class Webhooks implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
   private static final int REQUESTS_AT_ONCE = 16;
   private static final int BACKLOG = 4_096;
+  private static final int LARGEST_BATCH = 1_000;
 
   /// How long to go on waiting after the last new alert.
   private static final Duration PATIENCE = Duration.ofSeconds(70);
+
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
+  static {
+    // The JDK's server would close all but 200 of the nodes' connections after each request.
+    System.setProperty("sun.net.httpserver.maxIdleConnections", "100000");
+  }
+
+  /// How many alerts a request carries, if there are webhooks at all.
+  public enum Kind {
+    SINGLE,
+    BATCHED,
+    NONE
+  }
+
+  /// How the webhooks are called.
+  ///
+  /// @param host an address of this machine that the nodes may call
+  /// @param port 0 for any free one
+  public record Settings(Kind kind, String host, int port) {}
 
   /// Is shown each alert's JSON, repeats included, on any thread.
   public interface Witness {
@@ -41,6 +64,8 @@ public final class Webhooks implements AutoCloseable {
   private final Queue<String> sinkPaths = new ConcurrentLinkedQueue<>();
   private final Set<String> ids = ConcurrentHashMap.newKeySet();
   private final Set<String> awaited = ConcurrentHashMap.newKeySet();
+  private final AlertSum logged = new AlertSum();
+  private final AlertSum delivered = new AlertSum();
   private @Nullable HttpServer server;
 
   public Webhooks(HttpApi http, Witness witness) {
@@ -49,19 +74,17 @@ public final class Webhooks implements AutoCloseable {
   }
 
   /// With no operators it does nothing.
-  ///
-  /// @param host an address of this machine that the nodes may call
-  public void open(List<String> operators, String host) throws IOException {
-    if (operators.isEmpty()) {
+  public void open(List<String> operators, Settings settings) throws IOException {
+    if (operators.isEmpty() || settings.kind() == Kind.NONE) {
       return;
     }
     HttpServer started =
-        HttpServer.create(new InetSocketAddress(host, 0), BACKLOG, "/", this::receive);
+        HttpServer.create(new InetSocketAddress(settings.host(), settings.port()), BACKLOG, "/", this::receive);
     started.setExecutor(Thread::startVirtualThread);
     started.start();
     server = started;
-    String url = "http://%s:%d/".formatted(host, started.getAddress().getPort());
-    forEach(operators, operator -> add(operator, url + HttpApi.escape(operator)));
+    String url = "http://%s:%d/".formatted(settings.host(), started.getAddress().getPort());
+    forEach(operators, operator -> add(operator, url + HttpApi.escape(operator), settings.kind()));
   }
 
   /// Takes a page of the log, whose alerts must all come.
@@ -72,6 +95,33 @@ public final class Webhooks implements AutoCloseable {
       if (ids.contains(id)) {
         awaited.remove(id);
       }
+    }
+  }
+
+  /// Takes a page of the log, whose alerts may come to other processes.
+  public void count(byte[] groups) {
+    for (Alert alert : AlertCursor.over(groups).drain()) {
+      if ((alert.flags() & Alert.PRESUMED) == 0) {
+        logged.add(alert.id());
+      }
+    }
+  }
+
+  /// What was given to [#count]. Presumed alerts are left out, since they go on after a run.
+  public AlertSum logged() {
+    return logged;
+  }
+
+  /// What has come, likewise, and without repeats.
+  public AlertSum delivered() {
+    return delivered;
+  }
+
+  /// Waits until no more is coming, for a process that cannot know what to expect.
+  public void awaitSilence() throws InterruptedException {
+    for (long before = -1; server != null && before < delivered.count(); ) {
+      before = delivered.count();
+      Thread.sleep(SILENCE);
     }
   }
 
@@ -103,10 +153,13 @@ public final class Webhooks implements AutoCloseable {
     }
   }
 
-  private void add(String operator, String url) {
-    String body = JSON.createObjectNode().put("url", url).toString();
+  private void add(String operator, String url, Kind kind) {
+    ObjectNode body = JSON.createObjectNode().put("url", url);
+    if (kind == Kind.BATCHED) {
+      body.put("batch", LARGEST_BATCH);
+    }
     try {
-      String sink = http.post(HttpApi.path("/v1/sinks", "operator", operator), body);
+      String sink = http.post(HttpApi.path("/v1/sinks", "operator", operator), body.toString());
       String id = JSON.readTree(sink).path("id").asText();
       sinkPaths.add(HttpApi.path("/v1/sinks/" + HttpApi.escape(id), "operator", operator));
     } catch (IOException e) {
@@ -116,13 +169,26 @@ public final class Webhooks implements AutoCloseable {
 
   private void receive(HttpExchange exchange) throws IOException {
     try (exchange) {
-      byte[] alert = exchange.getRequestBody().readAllBytes();
-      witness.see(alert);
-      String id = JSON.readTree(alert).path("id").asText();
-      ids.add(id);
-      awaited.remove(id);
+      byte[] bytes = exchange.getRequestBody().readAllBytes();
+      JsonNode body = JSON.readTree(bytes);
+      if (body.has("alerts")) {
+        for (JsonNode alert : body.path("alerts")) {
+          receive(alert, JSON.writeValueAsBytes(alert));
+        }
+      } else {
+        receive(body, bytes);
+      }
       exchange.sendResponseHeaders(204, -1);
     }
+  }
+
+  private void receive(JsonNode alert, byte[] bytes) throws IOException {
+    witness.see(bytes);
+    String id = alert.path("id").asText();
+    if (ids.add(id) && !alert.path("presumed").asBoolean()) {
+      delivered.add(id);
+    }
+    awaited.remove(id);
   }
 
   private static void forEach(List<String> items, Consumer<String> action) {

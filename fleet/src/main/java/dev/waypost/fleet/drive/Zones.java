@@ -18,10 +18,15 @@ public final class Zones {
 
   /// Returns once all are in force.
   public static void load(Load load, HttpApi http, Consumer<String> progress) throws IOException {
+    load(load, load.zones(), http, progress);
+  }
+
+  /// The same for some of a load's zones. It closes the stream.
+  public static void load(Load load, Stream<byte[]> batches, HttpApi http, Consumer<String> progress) {
     long startNanos = System.nanoTime();
     long toldNanos = startNanos;
     long zones = 0;
-    try (Stream<byte[]> batches = load.zones()) {
+    try (batches) {
       int atOnce = load.zonesInAnyOrder() ? REQUESTS_AT_ONCE : 1;
       for (var saved =
               batches
@@ -34,6 +39,9 @@ public final class Zones {
           progress.accept(String.format(Locale.ROOT, "%,d zones so far", zones));
         }
       }
+    }
+    if (zones == 0) {
+      return;
     }
     progress.accept(
         String.format(

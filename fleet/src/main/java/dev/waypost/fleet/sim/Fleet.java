@@ -40,15 +40,23 @@ public final class Fleet implements Load {
 
   @Override
   public Stream<byte[]> zones() {
+    return Stream.concat(lastingZones(), jobZones());
+  }
+
+  @Override
+  public Stream<byte[]> lastingZones() {
     List<District> districts = world.districts();
-    Stream<byte[]> forAll =
-        Stream.concat(
+    return Stream.concat(
             slice.takesTurn(0) ? Stream.of(Features.serviceArea(false, null)) : Stream.empty(),
             Features.inBatches(
                 IntStream.range(0, districts.size())
                     .filter(slice::takesTurn)
                     .mapToObj(districts::get)));
-    return Stream.concat(forAll, Features.ofJobs(jobs().filter(job -> job.startMillis() < 0)));
+  }
+
+  @Override
+  public Stream<byte[]> jobZones() {
+    return Features.ofJobs(jobs().filter(job -> job.startMillis() < 0));
   }
 
   /// Those of this slice's trucks.

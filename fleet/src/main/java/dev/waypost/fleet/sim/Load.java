@@ -20,6 +20,16 @@ public interface Load {
   /// The caller closes the stream.
   Stream<byte[]> zones() throws IOException;
 
+  /// Those of the [#zones] that are the same in every run.
+  default Stream<byte[]> lastingZones() throws IOException {
+    return zones();
+  }
+
+  /// The rest of them, which name this run's devices.
+  default Stream<byte[]> jobZones() {
+    return Stream.empty();
+  }
+
   /// Whether no zone comes twice, so that batches may be imported at once.
   boolean zonesInAnyOrder();
 
