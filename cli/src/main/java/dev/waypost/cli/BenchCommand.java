@@ -343,7 +343,8 @@ final class BenchCommand implements Callable<Integer> {
 
   private void loadZones(BenchSubject subject, WaypostClient client) throws IOException {
     Load load = subject.load();
-    Zones.load(load, skipZones ? load.jobZones() : load.zones(), client.http(), System.err::println);
+    Zones.load(
+        load, skipZones ? load.jobZones() : load.zones(), client.http(), System.err::println);
   }
 
   private List<Double> speeds() throws IOException {

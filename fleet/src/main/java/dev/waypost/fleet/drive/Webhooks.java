@@ -1,8 +1,8 @@
 package dev.waypost.fleet.drive;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.waypost.client.HttpApi;
@@ -21,8 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/// Gives each of some operators a webhook, and receives them all.
-/// Closing removes the sinks.
+/// Gives each of some operators a webhook, and receives them all. Closing removes the sinks.
 public final class Webhooks implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
   private static final int REQUESTS_AT_ONCE = 16;
@@ -79,7 +78,8 @@ public final class Webhooks implements AutoCloseable {
       return;
     }
     HttpServer started =
-        HttpServer.create(new InetSocketAddress(settings.host(), settings.port()), BACKLOG, "/", this::receive);
+        HttpServer.create(
+            new InetSocketAddress(settings.host(), settings.port()), BACKLOG, "/", this::receive);
     started.setExecutor(Thread::startVirtualThread);
     started.start();
     server = started;

@@ -22,7 +22,8 @@ public final class Zones {
   }
 
   /// The same for some of a load's zones. It closes the stream.
-  public static void load(Load load, Stream<byte[]> batches, HttpApi http, Consumer<String> progress) {
+  public static void load(
+      Load load, Stream<byte[]> batches, HttpApi http, Consumer<String> progress) {
     long startNanos = System.nanoTime();
     long toldNanos = startNanos;
     long zones = 0;

@@ -47,11 +47,11 @@ public final class Fleet implements Load {
   public Stream<byte[]> lastingZones() {
     List<District> districts = world.districts();
     return Stream.concat(
-            slice.takesTurn(0) ? Stream.of(Features.serviceArea(false, null)) : Stream.empty(),
-            Features.inBatches(
-                IntStream.range(0, districts.size())
-                    .filter(slice::takesTurn)
-                    .mapToObj(districts::get)));
+        slice.takesTurn(0) ? Stream.of(Features.serviceArea(false, null)) : Stream.empty(),
+        Features.inBatches(
+            IntStream.range(0, districts.size())
+                .filter(slice::takesTurn)
+                .mapToObj(districts::get)));
   }
 
   @Override

@@ -11,13 +11,19 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 
 /// The connections that all of a node's webhooks share. Safe for any thread.
 ///
-/// No request waits for another, or a slow sink would hold up others on its host. A client's pool
-/// has a fixed size, so a request goes to the first client that has room for that host.
+/// A request waits for another only when [#MOST_REQUESTS] are open, or a slow sink would hold up
+/// others on its host. A client's pool has a fixed size, so a request goes to the first client that
+/// has room for that host.
 final class WebhookClients implements AutoCloseable {
   static final int POOL_SIZE = 64;
+
+  /// Each takes a file descriptor, which the node also needs for saving.
+  static final int MOST_REQUESTS = 4_096;
+
   private static final int MAX_HEADER_BYTES = 64 << 10;
 
   /// Room for one request at a time.
@@ -35,18 +41,30 @@ final class WebhookClients implements AutoCloseable {
     @Override
     public void close() {
       free(host, number);
+      seats.release();
     }
   }
 
   private final Vertx vertx;
   private final List<HttpClient> clients = new ArrayList<>();
   private final Map<String, BitSet> takenByHost = new HashMap<>();
+  private final Semaphore seats = new Semaphore(MOST_REQUESTS, true);
+  private final SpareSenders spareSenders = new SpareSenders();
 
   WebhookClients(Vertx vertx) {
     this.vertx = vertx;
   }
 
-  synchronized Seat seatFor(String name) {
+  SpareSenders spareSenders() {
+    return spareSenders;
+  }
+
+  Seat seatFor(String name) throws InterruptedException {
+    seats.acquire();
+    return firstFree(name);
+  }
+
+  private synchronized Seat firstFree(String name) {
     String host = name.toLowerCase(Locale.ROOT);
     BitSet taken = takenByHost.computeIfAbsent(host, _ -> new BitSet());
     int number = taken.nextClearBit(0);

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -22,11 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /// Posts alerts to a URL, signed as Standard Webhooks.
 ///
 /// A page is dealt by device into strands. Strands go side by side, with as many requests open as
-/// the sink has places on this node, and each sends its next request only when the last has
-/// succeeded, which keeps every device's order.
+/// the sink has places on this node, as far as [SpareSenders] allows. Each sends its next request
+/// only when the last has succeeded, which keeps every device's order.
 final class WebhookDestination implements Destination {
   private static final int REQUESTS_PER_PLACE = 8;
   private static final int MAX_PAGE_ALERTS = 8_000;
@@ -45,6 +44,7 @@ final class WebhookDestination implements Destination {
   private final ZoneDetails details;
   private final WebhookConnections connections;
   private final Semaphore places;
+  private final SpareSenders spareSenders;
 
   /// @param clockMillis the cluster's time, since receivers refuse a request that is minutes out
   WebhookDestination(
@@ -57,6 +57,7 @@ final class WebhookDestination implements Destination {
     this.settings = settings;
     this.clockMillis = clockMillis;
     places = new Semaphore(settings.concurrency(), true);
+    spareSenders = clients.spareSenders();
     connections = new WebhookConnections(settings.url(), networks, clients);
   }
 
@@ -71,17 +72,23 @@ final class WebhookDestination implements Destination {
 
   @Override
   public void deliver(List<Alert> alerts, Backoff.Listener listener) throws InterruptedException {
-    Queue<List<Alert>> strands = new ConcurrentLinkedQueue<>(strands(alerts, perRequest()));
-    if (strands.size() == 1) {
-      var _ = drain(strands, listener);
-      return;
-    }
-    List<Callable<Boolean>> workers =
-        Collections.nCopies(
-            Math.min(strands.size(), settings.concurrency()), () -> drain(strands, listener));
+    Queue<List<Alert>> strands = new LinkedBlockingQueue<>(strands(alerts, perRequest()));
+    String operator = alerts.getFirst().operator();
+    List<Future<?>> others = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (var worker : threads.invokeAll(workers)) {
-        worker.get();
+      try {
+        for (List<Alert> strand = strands.poll(); strand != null; strand = strands.poll()) {
+          int wanted = Math.min(strands.size(), settings.concurrency() - 1);
+          while (others.size() < wanted && spareSenders.tryTake(operator)) {
+            others.add(threads.submit(() -> drainAsSpare(operator, strands, listener)));
+          }
+          sendInOrder(strand, listener);
+        }
+        for (Future<?> other : others) {
+          other.get();
+        }
+      } finally {
+        threads.shutdownNow();
       }
     } catch (ExecutionException e) {
       throw new IllegalStateException(e.getCause());
@@ -101,14 +108,24 @@ final class WebhookDestination implements Destination {
     return strands;
   }
 
-  private boolean drain(Queue<List<Alert>> strands, Backoff.Listener listener)
+  private boolean drainAsSpare(
+      String operator, Queue<List<Alert>> strands, Backoff.Listener listener)
       throws InterruptedException {
-    for (List<Alert> strand = strands.poll(); strand != null; strand = strands.poll()) {
-      for (int from = 0; from < strand.size(); from += perRequest()) {
-        send(strand.subList(from, Math.min(strand.size(), from + perRequest())), listener);
+    try {
+      for (List<Alert> strand = strands.poll(); strand != null; strand = strands.poll()) {
+        sendInOrder(strand, listener);
       }
+      return true;
+    } finally {
+      spareSenders.giveBack(operator);
     }
-    return true;
+  }
+
+  private void sendInOrder(List<Alert> strand, Backoff.Listener listener)
+      throws InterruptedException {
+    for (int from = 0; from < strand.size(); from += perRequest()) {
+      send(strand.subList(from, Math.min(strand.size(), from + perRequest())), listener);
+    }
   }
 
   private void send(List<Alert> request, Backoff.Listener listener) throws InterruptedException {

@@ -19,7 +19,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +119,83 @@ class WebhookRequestsTest {
         new WebhookConnections(webhook.url(), networks("loopback", "127.0.0.2"), clients);
     assertThatThrownBy(() -> connections.post(Map.of("X-Key", "s3cret"), new byte[1]))
         .hasMessage("the endpoint's answer is not well-formed HTTP");
+  }
+
+  @Test
+  void manyOperatorsBurstsOpenFewRequestsAndHoldUpNoOther() throws Exception {
+    int operators = 50;
+    var hanging = new Semaphore(0);
+    vertx
+        .createHttpServer()
+        .requestHandler(_ -> hanging.release())
+        .listen(port, "127.0.0.2")
+        .await();
+    var usual = new Webhook(webhook.url(), 0, 32);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        for (int i = 0; i < operators; i++) {
+          var sink =
+              new WebhookDestination(
+                  usual, networks("loopback", "127.0.0.2"), clients, () -> 0, ZoneDetails.NONE);
+          List<Alert> page = burstOf("operator-" + i, usual.concurrency());
+          var _ =
+              threads.submit(
+                  () -> {
+                    sink.deliver(page, _ -> {});
+                    return true;
+                  });
+        }
+        hanging.acquire(SpareSenders.COUNT + operators);
+        assertThat(hanging.tryAcquire(1, TimeUnit.SECONDS)).as("one more request").isFalse();
+        deliver(webhook, networks("loopback", "127.0.0.1"), 1);
+        assertThat(called).containsExactly("127.0.0.1");
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+    assertThat(Stream.generate(() -> "acme").takeWhile(clients.spareSenders()::tryTake))
+        .as("what one operator may take, now that all are back")
+        .hasSize(SpareSenders.COUNT / 2);
+  }
+
+  @Test
+  void aRequestBeyondTheNodesLimitWaitsForAnotherToEnd() throws Exception {
+    WebhookClients.Seat first = clients.seatFor("host-0");
+    for (int i = 1; i < WebhookClients.MOST_REQUESTS; i++) {
+      var _ = clients.seatFor("host-" + i);
+    }
+    var next = new FutureTask<>(() -> clients.seatFor("another"));
+    Thread.startVirtualThread(next);
+    assertThatThrownBy(() -> next.get(200, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    first.close();
+    next.get().close();
+  }
+
+  private static List<Alert> burstOf(String operator, int devices) {
+    return IntStream.range(0, devices)
+        .mapToObj(
+            i ->
+                new Alert(
+                    Alert.Type.ENTER,
+                    operator,
+                    "van-" + i,
+                    "depot",
+                    1,
+                    "e",
+                    0,
+                    1,
+                    1,
+                    0,
+                    1,
+                    1,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0))
+        .toList();
   }
 
   @Test
