@@ -3,6 +3,7 @@ package dev.waypost.server.sink;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.PoolOptions;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /// The connections that all of a node's webhooks share. Safe for any thread.
 ///
@@ -23,6 +25,8 @@ final class WebhookClients implements AutoCloseable {
 
   /// Each takes a file descriptor, which the node also needs for saving.
   static final int MOST_REQUESTS = 4_096;
+
+  private static final int MOST_KEPT_OPEN = 2 * MOST_REQUESTS;
 
   private static final int MAX_HEADER_BYTES = 64 << 10;
 
@@ -46,13 +50,25 @@ final class WebhookClients implements AutoCloseable {
   }
 
   private final Vertx vertx;
+  private final int mostKeptOpen;
+  private final AtomicInteger connections = new AtomicInteger();
   private final List<HttpClient> clients = new ArrayList<>();
   private final Map<String, BitSet> takenByHost = new HashMap<>();
   private final Semaphore seats = new Semaphore(MOST_REQUESTS, true);
   private final SpareSenders spareSenders = new SpareSenders();
 
   WebhookClients(Vertx vertx) {
+    this(vertx, MOST_KEPT_OPEN);
+  }
+
+  WebhookClients(Vertx vertx, int mostKeptOpen) {
     this.vertx = vertx;
+    this.mostKeptOpen = mostKeptOpen;
+  }
+
+  /// Whether a connection may stay open after its request. Idle ones add up over many hosts.
+  boolean mayKeepOpen() {
+    return connections.get() < mostKeptOpen;
   }
 
   SpareSenders spareSenders() {
@@ -88,8 +104,14 @@ final class WebhookClients implements AutoCloseable {
         .httpClientBuilder()
         .with(new HttpClientOptions().setKeepAliveTimeout(30).setMaxHeaderSize(MAX_HEADER_BYTES))
         .with(new PoolOptions().setHttp1MaxSize(POOL_SIZE))
-        .withConnectHandler(FinalStatus::install)
+        .withConnectHandler(this::connected)
         .build();
+  }
+
+  private void connected(HttpConnection connection) {
+    connections.incrementAndGet();
+    connection.closeHandler(_ -> connections.decrementAndGet());
+    FinalStatus.install(connection);
   }
 
   @Override

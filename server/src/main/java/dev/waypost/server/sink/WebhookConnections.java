@@ -88,6 +88,9 @@ final class WebhookConnections {
     var options =
         new RequestOptions().setMethod(HttpMethod.POST).setAbsoluteURI(url.toASCIIString());
     headers.forEach(options::putHeader);
+    if (!clients.mayKeepOpen()) {
+      options.putHeader("connection", "close");
+    }
     return options
         .setServer(SocketAddress.inetSocketAddress(options.getPort(), address.getHostAddress()))
         .setFollowRedirects(false)

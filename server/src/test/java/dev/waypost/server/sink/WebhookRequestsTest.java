@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waypost.model.Alert;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;
+import io.vertx.core.net.NetSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -20,6 +21,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -170,6 +172,32 @@ class WebhookRequestsTest {
         .isInstanceOf(TimeoutException.class);
     first.close();
     next.get().close();
+  }
+
+  @Test
+  void connectionsBeyondTheNodesLimitAreClosedWhateverTheReceiverDoes() throws Exception {
+    var few = new WebhookClients(vertx, 1);
+    var closed = new LinkedBlockingQueue<String>();
+    List<NetSocket> sockets = new CopyOnWriteArrayList<>();
+    for (String address : List.of("127.0.0.2", "127.0.0.3")) {
+      vertx
+          .createNetServer()
+          .connectHandler(
+              socket -> {
+                sockets.add(socket);
+                socket.closeHandler(_ -> closed.add(address));
+                socket.handler(_ -> socket.handler(null).write("HTTP/1.1 204 No Content\r\n\r\n"));
+              })
+          .listen(port, address)
+          .await();
+      new WebhookConnections(webhook.url(), networks("loopback", address), few)
+          .post(Map.of(), new byte[1]);
+    }
+    assertThat(closed.poll(10, TimeUnit.SECONDS)).isEqualTo("127.0.0.3");
+    sockets.getFirst().close().await();
+    while (!few.mayKeepOpen()) {
+      Thread.sleep(10);
+    }
   }
 
   private static List<Alert> burstOf(String operator, int devices) {
