@@ -16,7 +16,7 @@ The new order stage and mending had made the engine 60% dearer than that of 0.3.
 
 The machine was busy. One build took from 616 to 830 ns in different duels, and builds in one duel differ by about 3% for no reason. So small gains were read from profiles, scaled by parts that had not changed, and are rough.
 
-The 688,942 alerts have the same checksum after every step. The digest is the same too, but for the step marked below. No other workload was compared.
+The 688,942 alerts have the same checksum after every step. The digest is the same too, but for the step marked below. `rough` and `port` were compared afterwards, as told below.
 
 ## Where the time went
 
@@ -74,3 +74,37 @@ No method has over 3% of its own. These were not tried, and their gains are esti
 - A small gap is remembered twice, as an `Outage` with its outset and following positions, and as a `Retrace`. One record for both would save 3 to 5%, and about 6 MB of a snapshot.
 - `PointSearch` scans again the cells that `Lookahead` has just scanned: 2%.
 - More than half of the timers that fire find nothing due: 1%, less the cost of moving them.
+
+## The same alerts on other workloads
+
+A build from before these changes met one from after them, on 160 s of a fortieth of scale 1 with seed 7. The later build also has the short ways of `uploads.md`.
+
+| Workload | Alerts, in both | Checksum, in both | Bytes allocated a position, before and after |
+|---|---|---|---|
+| `rough` | 193,543 | a06d445a | 443 and 336 |
+| `port` | 531,789 | acfcaffd | 177 and 88 |
+
+The digests differ, as they do on `day`. The harness has no delays, edits or restores, so it says nothing of those.
+
+## What a cluster's profile says
+
+These are one run each of `day` at scale 1, profiled from 60 to 150 s.
+
+| ns a position, over all replicas | 0.3.0 | Standbys that never rest | With hand-offs |
+|---|---|---|---|
+| All samples | 3,801 | 5,153 | 4,330 |
+| `Engine.apply` | 1,414 | 2,021 | 1,151 |
+| The compiler | 206 | 480 | 393 |
+| The collector | 85 | 256 | 219 |
+
+We guessed that the harness hid some large cost of the engine. It mostly hides a factor. A judgment in a cluster takes about 1,010 ns, and that of 0.3.0 about 710. So both are about half as dear again as in the harness, and their ratio is 1.43 where the harness gave 1.34. Colder caches are the likely cause, but no misses were counted. Judging allocates only 5% of the cluster's bytes.
+
+The profile is as flat as the harness's. None of the following was tried.
+
+| Cost | Its size | What might help |
+|---|---|---|
+| Keeping outages and retraces: reading ahead, following, expiring and counting them | 9% of a judgment | The one record above |
+| Capturing snapshots, with hand-offs | 82 ns, of which 59 are extras | The same |
+| `RowCodec.write`, with hand-offs | 55 ns | Work out differences and tags in a loop that can be vectorised |
+| `Operator.touch` and `Operators.get` | 4% of a judgment | Keep the fields that every position reads in one array |
+| New zone probes on the threads that scan history | 6% of the bytes allocated | Size `Lookahead` by need |
