@@ -68,3 +68,18 @@ Less inlining costs a warm engine 7 to 9% in its own benchmark, which this small
 Making the ahead-of-time cache kept a node from exiting for 30 s after SIGTERM, which is all that `waypost.service` allows, and the file was 103 MB. So a launcher could not simply make it at
 each first stop. A restart with it was timed while other work starved the machine, and shows nothing.
 In that restart, judging 3.8M positions again took the apply threads over 20 CPU-seconds, while each node's compiler got under half as much CPU as they did.
+
+## Compiling less of the long tail
+
+I guessed that a method which runs once for each batch never repays its optimising, and raised `Tier4InvocationThreshold`, `Tier4CompileThreshold` and `Tier4BackEdgeThreshold` together.
+Each node of one cluster had other values, in one run of `day` at scale 0.04. These are CPU-seconds from second 60 to 150.
+
+| Thresholds | Optimising compiler | Apply threads | Other threads, without the quick compiler | Sum |
+|---|---|---|---|---|
+| The defaults | 13.5 | 4.9 | 27.9 | 46.3 |
+| 15 times as high | 4.3 | 6.6 | 37.5 | 48.4 |
+| 100 times as high, on the node that also took the zones | 1.8 | 9.9 | 58.4 | 70.1 |
+
+Code that still counts its branches costs at least what the compiler saves, and goes on costing it. So the defaults stay. The nodes' loads may have differed, and I did not swap their flags.
+
+Not tried: lower thresholds, compact object headers, fewer collector threads, and `MaxTenuringThreshold=1`. The last may pay, since copying survivors is over half of the collector's pauses at scale 1.

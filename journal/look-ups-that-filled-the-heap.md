@@ -28,3 +28,25 @@ Under the same load a node then had 2.5 million positions queued and 425 MB live
 ## What is left
 
 The look-ups are still far slower than such a load, so those devices' alerts wait for up to 15 minutes. Of the 425 MB, 266 MB were byte arrays, which I did not trace.
+
+## Where the byte arrays level off
+
+The same load ran for ten minutes with no fault, on three shared cores. One node's live heap, of 1,200 MB:
+
+| Minute | 2 | 4 | 6 | 7.5 | 8.5 | 10 | 11 |
+|---|---|---|---|---|---|---|---|
+| Byte arrays, MB | 59 | 221 | 334 | 463 | 364 | 454 | 433 |
+| All, MB | 153 | 363 | 510 | 665 | 574 | 706 | 682 |
+| Charged to the budget for devices, MB | 60 | 74 | 82 | 91 | 99 | 113 | 122 |
+
+The byte arrays stop growing at about 460 MB. What is charged to the budget still grew, and so did the rest, from 202 to 249 MB in the last three minutes.
+
+That level fits the open segments (`RowLog`): twelve shards each gather a million rows, whatever the heap, and the budget does not count them. I took no heap dump to prove it.
+If so, the reserve of two fifths of the heap covers them only from about 1.2 GB up, and a heap of 512 MB would fill. I did not try one.
+The likely cure is to have `Checkpoints.LEAST_POSITIONS` follow the heap, at the price of shorter tracks in each segment. It is not built.
+
+## The event loop that stood for 8 s
+
+One of the nodes that died had an event loop blocked in `PauseWatch.awaitNews`, in the 20 s before its `OutOfMemoryError`. Its log has gaps of several seconds there, which I take for collections.
+That wait covers up to three pauses, each with up to 2 s of asking neighbours, and these were dying too. I left it as it is. A deadline that a pause could use up would let
+[a revoked key through](bugs/ops-revoked-key-reads-through-thawed-node.md) again. Waiting off the loop would free only the requests that need no key.
