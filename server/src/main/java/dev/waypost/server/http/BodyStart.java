@@ -39,7 +39,7 @@ public record BodyStart(byte[] text, int wholeBytes, boolean isAll) {
     long unpackedBytes = bodyBytes * size / Math.max(1, start.length - packed.available());
     return new BodyStart(
         Arrays.copyOf(text, size),
-        Math.clamp(unpackedBytes, (int) bodyBytes, Upload.MAX_BYTES),
+        Math.clamp(unpackedBytes, (int) bodyBytes, BodyReceiver.MAX_BYTES),
         ended && size < MAX_TEXT_BYTES - CHUNK_BYTES);
   }
 }

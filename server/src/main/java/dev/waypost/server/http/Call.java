@@ -48,7 +48,7 @@ public final class Call implements Request {
   private final Caller caller;
   private final Query query;
   private final Authenticator keys;
-  private final Upload upload;
+  private final BodyReceiver upload;
   private final byte[] body;
   private final Parsers parsers;
   private final Gate.@Nullable Turn turn;
@@ -62,7 +62,7 @@ public final class Call implements Request {
       Caller caller,
       Query query,
       Authenticator keys,
-      Upload upload,
+      BodyReceiver upload,
       byte[] body,
       Parsers parsers,
       Gate.@Nullable Turn turn) {
@@ -223,11 +223,11 @@ public final class Call implements Request {
   /// Returns the body, unpacked if it is compressed.
   public byte[] body() {
     if (upload.isStaged()) {
-      throw Upload.tooLarge();
+      throw BodyReceiver.tooLarge();
     }
-    byte[] unpacked = Compression.unpack(body, contentEncoding(), Upload.MAX_BYTES);
-    if (unpacked.length > Upload.MAX_BYTES) {
-      throw Upload.tooLarge();
+    byte[] unpacked = Compression.unpack(body, contentEncoding(), BodyReceiver.MAX_BYTES);
+    if (unpacked.length > BodyReceiver.MAX_BYTES) {
+      throw BodyReceiver.tooLarge();
     }
     return unpacked;
   }

@@ -254,7 +254,7 @@ public final class Routes {
         new Call.Query(parameters, parameters.read(unread ? null : context.request().query()));
     Gate.Turn turn = scope == Scope.SEND ? gate.open(context, operatorOf(caller, query)) : null;
     var upload =
-        new Upload(
+        new BodyReceiver(
             context, caller, budget, stagingFolder == null ? null : new LongBody(stagingFolder));
     return upload
         .receive(turn, patience)

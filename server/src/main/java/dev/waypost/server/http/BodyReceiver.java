@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// Receives one request's body into memory, within the size limit and the node's [Budget], which it
 /// holds until the request is answered. Only a [LongBody] may pass that limit. Runs on the
 /// request's event loop.
-final class Upload {
+final class BodyReceiver {
   static final int MAX_BYTES = 32 << 20;
 
   /// What a request holds besides its body and its answer, counted so that waiting readers are
@@ -50,7 +50,7 @@ final class Upload {
   private boolean answered;
   private boolean isLong;
 
-  Upload(RoutingContext context, Caller caller, Budget budget, @Nullable LongBody overflow) {
+  BodyReceiver(RoutingContext context, Caller caller, Budget budget, @Nullable LongBody overflow) {
     this.overflow = overflow;
     this.context = context;
     this.caller = caller;
