@@ -1,15 +1,22 @@
 package dev.waypost.cluster.raft;
 
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.UnknownFormatException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -17,6 +24,7 @@ import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
+import org.apache.ratis.thirdparty.com.google.common.io.CountingInputStream;
 
 /// A machine's state after one entry.
 ///
@@ -63,6 +71,11 @@ final class CheckpointFile {
         throw new DamageException(file + " fails its checksum");
       }
     }
+    return headerOf(file);
+  }
+
+  /// Does not verify it.
+  static Header headerOf(Path file) throws IOException {
     try (InputStream in = content(file)) {
       return readHeader(in);
     }
@@ -73,6 +86,31 @@ final class CheckpointFile {
     InputStream in = content(file);
     readHeader(in);
     return in;
+  }
+
+  /// The file without the ending of its state, but with its checksum.
+  static InputStream withoutEnding(FileChannel file, Machine machine) throws IOException {
+    InputStream in = Channels.newInputStream(file);
+    var head = new CountingInputStream(in);
+    readHeader(head);
+    machine.skipHead(head);
+    file.position(file.size() - Integer.BYTES);
+    var checksum = new ByteArrayInputStream(in.readNBytes(Integer.BYTES));
+    file.position(0);
+    return new SequenceInputStream(ByteStreams.limit(in, head.getCount()), checksum);
+  }
+
+  /// Puts an ending into a file that has none. It is then neither verified nor synced.
+  static void complete(Path file, Machine.Capture ending) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      long end = channel.size() - Integer.BYTES;
+      byte[] checksum = Channels.newInputStream(channel.position(end)).readNBytes(Integer.BYTES);
+      var out =
+          new BufferedOutputStream(Channels.newOutputStream(channel.position(end)), BUFFER_BYTES);
+      ending.writeTo(out);
+      out.write(checksum);
+      out.flush();
+    }
   }
 
   private static InputStream content(Path file) throws IOException {

@@ -40,19 +40,28 @@ final class CheckpointSender {
   /// Returns the checkpoint's index once the follower has taken it in. The open file stays readable
   /// even if a newer checkpoint replaces it meanwhile.
   long send(Duration installTimeout, Waiter waiter) throws IOException, InterruptedException {
+    return checked(send(Wire.Kind.CHECKPOINT, installTimeout, waiter));
+  }
+
+  private long send(Wire.Kind kind, Duration installTimeout, Waiter waiter)
+      throws IOException, InterruptedException {
     long transfer = ThreadLocalRandom.current().nextLong();
-    try (InputStream in = new FileInputStream(replica.folder().checkpoint().toFile())) {
+    try (var file = new FileInputStream(replica.folder().checkpoint().toFile())) {
+      InputStream in =
+          kind == Wire.Kind.CHECKPOINT
+              ? file
+              : CheckpointFile.withoutEnding(file.getChannel(), replica.machine());
       byte[] chunk = new byte[CHUNK_BYTES];
       for (long offset = 0; ; offset += CHUNK_BYTES) {
         int length = in.readNBytes(chunk, 0, CHUNK_BYTES);
         boolean last = length < CHUNK_BYTES;
-        ByteWriter request = replica.wire().request(Wire.Kind.CHECKPOINT, voter);
+        ByteWriter request = replica.wire().request(kind, voter);
         request.varint(term).i64(transfer).varint(offset).bool(last);
         Duration timeout = last ? installTimeout : CHUNK_TIMEOUT;
         ByteReader reply =
             waiter.await(replica.wire().callBulk(voter, request, chunk, length, timeout));
         if (last) {
-          return checked(reply.signed());
+          return reply.signed();
         }
       }
     }
@@ -69,7 +78,10 @@ final class CheckpointSender {
     try {
       ByteWriter request = replica.wire().request(Wire.Kind.OFFER, voter);
       byte[] offer = request.varint(index).varint(replica.machine().listedBytes()).toByteArray();
-      if (Wire.await(replica.wire().call(voter, offer, CHUNK_TIMEOUT)).bool()) {
+      ByteReader reply = Wire.await(replica.wire().call(voter, offer, CHUNK_TIMEOUT));
+      boolean wanted = reply.bool();
+      boolean hasEnding = reply.hasMore() && reply.bool(); // Release 0.3.0 does not say.
+      if (wanted && !(hasEnding && sendHead())) {
         send(SKIP_TIMEOUT, Wire::await);
       }
     } catch (IOException | InterruptedException e) {
@@ -77,6 +89,12 @@ final class CheckpointSender {
     } finally {
       offering.set(false);
     }
+  }
+
+  /// Returns false if the follower's ending differs from the one here, as it may where the two keep
+  /// the same state in different forms.
+  private boolean sendHead() throws IOException, InterruptedException {
+    return send(Wire.Kind.CHECKPOINT_HEAD, SKIP_TIMEOUT, Wire::await) != Inbox.CHECKPOINT_DAMAGED;
   }
 
   private long checked(long index) throws IOException {

@@ -98,14 +98,14 @@ final class Inbox implements AutoCloseable {
         replica.fail(new DamageException(in.text()));
         yield status(Status.OK);
       }
-      case OFFER ->
-          completedFuture(Wire.reply(Status.OK).bool(wantsCheckpoint(replica, in)).toByteArray());
+      case OFFER -> completedFuture(considerOffer(replica, in));
       case CATCH_UP -> catchUp(replica);
       case APPEND -> append(replica, in);
       case HEARTBEAT -> completedFuture(heartbeat(replica, in));
       case VOTE -> inOrder(() -> vote(replica, in));
       case START_ELECTION -> inOrder(() -> startElection(replica, in));
-      case CHECKPOINT -> on(checkpointThread, () -> receiveCheckpoint(replica, in));
+      case CHECKPOINT, CHECKPOINT_HEAD ->
+          on(checkpointThread, () -> receiveCheckpoint(replica, kind, in));
     };
   }
 
@@ -145,13 +145,18 @@ final class Inbox implements AutoCloseable {
             executor);
   }
 
-  private static boolean wantsCheckpoint(Replica replica, ByteReader offer) {
+  private static byte[] considerOffer(Replica replica, ByteReader offer) {
     long index = offer.varint();
     Machine machine = replica.machine();
-    return replica.loop().wants(index)
-        || (!machine.hasRoom()
-            && index > replica.synced().index()
-            && offer.varint() < machine.listedBytes());
+    boolean wanted =
+        replica.loop().wants(index)
+            || (!machine.hasRoom()
+                && index > replica.synced().index()
+                && offer.varint() < machine.listedBytes());
+    return Wire.reply(Status.OK)
+        .bool(wanted)
+        .bool(machine.endingAt(index).isPresent())
+        .toByteArray();
   }
 
   /// Answers once all that it knows to be committed is applied, whether deferred or only queued.
@@ -290,7 +295,7 @@ final class Inbox implements AutoCloseable {
     return ok(replica.server().startLeaderElection(request));
   }
 
-  private CompletableFuture<byte[]> receiveCheckpoint(Replica replica, ByteReader in)
+  private CompletableFuture<byte[]> receiveCheckpoint(Replica replica, Kind kind, ByteReader in)
       throws IOException {
     NodeId sender = replica.standing().leader();
     if (sender == null || in.varint() != replica.term()) {
@@ -317,10 +322,28 @@ final class Inbox implements AutoCloseable {
     installing =
         on(
             ownThread("-install"),
-            () ->
-                completedFuture(
-                    Wire.reply(Status.OK).signed(install(replica, file, sender)).toByteArray()));
+            () -> {
+              long index =
+                  kind == Kind.CHECKPOINT
+                      ? install(replica, file, sender)
+                      : completeAndInstall(replica, file, sender);
+              return completedFuture(Wire.reply(Status.OK).signed(index).toByteArray());
+            });
     return installing;
+  }
+
+  private long completeAndInstall(Replica replica, Path file, NodeId sender) throws IOException {
+    Machine.Capture ending =
+        replica.machine().endingAt(CheckpointFile.headerOf(file).last().getIndex()).orElse(null);
+    if (ending == null) {
+      return CHECKPOINT_DAMAGED;
+    }
+    CheckpointFile.complete(file, ending);
+    long index = install(replica, file, sender);
+    if (index != CHECKPOINT_DAMAGED) {
+      ending.saved();
+    }
+    return index;
   }
 
   private long install(Replica replica, Path file, NodeId sender) throws IOException {

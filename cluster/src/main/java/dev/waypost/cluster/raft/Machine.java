@@ -113,6 +113,16 @@ public interface Machine {
     return true;
   }
 
+  /// What follows the head in the leader's checkpoint of the entry at `index`, if this follower can
+  /// write that itself. The leader's checksum shows whether it was right. Any thread may ask, and
+  /// it must be quick.
+  default Optional<Capture> endingAt(long index) {
+    return Optional.empty();
+  }
+
+  /// Reads the head of a checkpoint, which is all that [#endingAt] leaves out, and no further.
+  default void skipHead(InputStream checkpoint) throws IOException {}
+
   /// This replica has just been elected. Gives the follower that should lead in its place, if any.
   /// It must be quick.
   default Optional<Voter> successor(List<Follower> followers) {

@@ -44,7 +44,9 @@ final class Wire {
     /// room on a full disk.
     OFFER(Lane.ORDINARY),
     /// Has the follower apply what it has deferred, as it is about to lead.
-    CATCH_UP(Lane.LOG);
+    CATCH_UP(Lane.LOG),
+    /// A checkpoint less what the follower has said that it can write: see [Machine#endingAt].
+    CHECKPOINT_HEAD(Lane.BULK);
 
     private final Lane lane;
 

@@ -30,6 +30,10 @@ record Preamble(LogTally ledger, Map<String, byte[]> notes, Manifest manifest) {
     out.write(bytes.array(), 0, bytes.size());
   }
 
+  static void skip(InputStream stream) throws IOException {
+    stream.skipNBytes(new DataInputStream(stream).readInt());
+  }
+
   static Preamble readFrom(InputStream stream) throws IOException {
     ByteReader in = new ByteReader(stream.readNBytes(new DataInputStream(stream).readInt()));
     if (in.u8() != FORMAT) {

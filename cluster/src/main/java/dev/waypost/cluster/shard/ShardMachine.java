@@ -70,6 +70,7 @@ public final class ShardMachine implements Machine {
   private final Checkpoints checkpoints = new Checkpoints();
   private final HandOffSender sender;
   private final Handed handed = new Handed();
+  private final OwnEnding ending;
   private final long[] counted = new long[COUNTERS.length];
   private volatile @Nullable Shard shard;
   private volatile Progress progress = Progress.NONE;
@@ -84,6 +85,7 @@ public final class ShardMachine implements Machine {
     this.name = name;
     this.node = node;
     sender = new HandOffSender(name, node.handOffs(), () -> running().state());
+    ending = new OwnEnding(node.metrics().matched);
   }
 
   /// Whether the reply to an entry says that it was applied.
@@ -279,9 +281,20 @@ public final class ShardMachine implements Machine {
     if (handedStamp > checkpoints.savedStamp()) {
       node.metrics().skipped.increment(); // A hand-off has overtaken it.
     }
+    ending.drop();
     checkpoints.startOver();
     checkpoints.onSaved(history, preamble);
     return true;
+  }
+
+  @Override
+  public Optional<Capture> endingAt(long index) {
+    return ending.at(index);
+  }
+
+  @Override
+  public void skipHead(InputStream checkpoint) throws IOException {
+    Preamble.skip(checkpoint);
   }
 
   @Override
@@ -351,6 +364,7 @@ public final class ShardMachine implements Machine {
   }
 
   private void show(ShardState state, Preamble preamble) throws IOException {
+    ending.drop();
     state.history().setCodesPositions(false);
     checkpoints.onSaved(state.history(), preamble);
     handedStamp = 0;
@@ -409,6 +423,9 @@ public final class ShardMachine implements Machine {
       node.cores().speed().onApplied(tookNanos, length);
       checkpoints.onApplied(state, effects.needsCheckpoint(), tookNanos);
       node.metrics().apply.record(tookNanos, NANOSECONDS);
+      if (effects.needsCheckpoint() && !entry.rules().isBeforeV4() && standsBy(current)) {
+        ending.keep(index, state.engine().capture());
+      }
     }
     Ownership owner = current.owner();
     if (owner != null) {
@@ -431,6 +448,7 @@ public final class ShardMachine implements Machine {
     if (current == null) {
       throw new IOException(name + " is blank");
     }
+    ending.drop();
     return new CheckpointWrite(current, checkpoints, node.metrics());
   }
 
@@ -518,6 +536,7 @@ public final class ShardMachine implements Machine {
     shard = null;
     handed.setResting(false);
     handed.setEngineState(null);
+    ending.drop();
     if (background != null) {
       background.close();
       background = null;
@@ -546,6 +565,10 @@ public final class ShardMachine implements Machine {
     checkpoints.onSplit(state.ledger().stamp());
     LOG.info("Shard {} has split at slot {}", whole, split.at());
     node.onChange().run();
+  }
+
+  private boolean standsBy(Shard current) {
+    return mark == RoleOrders.EVERY_ENTRY && role(current) == Cores.Role.FOLLOWER;
   }
 
   private Cores.Role role(Shard current) {

@@ -18,6 +18,7 @@ public final class ShardMetrics {
   final Counter divergences;
   final Counter skipped;
   final Counter handOffs;
+  final Counter matched;
   public final Timer commit;
   final Timer apply;
   final Timer checkpoint;
@@ -38,6 +39,11 @@ public final class ShardMetrics {
     handOffs =
         counter(
             registry, "waypost.shard.handoffs", "Hand-offs that standbys took in place of judging");
+    matched =
+        counter(
+            registry,
+            "waypost.shard.checkpoints.matched",
+            "Checkpoints whose devices a standby wrote from its own memory");
     commit = timer(registry, "waypost.shard.commit", "From logging an entry to acknowledging it");
     apply = timer(registry, "waypost.shard.apply", "Judging and storing an entry, on any replica");
     checkpoint = timer(registry, "waypost.shard.checkpoint", "Writing a checkpoint");

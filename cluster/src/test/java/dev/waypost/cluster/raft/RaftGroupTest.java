@@ -25,7 +25,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.server.impl.ElectionTimer;
@@ -98,6 +100,31 @@ class RaftGroupTest {
     group.stop(away);
     assertThat(group.start(away).group().rebuilds()).isZero();
     group.assertComplete(away);
+  }
+
+  @Test
+  void aFollowerWhoseOwnEndingDiffersGetsTheWholeCheckpoint() {
+    group.assertComplete(A, B, C);
+    RaftGroup leader = group.makeLeader(A);
+    var tried = new AtomicBoolean();
+    group.node(B).machine().ending =
+        Optional.of(
+            out -> {
+              tried.set(true);
+              out.write(new byte[100]);
+            });
+    leader.checkpoint().join();
+
+    await()
+        .ignoreExceptions()
+        .until(
+            () -> {
+              leader.followers().forEach(follower -> leader.offerCheckpoint(follower.voter()));
+              return Files.mismatch(group.folder(A).checkpoint(), group.folder(B).checkpoint()) < 0;
+            });
+
+    assertThat(tried).isTrue();
+    assertThat(group.node(B).group().rebuilds()).isZero();
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,12 @@ final class TestGroup implements AutoCloseable {
     volatile long listedBytes;
     volatile Pace pace = Pace.IN_STEP;
     volatile long ledTerm;
+    volatile Optional<Capture> ending = Optional.empty();
+
+    @Override
+    public Optional<Capture> endingAt(long index) {
+      return ending;
+    }
 
     @Override
     public void onLeadership(OptionalLong term) {

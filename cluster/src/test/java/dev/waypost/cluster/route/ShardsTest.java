@@ -164,6 +164,44 @@ class ShardsTest {
     assertThat(group(standby).rebuilds()).isZero();
   }
 
+  @Test
+  void aStandbyWritesTheDevicesOfTheOwnersCheckpointItself() {
+    assumeTrue(rest == Rest.AUTO);
+    NodeId standby = judgingStandby();
+
+    checkpointOn(standby);
+
+    await().until(() -> matched(standby) == 1);
+  }
+
+  private NodeId judgingStandby() {
+    NodeId owner = cluster.owner(FIRST);
+    NodeId standby = IDS.stream().filter(id -> !id.equals(owner)).findFirst().orElseThrow();
+    driveUntil(() -> holdsEngine(standby));
+    return standby;
+  }
+
+  /// Returns once the follower has the very bytes of a new checkpoint of the owner's.
+  private void checkpointOn(NodeId follower) {
+    NodeId owner = cluster.owner(FIRST);
+    Shard shard = cluster.replica(owner, FIRST);
+    long before = shard.history().savedStamp();
+    shard.checkpoint().join();
+    await()
+        .until(
+            () ->
+                shard.history().savedStamp() > before
+                    && Files.mismatch(checkpointOf(owner), checkpointOf(follower)) < 0);
+  }
+
+  private Path checkpointOf(NodeId id) {
+    return cluster.nodes.get(id).raft().folder(FIRST).resolve("checkpoint");
+  }
+
+  private double matched(NodeId id) {
+    return cluster.nodes.get(id).metrics().counter("waypost.shard.checkpoints.matched").count();
+  }
+
   private boolean holdsEngine(NodeId id) {
     try {
       return cluster.replica(id, FIRST).withEngine(_ -> true);
