@@ -107,10 +107,9 @@ The price is that any operator may now put 16 GiB on every node. With no retenti
 
 ## What remains
 
-- No run above scale 0.0003 has kept promise 5 on a cluster, and none above 0.002 was tried. `simulate platform` against a cluster, slices and `--webhook-host` were never run.
+- The larger runs, in slices, are in [the platform on twelve machines](platform-on-twelve-machines.md).
 - A run ends up to five minutes after its last position, since a slow device's last step may be held for three intervals.
-- Webhooks are not timed, and a slice cannot tell whether all its alerts were delivered.
+- Webhooks are not timed.
 - All of a run's edits are written out before it starts, which is about 300 bytes each. `--search` and `--overload` are refused, since their timetables are days long.
-- A job's id and truck carry the run's device suffix, so `--skip-zones` works only with the suffix of the run that loaded the zones.
 - With `--engine`, edits are dated and known beforehand, so that mode checks alerts but says nothing of what a live edit costs. `experiments/JobEditCost.java` does.
 - No job has `effective_until`.
