@@ -94,6 +94,25 @@ A profile of that node from 40 to 50 s gave the compiler 27%, applying entries 2
 The small run shows that the p99 of 139 s was no accident. Its saves took seconds for most of the run, and twice next to no alerts came for 30 s while positions were being saved.
 My guess is that some sender was always late, so that all waits stood, and alerts behind a lost position were held until the end. That was not traced.
 
+## The small run on a calmer machine
+
+The run at scale 0.01 was repeated once, with the same seed on five cores, at a load average of 2 to 32. The build was later and each heap was 2.5 GB, so the load is not the only difference.
+**The long stall did not recur, and nothing was changed to cure it.** The cluster had caught up by 50 s, and was healthy at 102 s after the kill at 75 s.
+
+| Seconds | Nodes' cores | Alerts' p99 in each 10 s, in ms |
+|---|---|---|
+| 60 to 70 | 4.2 | 623 |
+| 70 to 120, with the kill and the restart | 3.3 to 4.1 | 3,103, 843, 531, 935, 1,095 |
+| 120 to 180 | 2.4, falling to 1.1 | 433 to 459 |
+
+The cold start showed a short form of the stall. These are one node's metrics, read every 5 s.
+
+- For the first 40 s the nodes used over 4 of the 5 cores, and acknowledgements took 8 to 10 s at p99.
+- Waits did stand meanwhile. No gap was given up for about 50 s, and held positions rose to 2,917, against about 60 later. Gaps were given up again once the senders had caught up.
+- No reading had a connection waiting for credit. A commit took about 0.2 s on average and a save 0.4 s, so the slowest rows probably spent their time before a node took them.
+
+That fits the guess that late senders hold all waits for as long as the nodes lack the CPU to catch up, which is what the rule for our delay demands. It does not prove it for the starved runs, and the pacer's part was not measured.
+
 ## What remains
 
 Nothing below was tried.
@@ -102,3 +121,5 @@ Nothing below was tried.
 - A stalled lane keeps 16 small batches in flight, where two large ones would do.
 - A sender writes a frame for each shard, and each has its own credit, futures and answer. All of that is 16% of the node, and one frame for each node would share part of it.
 - Clients of 0.3.0 ignore the spacing.
+
+In that calmer run promises 1 to 5 held, on 2.69 cores. The p99 outside the kill was 1,015 ms, which just misses the target. The slowest alert took 34 s, or 55 s in the warm-up, and the worst p99 of any 10 s was 20.7 s.
