@@ -36,6 +36,27 @@ Each has 20,000 bulk positions a second. From 2711 on, the nodes and the load sh
 | 2717 | With 5 mended | 10 | 83 of 90 checks held, and no review was given up. Two nodes stopped reviewing, and their dumps show a review that spins in `Schedule.advance`, under `TimelyRun.carryOut`. Five operators never settled, and 38 devices had wrong visits. Five retired devices had a page again |
 | 2731 | `28d538ae`, with all of these mended | 7 | Every check held |
 
+## With hand-offs, at `6b0d9aa0`
+
+The three ran side by side, on six cores each of a busy machine. None was run again. Before each fault, the load now spends a second reading `waypost_shard_handoffs_total`. No check changed.
+
+| Seed | Setting | Faults | Alerts | p99 before the first fault | Outcome |
+|---|---|---|---|---|---|
+| 4201 | `--rest auto` | 12 | 61,170 | 0.24 s | All 91 checks held |
+| 4202 | `--rest always` | 11 | 49,748 | 0.38 s | 90 of 91 held. One operator was not settled, though none of its devices showed a wait |
+| 4203 | The same, with a slow disk and a slow link in place of a wiped disk and a half cut | 12 | 53,980 | 0.31 s | All 89 checks held |
+
+**The failure of 4202** is probably the checker's. At 55.4 s after the last position, `settled` said that 2 were waiting. That count includes reviews, which no device's page shows, and the check allows for none.
+A device's wait had ended at about 49.6 s, while nobody was asking. Its corrected visit was announced 0.3 s after the next call, and all was settled by 56.8 s, of the 70 allowed. The record does not show what the second of the two was.
+Reading for this showed that a call of `settled` hurries a shard's reviews only once none of the operator's devices waits there. The manual does not say so.
+
+**Hand-offs.** In 4202 and 4203 each node had taken 90 or more before the first fault, and a surviving node took one in the last second before each kill, freeze and cut of a single node. So failovers to a standby that rested
+on one are all but certain, but that is an inference, since the metric does not name the shard. Under `auto` the readings show only two hand-offs, so that setting's own timing of them is hardly tried.
+
+**Sinks.** In each run, the first deliveries to four webhooks at one address were the filtered log, for all 600 devices and through every fault. In 4203 a node gave up two groups for being slow.
+
+**Not tried.** Senders gather only at a node that has 150, and the load has two binary ones. It has no Kafka or MQTT sink, and never sends a copy of a position with another place. Nothing shows whether its three editors' edits ever shared an entry.
+
 ## The product's faults
 
 **1. A glitch passed for a second clock.** Two gateways brought 61, 63, 65 and then 62, 64, and 63 was a glitch. That made three "intruders" in a row, so the review gave up and nothing was corrected.

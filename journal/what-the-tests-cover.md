@@ -41,3 +41,18 @@ Each rule of [alerts](../docs/alerts.md) and [order](../docs/order.md) is a shor
 | `TroubledTripsTest` | Sends seeded trips in time, and again delayed, repeated and shuffled, and compares their [visits](../docs/visits.md). It also checks that reviews change nothing for a wrong clock with no late position |
 | `CorrectedVisitsIT` | Does the same on a cluster, through two kills and a split |
 | `SimulationTest` | Compares the engine with a plain reference model, on seeded fleets with bad links and edits. It varies the order of arrival and the cluster's delays, and compares replicas that restart from snapshots, split, and differ in their caches |
+
+## A second reading of `8ed2a2cc..f08c3200`
+
+Someone who wrote none of it read the changes to existing tests. No fault test's limit, timing, workload or seed changed, and no existing test is newly skipped.
+
+| Test | Verdict |
+|---|---|
+| `RoundsTest`, limits | Weaker, along with the product. A storm's onset may leave 2.0 s of work, where it was 1.4. A takeover may have 1.6 s on 32 cores and 1.28 on four, where it was 0.89 and 0.5. The test takes these from `Takeover`, so it would pass any allowance |
+| `RoundsTest`, the rest | One more checked round is allowed, but none fewer. The large fleet's positions cost 1,800 ns instead of 1,000, which keeps its share in the old range under the larger allowance |
+| `KeysTest` | Weaker alone, since it now refreshes the control tables itself. A new test in `CatalogTest` shows that the catalog does so before it confirms. The two cover what the one did |
+| `ReplayedWaitsTest` | As strict. The position that just misses its wait comes 200 ms later, as the wait is that much longer. It now also demands two alerts, and the case that is just in time is unchanged |
+| `SchedulerTest` | It follows the new interval. Its tolerance is still 10 entries, which is a larger share of fewer |
+| `ShardHistoryTest`, `RescueTest`, `NodeFiles` and the webhooks' tests | As strict or stricter |
+| `JourneyTest`, in the earlier `8ad2225f` | Slightly weaker, and justified. `Likelihood` cannot excuse a lost or doubled position, a device with a counter, or a straight route. But it also applies to the pinned seeds on the streets and to journeys with one fault, and nothing bounds how many it excuses |
+| CI, in the earlier `d87d58e4` | No weaker. The same tests run, more of them at once |
