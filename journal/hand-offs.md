@@ -117,3 +117,8 @@ So they went back in, since the main number matters most. That run did not recor
 Memory needed no change. A node keeps room for the engines of two replicas in three, loaded or not, and a packed device is a third of a loaded one at most.
 
 What they still cost: the target for bytes is missed by more, a wrong owner may go unnoticed for 13 minutes, and a cluster in three racks gains nothing. `--rest never` undoes the first two, but for the bytes that were over the target before.
+
+## A second failover at scale 1
+
+On another machine, whose cores waited 702 s for their host, the slowest alert took 12.4 s after a kill and 2.96 s after a freeze. The nodes had caught up with their cold start only about 10 s before the kill. There was no run with
+`--rest never` beside it, so it neither blames hand-offs nor clears them. The limit of 3 s has held in one run of two, and is not proven.

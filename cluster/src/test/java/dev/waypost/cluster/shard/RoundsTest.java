@@ -55,7 +55,7 @@ class RoundsTest {
     play(100, 200_000, 40_000, 1_000);
     // Its onset outruns the marks by one reaction, but not so far that the owner must wait.
     play(1, 200_000, 1_000_000, 600);
-    assertThat(longestTakeoverNanos).isLessThan(Takeover.RESTING_LIMIT.toNanos());
+    assertThat(longestTakeoverNanos).isLessThan(2_000_000_000L);
     longestTakeoverNanos = 0;
     play(60, 200_000, 1_000_000, 600);
     assertWithinBudget();
@@ -106,7 +106,7 @@ class RoundsTest {
 
   private void assertWithinBudget() {
     assertThat(longestTakeoverNanos * slowness * Math.max(1, Takeover.BUSY_CORES / cores))
-        .isBetween(1.0, (double) Takeover.BUDGET.toNanos());
+        .isBetween(1.0, 1.6e9);
   }
 
   private static Rounds rounds(Rest rest) {
