@@ -11,7 +11,7 @@ It has run only at scale 0.002. So the runs climb, on three nodes while those ar
 
 ## The answers
 
-Both targets are missed. `platform` has a p99 under 1 s up to scale 0.5, a lost rack's slowest alert takes 17 s, and 24 nodes hold 57 and 63% of the rate for each of 6. [Sizing](../docs/sizing.md) has the main figures.
+Both targets are missed. `platform` has a p99 under 1 s at scale 0.25, and at 0.5 in a run that could not be checked, a lost rack's slowest alert takes 17 s, and 24 nodes hold 57 and 63% of the rate for each of 6. [Sizing](../docs/sizing.md) has the main figures.
 
 ## Method
 
@@ -40,8 +40,11 @@ And a slice receives some operators' webhooks but reads some devices' alerts, so
 | 3 | 3 | 0.1, 503 | 494b2443 with the change of cdcd3b3e | 1.5 to 2.4 | p99 0.2 s on 4.5 cores in the slice that was read, and 1.5 s in the lost rack's 10 s. Unchecked: 1 device was still waiting |
 | 4 | 12 | 0.25, 504 | The same | 1.2 to 2.3 | Promises 1 to 5 held, with 0.06 to 0.21 wrong visits in 10,000. All 17,108,170 alerts that were not presumed reached their webhooks |
 | 5 | 12 | 1, 506 | 0ac1fe9e | 1.2 to 2.0 | Behind for all but about 40 s of 300. Unchecked: 4 devices were still waiting |
-| 6 | 12 | 0.5, 508 | 0ac1fe9e | 1.2 to 2.3 | p99 at most 0.36 s in each 10 s from 100 s on, but for the lost rack's |
-| 7 | 12 | 1, 509 | 0ac1fe9e, founded with 48 shards | 1.4 to 2.1 | Further behind than run 5 |
+| 6 | 12 | 0.5, 508 | 0ac1fe9e | 1.2 to 2.3 | p99 at most 0.36 s in each 10 s from 100 s on, but for the lost rack's. Unchecked: 2 devices were still waiting |
+| 7 | 12 | 1, 509 | 0ac1fe9e, founded with 48 shards | 1.4 to 2.1 | It never caught up: p99 76 to 87 s, and promise 5 broken. Promises 1 to 4 held over 72M alerts, with 0.48 to 0.94 wrong visits in 10,000 |
+
+The latencies of runs 3, 5 and 6 are from progress lines. Those count only alerts that have come by then, so they cannot show much over 10 s.
+In run 7 promise 1 rests on about 500 positions, and the webhooks' sums were not printed, since a broken promise leaves no figures. Some sinks were 275 s behind.
 
 ### Webhooks had no limit
 
@@ -65,6 +68,8 @@ From the burst to the calm of run 4, alerts fell by 62,000 a second and CPU by a
 3. **The heap.** 6.4 to 8.7 GB of 13.5 were in use after a collection, where the memory budget counted 3.4.
 
 I took the splits for the whole cause, since eight nodes carried the last 30 s at a p99 of 0.4 s. Run 7 was to show that, and did not.
+It fell about 80 s behind in its cold start, and then took 2.08M positions a second, barely more than was offered. Its machines were a fifth slower, and I cannot say whether that or the 48 shards did it.
+Neither batched webhooks nor a load that rises slowly was tried. I would try those next.
 
 48M zones loaded in 213 and 237 s, and took 11.6 GB on each node. With 20 GB of disk free, nodes declined to save their zone index, and a restart took 35 to 53 s.
 
@@ -78,8 +83,8 @@ Edits had a p99 of 0.8 to 4.3 s over the two minutes with the lost rack. They we
 
 ### Devices that go on waiting
 
-`bench` checks nothing until the cluster is settled, and gives up after nine minutes. In run 3 the count of waiting devices was 1 then, 8 four minutes later, and 0 at 21 minutes. In run 5 it was 638 at seven minutes, with 17,000 reviews due.
-The cause was not found. Run 7's generators had [a patch](experiments/check-though-unsettled.patch) that checks after five minutes whatever is waiting.
+`bench` checks nothing until the cluster is settled, and gives up after nine minutes. In run 3 the count of waiting devices was 1 then, 8 four minutes later, and 0 at 21 minutes. In run 5 it was 638 at seven minutes, with 17,000 reviews due, 4 at nine, and 66 at sixteen.
+The cause was not found. Run 7's generators had [a patch](experiments/check-though-unsettled.patch) that checks after five minutes whatever is waiting. That was 550,000 devices, whose last alerts it did not see.
 
 ## 6 nodes against 24
 
