@@ -101,3 +101,9 @@ In `df4bdc67..122629c3`, and in CI's lanes in `ad94b0d6..24d7c77d`, no fault tes
 [The rule](second-look-at-undecidable-cases.md#the-unit-of-a-plain-speed) agrees with the sources of OsmAnd for Android, GPSLogger, Traccar's decoder, and Traccar Client for Android, iOS, Flutter and its SDK.
 The SDK's knots have a `float`'s digits, but Ktor sends a `User-Agent` of its own. Java 17, which has the older way to print a `float`, and Java 25 print every one from 0.125 to 128 alike.
 No source of OsmAnd's live tracking for iOS was found.
+
+## The scripts of earlier bugs, before release 0.4.0
+
+On cdcd3b3e, 120 of 121 saw the right behaviour. The other asks that a retention frees a full node, and that all three then use within 15 MiB of each other. The full node was freed, to 30 MiB, but the others kept 50.
+A second run, made to list the files, passed. There the difference was the open log of a shard that the small node no longer held, which is up to 8 MB for each.
+`waypost faults --upgrade-from` with the jar of 0.3.0 held its promises on the same commit, with seed 4401.

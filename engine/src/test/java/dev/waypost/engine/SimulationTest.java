@@ -173,6 +173,11 @@ class SimulationTest {
   }
 
   @Test
+  void aBacklogThatComesDownToItsFloorEndsTheWaitHoweverItIsBatched() {
+    forEach(LongStream.of(1_211), SimulationTest::compareReplicas);
+  }
+
+  @Test
   void aWildTimeHidesNoWrapThatHasASmallGap() {
     forEach(LongStream.of(440_429), SimulationTest::compareWithModel);
   }

@@ -225,11 +225,12 @@ final class Upload {
   }
 
   /// Whether the held runs are of one count and one clock, and later than all that has come before.
+  /// None may have a floor, since the position that reaches it ends the wait.
   private static boolean areSound(Ledger ledger, List<Run> line, Costs costs) {
     Run front = ledger.judged.getLast();
     Run before = front;
     for (Run run : line) {
-      if (run.byTime || !run.isTimed() || run.firstSeq <= before.lastSeq) {
+      if (run.byTime || !run.isTimed() || run.firstSeq <= before.lastSeq || run.floor != ABSENT) {
         return false;
       }
       before = run;
