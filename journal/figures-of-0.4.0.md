@@ -3,6 +3,23 @@
 [Performance](../docs/performance.md) has the results, and [another entry](figures-of-0.2.0-and-0.3.0.md) those of earlier releases. Each section below ran on a fresh virtual machine of 32 AMD EPYC cores and 128 GiB that did nothing else.
 Its host had other tenants, though. "Wait" is the time for which its virtual CPUs waited for the host during a run, which is up to 10 s on a quiet host.
 
+## The main number
+
+`waypost bench day --scale 1 --seed N --warm-up 60s --duration 90s` ran on 0.3.0 (3927dfff) and on commit b84791c3 in turns. That commit lacks the last changes before the release, among them [a standby's own checkpoints](a-standby-writes-its-own-devices.md).
+The runs are in order, and times are in ms. The promises held in each.
+
+| Seed | Build | Per CPU-second | Cores | p50 | p99 | Worst 10 s | Slowest | p99 over all | Slowest of the warm-up | Wrong per 10,000 | Wait |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 410101 | 0.3.0 | 230,954 | 3.48 | 73 | 127 | 134 | 225 | 3,023 | 2,079 | 0.03 | 10 s |
+| 410101 | New | 200,115 | 4.01 | 110 | 193 | 212 | 377 | 3,343 | 2,271 | 0.02 | 8 s |
+| 410102 | 0.3.0 | 233,312 | 3.45 | 74 | 127 | 132 | 218 | 3,023 | 2,079 | 0.03 | 9 s |
+| 410102 | New | 187,992 | 4.28 | 109 | 190 | 198 | 307 | 3,343 | 2,383 | 0.03 | 7 s |
+| 410103 | 0.3.0 | 192,930 | 4.16 | 92 | 209 | 271 | 433 | 3,023 | 2,207 | 0.04 | 497 s |
+| 410103 | New | 82,345 | 9.78 | 176 | 2,991 | 4,383 | 6,847 | 3,519 | 21,375 | 0.03 | 2,006 s |
+
+**The ratio of the medians is 0.81, where the target was 2.** The two quiet pairs give 0.87 and 0.81. The last run was not sustained, since its p99 was over 1 s, and its host was very busy. There was no time to repeat that pair.
+[The profile](profile-of-the-whole-fleet.md) shows where the time goes.
+
 ## Beside Flink with Kafka
 
 This is commit 4e360a2b, on the files of [comparisons/](../comparisons/README.md) with seed 410001. Three nodes and the generator had 22 cores and heaps of up to 16 GB.
