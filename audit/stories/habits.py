@@ -8,7 +8,7 @@ from ..record import Json, iso
 from ..stage import FAR, IN, OUT, START_MS, YARD, Stage, alert, now_ms, story, trip, without
 
 HOUR_MS = 3_600_000
-SHORT_WAIT_S = 3
+SHORT_WAIT_S = 3.2  # The manual adds 0.2 s to every wait, for batching.
 # A delay counts from 0.5 s on, and is remembered by half as much again.
 UNCOUNTED_DELAY_S = 0.3
 

@@ -21,3 +21,5 @@ My guess was that the third did no harm, since the entry that ends a wait also t
 
 Only the chosen two were built. The price is that a gap that is never filled holds its alerts for 3.2 s, or 3.5 s while senders gather.
 A longer linger that a caller sets is the caller's own delay. A save that is slow by accident, but under 0.5 s, is still not counted beyond the 200 ms.
+
+The audit's stories hold a short wait to exactly what the manual says, and so failed on the added 0.2 s. They now hold it to 3.2 s, with no more slack than before.
