@@ -20,6 +20,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Halves;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Hands positions whose place is settled to the [Timeline], and adds them to the judged runs. Only
 /// here do they get their epochs, so what is judged depends on their order and not on how they
@@ -60,7 +61,7 @@ final class Front {
           position.loose = run.loose;
           boolean within = rows.size() + 1 < run.size;
           position.follows = within ? Run.NOWHERE : run.follows;
-          take(device, ledger, fix, position, within);
+          take(device, ledger, fix, position, within || isLoneTie(ledger.front(), run));
           world.meter.chargeHeld(device);
         },
         world.spill);
@@ -68,6 +69,11 @@ final class Front {
       ledger.interrupted = null;
     }
     return rows.size() == 0;
+  }
+
+  /// One position with the number and time of the last is a copy, even if it was held apart.
+  private static boolean isLoneTie(@Nullable Run front, Run run) {
+    return front != null && run.size == 1 && run.isTimed() && front.tiesWith(run);
   }
 
   /// Judges a device's first position with no ledger, if it begins a count and so has nothing to

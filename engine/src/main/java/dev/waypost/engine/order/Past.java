@@ -71,6 +71,9 @@ final class Past {
       if (arriving == runs.getFirst() && takeIfStraggler(device, ledger, runs.getFirst())) {
         continue;
       }
+      if (dropStrayCopy(device, ledger, runs)) {
+        continue;
+      }
       if (!first && isPutOff(device, ledger, now)) {
         return List.of();
       }
@@ -159,6 +162,38 @@ final class Past {
       takeLate(device, ledger, run, hole);
     }
     return hole != null;
+  }
+
+  /// Drops a lone position whose number and time have been judged, once the device has gone on
+  /// without it, and returns whether there was one. Another place made it seem new, but a new count
+  /// or clock would have brought more.
+  private boolean dropStrayCopy(Device device, Ledger ledger, List<Run> runs) {
+    Run front = ledger.front();
+    for (Run run : runs) {
+      if (front != null
+          && run.size == 1
+          && !run.byTime
+          && run.isTimed()
+          && front.lastTurn - run.lastTurn >= Patience.RELAPSE_POSITIONS
+          && front.arrivedAt - run.arrivedAt >= Rhythm.BURST_MILLIS
+          && run.toMillis < front.toMillis
+          && ledger.judged.stream().anyMatch(judged -> isOnBeatOf(judged, run))) {
+        run.seen = true;
+        drop(device, ledger, run);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Whether a counted run had a position's number at about its time.
+  private static boolean isOnBeatOf(Run run, Run position) {
+    if (run.byTime || !run.isTimed() || run.toSeq <= run.fromSeq || !run.spans(position)) {
+      return false;
+    }
+    double stepMillis = (double) (run.toMillis - run.fromMillis) / (run.toSeq - run.fromSeq);
+    double dueMillis = (position.firstSeq - run.fromSeq) * stepMillis;
+    return Math.abs(position.fromMillis - run.fromMillis - dueMillis) < stepMillis / 2;
   }
 
   private static boolean followsOneAhead(Ledger ledger, Run run, Costs costs) {

@@ -1,0 +1,65 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.OUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.model.Position;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// A copy with another place is not judged, however the device goes on.
+class DifferingCopyTest {
+  private final Trip trip = Trip.nearA().strict();
+
+  @Test
+  void oneOfTheFirstPositionIsLetGoOfOnceTheDeviceHasGoneOn() {
+    List<Position> track = trip.record(OUT, 10);
+    play(track.subList(0, 2)).send(moved(track.getFirst()));
+    play(track.subList(2, 10));
+    assertThat(trip.waits()).isEmpty();
+  }
+
+  @Test
+  void oneOfAFormerCountDoesNotFollowTheNewCount() {
+    trip.stepMillis = 500;
+    List<Position> first = trip.record(OUT, 114);
+    trip.seq = 1;
+    List<Position> second = trip.record(OUT, 66);
+    trip.live(first).live(second.subList(0, 1)).send(moved(first.get(65)));
+    trip.live(second.subList(1, 20));
+    assertThat(trip.status().held()).isZero();
+    trip.live(second.subList(20, 66)).seconds(100).stay(IN, 1).expect("enter A 1:67");
+  }
+
+  @Test
+  void oneAtTheEndOfABatchWithNoSeqBeginsNoEpoch() {
+    trip.stepMillis = 10_000;
+    List<Position> track =
+        IntStream.range(0, 73)
+            .mapToObj(i -> Trip.withoutSeq(trip.record(OUT.east(25 * i), 1).getFirst()))
+            .toList();
+    List<Position> batch = new ArrayList<>(track.subList(61, 67));
+    batch.add(5, moved(track.get(13)));
+    batch.add(4, moved(track.get(46)));
+    batch.add(3, track.get(18));
+    batch.add(Trip.at(OUT.east(25 * 66 + 220), Position.ABSENT, track.get(66).timeMillis()));
+    play(track.subList(0, 61)).seconds(2).send(batch).seconds(1);
+    trip.send(track.subList(67, 73)).seconds(1).seconds(5).seconds(100).expect();
+    assertThat(trip.count(Counter.RESTARTS)).isZero();
+  }
+
+  /// Sends two positions a second.
+  private Trip play(List<Position> positions) {
+    positions.forEach(position -> trip.pass(Duration.ofMillis(500)).send(position));
+    return trip;
+  }
+
+  private static Position moved(Position position) {
+    return Trip.at(IN, position.seq(), position.timeMillis());
+  }
+}
