@@ -107,3 +107,13 @@ No source of OsmAnd's live tracking for iOS was found.
 On cdcd3b3e, 120 of 121 saw the right behaviour. The other asks that a retention frees a full node, and that all three then use within 15 MiB of each other. The full node was freed, to 30 MiB, but the others kept 50.
 A second run, made to list the files, passed. There the difference was the open log of a shard that the small node no longer held, which is up to 8 MB for each.
 `waypost faults --upgrade-from` with the jar of 0.3.0 held its promises on the same commit, with seed 4401.
+
+## Three more seeds, before release 0.4.0
+
+These ran on a674bf36, which lacks only the [fix for differing copies](bugs/a-differing-copy-began-an-epoch.md). The last two had `--rest always`.
+
+| Seed | Checks held | The checker's exit code |
+|---|---|---|
+| 4211 | 90 | 0 |
+| 4212 | 90 | 0 |
+| 4213 | 89 | 0 |

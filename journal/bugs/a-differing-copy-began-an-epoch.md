@@ -15,9 +15,7 @@ Another place at a judged time is what a second count or clock looks like, so th
 | Copies from the old count, beside a true restart | They stayed held, and seemed to belong to the new count |
 | No `seq`: a batch with old copies, which ends in a copy of its last row | That copy was a run of its own, and only ties within a run were taken for copies |
 
-## A fix that is not in the product
-
-The bug is open. The attempt and its tests are in `journal/experiments/differing-copies.patch`.
+## The fix
 
 One position alone, with a number and a time that have been judged, is a copy.
 `Past.dropStrayCopy` drops it once the front has gone on for five turns. `Front.isLoneTie` takes it for a copy if it ties with the last position.
@@ -25,8 +23,8 @@ One position alone, with a number and a time that have been judged, is a copy.
 The first try dropped any lone position that a judged run spans. That lost true positions in `JourneyTest`'s seeds 7017770 (no `seq`) and 1002819 (two reboots and a corrected clock).
 So the position must have a `seq`, and lie within half a step of when that run had the number.
 
-It cures the four devices' saved rows and passes the unit tests, but fails `SimulationTest`'s seeds 1029 and 1211, where true positions seem to go unjudged.
-With it, two more audits showed wrong alerts only for devices with no `seq`, among those listed. So it does not cover that kind.
+It cures the four devices' saved rows and passes the unit tests. It was nearly dropped for failing `SimulationTest`'s seeds 1029 and 1211, which was [another bug](upload-passes-its-floor.md).
+With it, two more audits showed wrong alerts only for devices with no `seq`, among those listed. So that kind is still open.
 
 ## Not covered
 
