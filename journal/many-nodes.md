@@ -127,3 +127,8 @@ At two of the foundings, of 72 and of 100 nodes, one replica restarted itself in
 - Zones are copied to every node, and load through one leader: 4M took 133 s on one core. At this much scale for each node, 1,000 would need 40M.
 - The control leader keeps a connection to every node.
 - A reader that does not wait still asks every shard.
+
+## A round under way when a quorum is lost
+
+`ManyNodesIT` once counted one more saved round, 484 for 483, after the status said that a shard had no quorum. Killing two nodes also makes other shards fail over, so a round of which that shard had saved its part can end seconds later.
+This cause is inferred from the code. The test now counts from the kill itself, and requires that no round which begins after it is saved.

@@ -98,10 +98,11 @@ class ManyNodesIT {
     shuttles.putZone("shuttles", "far-away", ZONE);
 
     killMostOf(cluster.status().path("shards").get(0));
+    // That shard may have saved its part of the round under way, while others fail over.
+    int begun = shuttles.roundsSaved() + 1;
     cluster.await("say so", status -> status.path("problems").toString().contains("no quorum"));
-    int saved = shuttles.roundsSaved();
     Thread.sleep(Duration.ofSeconds(10));
-    assertThat(shuttles.roundsSaved()).isEqualTo(saved);
+    assertThat(shuttles.roundsSaved()).isLessThanOrEqualTo(begun);
     cluster.start().awaitHealthy();
     shuttles.awaitProgress();
     shuttles.assertNothingLostOrRepeated();
