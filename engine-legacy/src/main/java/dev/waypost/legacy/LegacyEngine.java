@@ -29,7 +29,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The engine of release 0.3.0, for entries that were logged under its rules or earlier ones. Its
-/// alerts, digests and checkpoints are that release's, so the two can run side by side.
+/// alerts, digests and checkpoints are that release's.
 public final class LegacyEngine implements ShardEngine {
   private final dev.waypost.legacy.frozen.Engine frozen;
   private final Spill spill;
@@ -57,7 +57,7 @@ public final class LegacyEngine implements ShardEngine {
       throw new MalformedException("the engine's state is cut short");
     }
     in.unread(version);
-    return Rules.of(version) == Rules.CURRENT
+    return !Rules.of(version).isBeforeV4()
         ? Engine.restore(catalog, spill, in, keep)
         : new LegacyEngine(
             dev.waypost.legacy.frozen.Engine.restore(catalog, Inputs.spill(spill), in, keep),
@@ -66,8 +66,8 @@ public final class LegacyEngine implements ShardEngine {
 
   @Override
   public ShardEngine under(Rules next) {
-    if (next == Rules.CURRENT) {
-      return HandOver.from(frozen, spill);
+    if (!next.isBeforeV4()) {
+      return HandOver.from(frozen, spill).under(next);
     }
     rules = next;
     return this;

@@ -18,7 +18,10 @@ class HandOverTest {
   void openStaysKeepTheirIdsAndTimes() throws IOException {
     int stays = 0;
     for (Recorded old : Recorded.all()) {
-      ShardEngine frozen = old.restored().play(old.recital().checkpointTick() + 1, Rules.V3).engine;
+      ShardEngine frozen =
+          old.restored()
+              .play(old.recital().checkpointTick() + 1, old.rules().atLeast(Rules.V3))
+              .engine;
       List<OpenEpisode> open = openStays(frozen);
       ShardEngine current = frozen.under(Rules.CURRENT);
 
@@ -40,21 +43,25 @@ class HandOverTest {
 
   @Test
   void replicasAgreeWhicheverCheckpointEachHadAndEveryPairGoesOnInOrder() throws IOException {
-    for (Recorded old : Recorded.all()) {
-      int upgrade = old.recital().checkpointTick() + (int) (old.recital().seed % 7);
-      Replica fromStart = old.playedTo(upgrade).play(Recital.TICKS, Rules.CURRENT);
-      Replica restored = old.restored().play(upgrade, old.rules());
-      restored.play(upgrade + 1, Rules.CURRENT).restart().play(Recital.TICKS, Rules.CURRENT);
+    Recorded.forEach(
+        old -> {
+          int upgrade = old.recital().checkpointTick() + (int) (old.recital().seed % 7);
+          Replica fromStart = old.playedTo(upgrade).play(Recital.TICKS, Rules.CURRENT);
+          Replica restored = old.restored().play(upgrade, old.rules());
+          restored.play(upgrade + 1, Rules.CURRENT).restart().play(Recital.TICKS, Rules.CURRENT);
 
-      assertThat(restored.engine.digest()).as("%s", old).isEqualTo(fromStart.engine.digest());
-      List<Alert> alerts = fromStart.finish();
-      assertThat(alerts).as("%s", old).containsAll(restored.finish());
-      assertThat(alerts.stream().map(Alert::id)).as("%s", old).doesNotHaveDuplicates();
-      alerts.stream()
-          .collect(groupingBy(alert -> List.of(alert.operator(), alert.device(), alert.zone())))
-          .values()
-          .forEach(pair -> checkOrder(old, pair));
-    }
+          assertThat(restored.engine.digest()).as("%s", old).isEqualTo(fromStart.engine.digest());
+          List<Alert> alerts = fromStart.finish();
+          assertThat(alerts).as("%s", old).containsAll(restored.finish());
+          assertThat(alerts.stream().map(Alert::id)).as("%s", old).doesNotHaveDuplicates();
+          if (!old.recital().erases()) { // An erasure ends a stay with no alert.
+            alerts.stream()
+                .collect(
+                    groupingBy(alert -> List.of(alert.operator(), alert.device(), alert.zone())))
+                .values()
+                .forEach(pair -> checkOrder(old, pair));
+          }
+        });
   }
 
   private static void checkOrder(Recorded old, List<Alert> pair) {

@@ -9,8 +9,11 @@ import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.legacy.Story.Arrival;
 import dev.waypost.legacy.Story.Trouble;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.util.List;
@@ -27,13 +30,21 @@ final class Recital {
   /// The later seeds also retire devices, and have trackers whose counters and clocks go wrong.
   static final int SEEDS_SINCE_V2 = 96;
 
-  /// The last seeds also allow each tick so little work that operators fall behind.
+  /// Still later ones also allow each tick so little work that operators fall behind.
   static final int SEEDS_SINCE_V3 = 144;
+
+  /// The last seeds also have job zones, limits on silence and speed, and erasures.
+  static final int SEEDS_SINCE_V4 = 192;
 
   /// One entry of the log. Its orders are carried out before its tick.
   ///
   /// @param retired a position of the device to retire
-  record Entry(Tick tick, byte[] rows, boolean reclassifies, @Nullable Position retired) {}
+  record Entry(
+      Tick tick,
+      byte[] rows,
+      boolean reclassifies,
+      @Nullable Position retired,
+      @Nullable Erasure erasure) {}
 
   /// The story's zones, for one replica.
   final class Zones {
@@ -41,14 +52,17 @@ final class Recital {
     private int saved;
 
     Zones() {
-      writer.configure(new OperatorSettings("strict", true));
+      writer.configure(
+          new OperatorSettings("strict", true, 0, seed < SEEDS_SINCE_V3 ? 0 : 20_000, 60_000));
     }
 
     /// Saves the edits up to a second, unless they are there already.
     ZoneCatalog at(int second) {
       for (int count = editsBy(second); saved < count; saved++) {
         Story.Edit edit = story.edits.get(saved);
-        writer.edit(Story.millis(edit.second()), List.of(edit.zone()));
+        writer.edit(
+            Story.millis(edit.second()),
+            List.of(seed < SEEDS_SINCE_V3 ? edit.zone() : watched(edit.zone(), saved)));
       }
       return writer.catalog();
     }
@@ -95,7 +109,8 @@ final class Recital {
             troubled
                 ? new Tick.Portion(second % 3 * 40, second % 5 * 20L)
                 : Tick.Portion.UNMETERED);
-    boolean metered = seed >= SEEDS_SINCE_V2 && overtime == 0;
+    boolean metered =
+        seed >= SEEDS_SINCE_V2 && overtime == 0 && (seed < SEEDS_SINCE_V3 || seed % 5 == 4);
     PositionWriter rows = new PositionWriter();
     bySecond.getOrDefault(second, List.of()).forEach(arrival -> rows.add(arrival.sent()));
     return new Entry(
@@ -104,7 +119,30 @@ final class Recital {
         second % 397 == 396,
         seed >= SEEDS && second % 173 == 172
             ? story.arrivals.get(second % story.arrivals.size()).position()
-            : null);
+            : null,
+        erases() && second % 211 == 210 ? erasure(second) : null);
+  }
+
+  boolean erases() {
+    return seed >= SEEDS_SINCE_V3;
+  }
+
+  private Erasure erasure(int second) {
+    Random dice = new Random(Story.mix(seed, second));
+    Position of = story.arrivals.get(dice.nextInt(story.arrivals.size())).position();
+    long from = Story.millis(dice.nextInt(second));
+    long to = dice.nextBoolean() ? Long.MAX_VALUE : from + 60_000;
+    return new Erasure("e" + second, of.operator(), of.device(), from, to, Story.millis(second));
+  }
+
+  private Zone watched(Zone zone, int number) {
+    Random dice = new Random(Story.mix(seed, number));
+    ZoneRules rules = zone.rules();
+    List<String> devices = Story.NAMES.stream().filter(_ -> dice.nextBoolean()).toList();
+    rules = dice.nextBoolean() ? rules.withOnlyDevices(devices) : rules;
+    rules = dice.nextBoolean() ? rules.withSpeedingAboveMps(1 + dice.nextInt(12)) : rules;
+    rules = dice.nextBoolean() ? rules.withSilentAfterMillis(1_000L * dice.nextInt(30)) : rules;
+    return zone.deleted() ? zone : zone.withRules(rules);
   }
 
   private Allowance allowance() {

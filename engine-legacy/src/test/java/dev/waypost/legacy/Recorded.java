@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
+import org.assertj.core.api.ThrowingConsumer;
 
 /// What the build of an earlier release made of a [Recital]: the number and the checksum of its
 /// alerts, its last digest, and its checkpoint at [Recital#checkpointTick].
@@ -18,7 +19,13 @@ record Recorded(
     List<Recorded> all = new ArrayList<>(read("0.1.0", Rules.V1, Recital.SEEDS));
     all.addAll(read("0.2.0", Rules.V2, Recital.SEEDS_SINCE_V2));
     all.addAll(read("0.3.0", Rules.V3, Recital.SEEDS_SINCE_V3));
+    all.addAll(read("0.4.0", Rules.V4, Recital.SEEDS_SINCE_V4));
     return all;
+  }
+
+  /// Checks them side by side.
+  static void forEach(ThrowingConsumer<Recorded> check) throws IOException {
+    all().parallelStream().forEach(check);
   }
 
   private static List<Recorded> read(String release, Rules rules, int seeds) throws IOException {

@@ -2,6 +2,7 @@ package dev.waypost.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.model.Alert;
@@ -59,6 +60,9 @@ final class Replica {
         engine.retire(entry.retired().operator(), entry.retired().device());
       }
       engine = engine.under(rules);
+      if (entry.erasure() != null) {
+        var _ = ((Engine) engine).forget(entry.erasure(), false);
+      }
       engine.apply(
           entry.tick(), new PositionBatch().decode(entry.rows(), 0, entry.rows().length), log);
       assertThat(engine.takeFaults()).isEmpty();

@@ -8,43 +8,46 @@ import dev.waypost.model.Rules;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
-/// Holds the frozen engine to what the builds of earlier releases made of each [Recital].
+/// Holds the engines to what the builds of earlier releases made of each [Recital].
 class UpgradeTest {
   @Test
   void itsEntriesYieldItsAlertsAndItsState() throws IOException {
-    for (Recorded old : Recorded.all()) {
-      Replica replica = old.playedTo(Recital.TICKS);
-      assertThat(replica.log.alerts()).as("alerts, %s", old).isEqualTo(old.alerts());
-      assertThat(Checksums.of(replica.log.array(), 0, replica.log.size()))
-          .as("alerts' bytes, %s", old)
-          .isEqualTo(old.checksum());
-      assertThat(replica.engine.digest()).as("state, %s", old).isEqualTo(old.digest());
-    }
+    Recorded.forEach(
+        old -> {
+          Replica replica = old.playedTo(Recital.TICKS);
+          assertThat(replica.log.alerts()).as("alerts, %s", old).isEqualTo(old.alerts());
+          assertThat(Checksums.of(replica.log.array(), 0, replica.log.size()))
+              .as("alerts' bytes, %s", old)
+              .isEqualTo(old.checksum());
+          assertThat(replica.engine.digest()).as("state, %s", old).isEqualTo(old.digest());
+        });
   }
 
   @Test
   void soDoesTheTailAfterItsCheckpointEvenIfWeTakeAnother() throws IOException {
-    for (Recorded old : Recorded.all()) {
-      Replica replica = old.restored().play(old.recital().checkpointTick() + 50, old.rules());
-      replica.restart().play(Recital.TICKS, old.rules());
-      assertThat(replica.engine.digest()).as("%s", old).isEqualTo(old.digest());
-    }
+    Recorded.forEach(
+        old -> {
+          Replica replica = old.restored().play(old.recital().checkpointTick() + 50, old.rules());
+          replica.restart().play(Recital.TICKS, old.rules());
+          assertThat(replica.engine.digest()).as("%s", old).isEqualTo(old.digest());
+        });
   }
 
   @Test
   void untilTheRulesChangeACheckpointIsWhatItWouldHaveWritten() throws IOException {
-    for (Recorded old : Recorded.all()) {
-      if (old.rules() != Rules.V1) {
-        assertThat(old.playedTo(old.recital().checkpointTick()).checkpoint())
-            .as("%s", old)
-            .isEqualTo(old.checkpoint());
-      }
-    }
+    Recorded.forEach(
+        old -> {
+          if (old.rules() != Rules.V1) {
+            assertThat(old.playedTo(old.recital().checkpointTick()).checkpoint())
+                .as("%s", old)
+                .isEqualTo(old.checkpoint());
+          }
+        });
   }
 
   @Test
   void theStateOfALaterReleaseIsRefused() {
-    assertThatThrownBy(() -> new Replica(new Recital(0)).restore(new byte[] {5}, 0))
-        .hasMessageContaining("of version 5");
+    assertThatThrownBy(() -> new Replica(new Recital(0)).restore(new byte[] {6}, 0))
+        .hasMessageContaining("of version 6");
   }
 }

@@ -39,7 +39,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// The engine of the current rules. [Pipeline] is the way into the code.
+/// The engine of the rules from version 4 on. [Pipeline] is the way into the code.
 public final class Engine implements ShardEngine {
   private final Pipeline pipeline;
   private final World world;
@@ -84,9 +84,10 @@ public final class Engine implements ShardEngine {
 
   @Override
   public Engine under(Rules rules) {
-    if (rules != Rules.CURRENT) {
-      throw new IllegalArgumentException("rules " + rules + " cannot follow " + Rules.CURRENT);
+    if (rules.compareTo(world.rules) < 0) {
+      throw new IllegalArgumentException("rules " + rules + " cannot follow " + world.rules);
     }
+    world.rules = rules;
     return this;
   }
 
@@ -276,7 +277,7 @@ public final class Engine implements ShardEngine {
 
   @Override
   public Rules rules() {
-    return Rules.CURRENT;
+    return world.rules;
   }
 
   @Override

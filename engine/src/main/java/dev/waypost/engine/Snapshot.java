@@ -49,12 +49,14 @@ public final class Snapshot implements ShardEngine.Saved {
   private record PageCopy(
       int devices, long[] rows, byte[][] longKeys, EpisodeRows.Page episodes, StateWriter extras) {}
 
+  private final Rules rules;
   private final StateWriter shared;
   private final List<PageCopy> pages = new ArrayList<>();
 
   Snapshot(Pipeline pipeline) {
     World world = pipeline.world;
     int size = pipeline.table.size();
+    rules = world.rules;
     shared = new StateWriter();
     world.rows.episodes.beginSnapshot();
 
@@ -106,7 +108,7 @@ public final class Snapshot implements ShardEngine.Saved {
   @Override
   public void writeTo(OutputStream stream) throws IOException {
     DataOutputStream out = new DataOutputStream(stream);
-    out.writeByte(Rules.CURRENT.number());
+    out.writeByte(rules.number());
     writeChunk(shared, out);
     StateWriter devices = new StateWriter();
     RowCodec codec = new RowCodec();
@@ -161,10 +163,11 @@ public final class Snapshot implements ShardEngine.Saved {
   /// Fills a new pipeline with the state of the devices in `keep`.
   static void read(InputStream stream, SlotRange keep, Pipeline pipeline) throws IOException {
     DataInputStream in = new DataInputStream(stream);
-    if (Rules.of(in.readUnsignedByte()) != Rules.CURRENT) {
+    World world = pipeline.world;
+    world.rules = Rules.of(in.readUnsignedByte());
+    if (world.rules.isBeforeV4()) {
       throw new MalformedException("the state is that of another release's engine");
     }
-    World world = pipeline.world;
     StateReader shared = readChunk(in, world.spill);
     ByteReader head = shared.bytes();
 

@@ -3,7 +3,8 @@ package dev.waypost.model;
 /// A version of the rules. Each log entry names the one that judges it, so that replaying a log
 /// gives the alerts that it gave before.
 ///
-/// The module `engine` has the current rules, and `engine-legacy` all earlier ones.
+/// The module `engine` has the rules from version 4 on, which differ by their [Provision]s, and
+/// `engine-legacy` has all earlier ones.
 public enum Rules {
   /// Release 0.1.0.
   V1,
@@ -11,10 +12,14 @@ public enum Rules {
   V2,
   /// Release 0.3.0.
   V3,
-  V4;
+  /// Release 0.4.0.
+  V4,
+  V5;
 
   /// The newest rules that this release has.
-  public static final Rules CURRENT = V4;
+  public static final Rules CURRENT = V5;
+
+  private static final Rules[] ALL = values();
 
   /// Refuses rules that this release does not have, rather than judge by others.
   public static Rules of(long number) {
@@ -23,11 +28,15 @@ public enum Rules {
           "the shard's data needs the rules and format of version %d, and this release has 1 to %d"
               .formatted(number, CURRENT.number()));
     }
-    return values()[(int) number - 1];
+    return ALL[(int) number - 1];
   }
 
   public int number() {
     return ordinal() + 1;
+  }
+
+  public boolean has(Provision provision) {
+    return ordinal() >= provision.since.ordinal();
   }
 
   public boolean isBeforeV3() {

@@ -8,6 +8,7 @@ import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Reclassification;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -274,10 +275,26 @@ public final class ShardHistory {
       long editMillis,
       List<Reclassification> reclassified,
       List<byte[]> retired,
-      @Nullable Map<String, Hindrance> hindrances) {
+      @Nullable Map<String, Hindrance> hindrances,
+      Rules rules) {
+    /// Under the current rules.
+    public Context(
+        long version,
+        long editMillis,
+        List<Reclassification> reclassified,
+        List<byte[]> retired,
+        Map<String, Hindrance> hindrances) {
+      this(version, editMillis, reclassified, retired, hindrances, Rules.CURRENT);
+    }
+
+    /// Under the rules of release 0.3.0.
     public Context(
         long version, long editMillis, List<Reclassification> reclassified, List<byte[]> retired) {
-      this(version, editMillis, reclassified, retired, null);
+      this(version, editMillis, reclassified, retired, null, Rules.V3);
+    }
+
+    public Context under(Rules other) {
+      return new Context(version, editMillis, reclassified, retired, hindrances, other);
     }
 
     boolean hasEvents() {
@@ -296,8 +313,7 @@ public final class ShardHistory {
     if (context == null) {
       positionSeries.view().head().append(Arrival.of(stamp), 0, rows);
     } else {
-      appendWithEvents(
-          Arrival.of(stamp, context.editMillis(), context.hindrances() != null), rows, context);
+      appendWithEvents(Arrival.of(stamp, context.editMillis(), context.rules()), rows, context);
     }
     lastStamp = stamp;
     if (!alerted.isEmpty()) {

@@ -9,6 +9,7 @@ import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
@@ -17,7 +18,9 @@ import java.util.function.BooleanSupplier;
 /// same fields. One instance serves one thread.
 ///
 /// ```
-/// run   = 1 bit, the last | 5 bits of rows - 1 | 6 bits, which fields it has | more | exact | field*
+/// run   = 1 bit, the last | 5 bits of rows - 1 | 6 bits, which fields it has | later | more | exact
+///         | field*
+/// later = only for rules after 4: 2 bits of 0, which no `more` begins with | 3 bits, version - 4
 /// more  = only if those 6 bits show neither seq nor time: 5 bits, for seq, time, a column of
 ///         logged times, and the rows' event
 /// exact = only if that event is ClusterEvent.MORE: 2 bits, for the columns of their Hindrance
@@ -27,7 +30,8 @@ import java.util.function.BooleanSupplier;
 /// The `seq` is stored less the row's number, and the time of arrival as its lag behind the
 /// position's own whole second, so that both are mostly constant. Rows have a logged time and a
 /// catalog version if their run has `more`. With no column, the first is their time of arrival.
-/// Those of an `exact` run were judged by rules 4, and their lag is behind their own millisecond.
+/// Those of an `exact` run were judged by rules 4 or later, and their lag is behind their own
+/// millisecond.
 final class TrackCodec {
   private static final int ROWS_BITS = 5;
   private static final int RUN_BITS = 1 + ROWS_BITS;
@@ -72,6 +76,7 @@ final class TrackCodec {
   private final BitWriter bits = new BitWriter();
   private int rows;
   private int fields;
+  private Rules rules = Rules.V4;
 
   /// For the tracks of the segment that starts after this stamp.
   TrackCodec(long afterStamp) {
@@ -94,7 +99,8 @@ final class TrackCodec {
   void add(PositionCursor row, RowLog.Batch batch, Hindrance ofOperator) {
     long arrival = batch.arrival();
     Rules own = row.rules();
-    boolean exact = own == null ? Arrival.isExact(arrival) : !own.isBeforeV4();
+    Rules judgedBy = own == null ? Arrival.rules(arrival) : own;
+    boolean exact = !judgedBy.isBeforeV4();
     // Choosing between numbers, not objects, lets the compiler leave this one unallocated.
     Hindrance ofEntry = batch.hindrance().and(ofOperator);
     long stoodMillis = own == null ? ofEntry.stoodMillis() : row.hindrance().stoodMillis();
@@ -113,9 +119,11 @@ final class TrackCodec {
             | (row.floor() == ABSENT ? 0 : 1 << FLOOR)
             | (row.accuracyDm() == UNKNOWN ? 0 : 1 << ACCURACY)
             | (row.speedDmps() == UNKNOWN ? 0 : 1 << SPEED);
-    if (rows == RUN_ROWS || (rows > 0 && has != (fields & ~SPARSE))) {
+    if (rows == RUN_ROWS
+        || (rows > 0 && (has != (fields & ~SPARSE) || (exact && judgedBy != rules)))) {
       writeRun(false);
     }
+    rules = judgedBy;
     fields = (rows == 0 ? 0 : fields) | has;
     fields |= logged == ABSENT || logged == received ? 0 : 1 << LOGGED;
     fields |= stoodMillis == 0 ? 0 : 1 << STOOD;
@@ -143,11 +151,14 @@ final class TrackCodec {
   }
 
   private void writeRun(boolean last) {
-    bits.reserve(3 + COLUMNS * (1 + ColumnCodec.mostPuts(rows)));
+    bits.reserve(4 + COLUMNS * (1 + ColumnCodec.mostPuts(rows)));
     boolean more = has(VERSION);
     int shown = fields & ((1 << OPTIONAL) - 1) & ~(more ? ORDERED : 0);
     bits.put((last ? 1 : 0) | (rows - 1) << 1 | shown << RUN_BITS, RUN_BITS + OPTIONAL);
     if (more) {
+      if (rules.has(Provision.ROWS_NAME_THEIR_RULES)) {
+        bits.put((rules.number() - Rules.V4.number()) << 2, MORE_BITS);
+      }
       bits.put(
           (fields & ORDERED) | (has(LOGGED) ? 4 : 0) | (fields >>> EVENT_SHIFT) << 3, MORE_BITS);
     }
@@ -208,7 +219,7 @@ final class TrackCodec {
           long logged = has(LOGGED) ? startMillis + columns[LOGGED][i] : received;
           if (isExact()) {
             Hindrance hindrance = Hindrance.of(value(STOOD, i, 0), value(TERMS, i, 0));
-            out.markLogged(logged, columns[VERSION][i], Rules.V4, hindrance);
+            out.markLogged(logged, columns[VERSION][i], rules, hindrance);
           } else {
             out.markLogged(logged, columns[VERSION][i], ClusterEvent.of(fields >>> EVENT_SHIFT));
           }
@@ -226,6 +237,11 @@ final class TrackCodec {
     fields = (int) in.take(OPTIONAL) | ALWAYS;
     if ((fields & ORDERED) == 0) {
       int more = (int) in.take(MORE_BITS);
+      rules = Rules.V4;
+      if ((more & ORDERED) == 0) {
+        rules = Rules.of(Rules.V4.number() + (more >>> 2));
+        more = (int) in.take(MORE_BITS);
+      }
       fields |=
           1 << VERSION
               | (more & ORDERED)

@@ -232,7 +232,12 @@ public final class ShardState {
     engine = null;
     long stamp = stampOf(entry);
     positions.decode(rows.array(), rows.position(), rows.remaining());
-    history.append(stamp, positions, found.alerts(), found.alerts().length, found.context());
+    history.append(
+        stamp,
+        positions,
+        found.alerts(),
+        found.alerts().length,
+        found.context().under(entry.rules()));
     return finish(stamp, entry);
   }
 
@@ -294,7 +299,8 @@ public final class ShardState {
             zones.editTimeMillis(version),
             old.takeReclassifications(),
             List.of(),
-            Map.of()));
+            Map.of(),
+            old.rules()));
     engine = old.moveTo(next, survivors);
     zones = next;
     LOG.info(
@@ -350,7 +356,7 @@ public final class ShardState {
     }
     long version = entry.catalogVersion();
     return new ShardHistory.Context(
-        version, zones.editTimeMillis(version), reclassified, retired, hindered);
+        version, zones.editTimeMillis(version), reclassified, retired, hindered, entry.rules());
   }
 
   /// Keeps only these slots. `engineState` is the present engine's.

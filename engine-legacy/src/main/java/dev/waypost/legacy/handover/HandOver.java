@@ -18,8 +18,8 @@ import dev.waypost.model.DeviceKey;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/// Builds a current engine that goes on where a frozen one stands. It raises no alert and ends no
-/// wait. What it builds depends only on the state that a checkpoint would hold, so every replica
+/// Builds an engine of rules 4 that goes on where a frozen one stands. It raises no alert and ends
+/// no wait. What it builds depends only on the state that a checkpoint would hold, so every replica
 /// builds the same.
 public final class HandOver {
   private static final Map<String, dev.waypost.legacy.frozen.tick.Counter> FROZEN_COUNTERS =
@@ -34,6 +34,7 @@ public final class HandOver {
     this.from = from;
     to = new Pipeline(from.world.catalog, spill);
     world = to.world;
+    world.rules = dev.waypost.model.Rules.V4;
   }
 
   public static Engine from(dev.waypost.legacy.frozen.Engine frozen, Spill spill) {

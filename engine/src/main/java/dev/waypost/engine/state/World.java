@@ -10,7 +10,9 @@ import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
+import dev.waypost.model.Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,9 @@ public final class World {
   public final ZonesLeft zonesLeft = new ZonesLeft(this);
   public EditLog edits;
   public AlertWriter alerts = new AlertWriter();
+
+  /// Those of the present tick. A world that is aside has none of its own, so ask [#has].
+  public Rules rules = Rules.CURRENT;
 
   /// Milliseconds in which waits have run, in all.
   public long clock;
@@ -102,6 +107,10 @@ public final class World {
   /// A world with the same zones and operators and room for one device, whose alerts go nowhere.
   public World aside() {
     return new World(catalog, operators, Spill.HEAP, this);
+  }
+
+  public boolean has(Provision provision) {
+    return real.rules.has(provision);
   }
 
   /// The last version up to this one whose undated revisions have come into force.
