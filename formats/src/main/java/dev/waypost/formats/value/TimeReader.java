@@ -30,6 +30,10 @@ public record TimeReader(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
 
   private static final Pattern DAY = Pattern.compile("(20\\d\\d)(0[1-9]|1[0-2])([0-3]\\d)");
 
+  /// Zero, or the seconds or milliseconds of a time from 2001 to 2045.
+  private static final Pattern SINCE_1970 =
+      Pattern.compile("0|(1\\d|2[0-3])\\d{8}(\\d{3})?(\\.\\d+)?");
+
   /// A spreadsheet's numbers for the days from 2000 to 2100, in thousandths.
   private static final long FIRST_DAY_NUMBER = 36_526_000;
 
@@ -48,12 +52,21 @@ public record TimeReader(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
   }
 
   /// As [#millis(String, String)], but a day such as `2027-01-05` stands for its first moment, also
-  /// where a change of clocks skips or repeats its midnight.
-  public long boundMillis(String text, String name) {
+  /// where a change of clocks skips or repeats its midnight. A number that may have been meant as a
+  /// year, a month or anything else is refused, since a bound can decide what is erased.
+  public long boundMillis(String typed, String name) {
+    String text = Slice.of(typed).trim().toString();
     Matcher digits = DAY.matcher(text);
     String day = digits.matches() ? digits.replaceFirst("$1-$2-$3") : text;
     if (!day.matches("\\d{4}-\\d\\d-\\d\\d")) {
-      return typedMillis(Slice.of(text).trim(), name);
+      if (!text.contains(":") && !text.contains("T") && !isPlainlyATime(text)) {
+        throw new FormatException(
+            name
+                + " "
+                + quote(text)
+                + " is not a day such as 2027-01-05, or a time such as 2027-01-05T10:41:05Z");
+      }
+      return typedMillis(Slice.of(text), name);
     }
     try {
       return LocalDate.parse(day)
@@ -63,6 +76,11 @@ public record TimeReader(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
     } catch (DateTimeParseException _) {
       throw new FormatException(name + " " + quote(text) + " is not a day such as 2027-01-05");
     }
+  }
+
+  private static boolean isPlainlyATime(String number) {
+    return DATE_AND_TIME.matcher(number).matches()
+        || (SINCE_1970.matcher(number).matches() && !DAY.matcher(number).lookingAt());
   }
 
   /// For a time in a file or a flag, where a number may be a date written as digits.

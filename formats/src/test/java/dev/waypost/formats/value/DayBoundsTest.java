@@ -1,10 +1,13 @@
 package dev.waypost.formats.value;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.formats.FormatException;
 import java.time.ZoneId;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DayBoundsTest {
   @ParameterizedTest(name = "{3}")
@@ -20,5 +23,42 @@ class DayBoundsTest {
     assertThat(TimeReader.format(new TimeReader(zone, null).boundMillis(day, "--from")))
         .as(what)
         .isEqualTo(start);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2026",
+        "202603",
+        " 202603",
+        "260301",
+        "01032026",
+        "20261301",
+        "19991231",
+        "46082",
+        "46082.5",
+        "1.3",
+        "-7",
+        "30",
+        "2026030112",
+        "2603011200",
+        "202603011200",
+        "177232320",
+        "17723232000",
+        "1772323200000000",
+        "1.7e9"
+      })
+  void aNumberThatIsNoPlainTimeIsRefused(String typed) {
+    assertThatThrownBy(() -> new TimeReader(ZoneId.of("UTC"), null).boundMillis(typed, "--from"))
+        .isInstanceOf(FormatException.class)
+        .hasMessageContaining("--from");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1772323200", "1772323200.000", "1772323200000", "20260301000000", " 20260301 "})
+  void aNumberWithOneMeaningIsRead(String typed) {
+    assertThat(new TimeReader(ZoneId.of("UTC"), null).boundMillis(typed, "--from"))
+        .isEqualTo(1_772_323_200_000L);
   }
 }

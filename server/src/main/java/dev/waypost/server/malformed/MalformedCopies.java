@@ -3,6 +3,7 @@ package dev.waypost.server.malformed;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.identity.CheckedFile;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
@@ -11,10 +12,12 @@ import dev.waypost.model.Erasure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,12 @@ public final class MalformedCopies implements AutoCloseable {
   private final Path file;
   private final Chore copying;
   private final Chore saving;
+  private final Chore handingOn;
+
+  // For [#handingOn] alone.
+  private List<NodeId> suppliedAmong = List.of();
+  private List<NodeId> unsupplied = new ArrayList<>();
+
   private long savedVersion;
 
   public MalformedCopies(MalformedList list, Control control, Peers peers, Path stateFolder) {
@@ -59,7 +68,7 @@ public final class MalformedCopies implements AutoCloseable {
     peers.register(
         KEEP,
         some -> {
-          list.keep(some.faults());
+          list.keep(some.faults().stream().filter(unerased()).toList());
           return true;
         });
     peers.register(LIST, wanted -> new Some(list.newest(wanted.operator(), wanted.limit())));
@@ -72,6 +81,7 @@ public final class MalformedCopies implements AutoCloseable {
               Thread.sleep(COPY_GAP);
             });
     saving = new Chore("save the list of malformed messages", SAVE_GAP, this::save);
+    handingOn = new Chore("hand on the list of malformed messages", PATIENCE, this::handOn);
     list.onNews(copying::wake);
   }
 
@@ -88,7 +98,9 @@ public final class MalformedCopies implements AutoCloseable {
     List<MessageFault> all =
         answers.stream()
             .flatMap(answer -> answer.join().faults().stream())
-            .filter(erasedBy(control.view().list(ErasureOrders.ALL).values()).negate())
+            // A node of an earlier release also gives what the admin key sent for the operator.
+            .filter(fault -> operator == null || operator.equals(fault.subject().reader()))
+            .filter(unerased())
             .toList();
     return MessageFaults.join(all).stream().limit(limit).toList();
   }
@@ -99,22 +111,54 @@ public final class MalformedCopies implements AutoCloseable {
     save();
   }
 
+  private Predicate<MessageFault> unerased() {
+    return erasedBy(control.view().list(ErasureOrders.ALL).values()).negate();
+  }
+
   private static Predicate<MessageFault> erasedBy(Collection<Erasure> orders) {
     return fault -> orders.stream().anyMatch(fault::isErasedBy);
   }
 
   /// Completes once one of the others has them, or all have failed.
   private CompletableFuture<Void> send(List<MessageFault> news) {
-    NodeId self = peers.self().id();
+
     var kept = new CompletableFuture<Void>();
     CompletableFuture<?>[] calls =
-        control.view().membersFrom(self, KEEPERS).stream()
-            .filter(node -> !node.equals(self))
+        otherKeepers().stream()
             .map(node -> peers.call(node, KEEP, new Some(news), PATIENCE))
             .map(call -> call.thenRun(() -> kept.complete(null)))
             .toArray(CompletableFuture[]::new);
     var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> kept.complete(null));
     return kept;
+  }
+
+  private List<NodeId> otherKeepers() {
+    NodeId self = peers.self().id();
+    return control.view().membersFrom(self, KEEPERS).stream()
+        .filter(node -> !node.equals(self))
+        .toList();
+  }
+
+  /// Gives the whole list to the keepers whenever the members change, so that it outlives the nodes
+  /// that first held it. One that cannot be reached has its turn again.
+  private void handOn() {
+    List<NodeId> members = control.view().members().stream().map(Member::id).toList();
+    if (!members.equals(suppliedAmong)) {
+      suppliedAmong = members;
+      unsupplied = new ArrayList<>(otherKeepers());
+    }
+    unsupplied.removeIf(this::supply);
+  }
+
+  private boolean supply(NodeId keeper) {
+    return list.newest(null, MessageFaults.MOST).reversed().stream()
+        .gather(Gatherers.windowFixed(MessageFaults.MOST_PER_OPERATOR))
+        .allMatch(
+            some ->
+                peers
+                    .call(keeper, KEEP, new Some(some), PATIENCE)
+                    .exceptionally(_ -> false)
+                    .join());
   }
 
   private synchronized void save() throws IOException {
@@ -128,6 +172,7 @@ public final class MalformedCopies implements AutoCloseable {
   @Override
   public void close() {
     copying.close();
+    handingOn.close();
     saving.close();
     try {
       save();

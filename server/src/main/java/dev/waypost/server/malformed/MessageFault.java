@@ -1,8 +1,15 @@
 package dev.waypost.server.malformed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Ids;
+import dev.waypost.server.auth.Caller;
+import java.net.URLEncoder;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +21,19 @@ import org.jspecify.annotations.Nullable;
 record MessageFault(
     UUID counter, Subject subject, String message, long count, long firstMillis, long lastMillis) {
 
+  /// The ways whose sender is a key.
+  private static final Set<String> BY_KEY = Set.of("http", "osmand", "traccar");
+
   /// @param operator null for a sender whose rows name their own
   /// @param way the protocol
   /// @param sender the topic, source or key
-  record Subject(@Nullable String operator, String way, String sender, String cause) {}
+  record Subject(@Nullable String operator, String way, String sender, String cause) {
+    /// The operator that may see it. What the admin key sends may hold anyone's rows, whichever
+    /// operator it acts for.
+    @Nullable String reader() {
+      return BY_KEY.contains(way) && sender.equals(Caller.ADMIN.keyId()) ? null : operator;
+    }
+  }
 
   record Id(UUID counter, Subject subject) {}
 
@@ -26,14 +42,31 @@ record MessageFault(
   }
 
   /// A message that could not be read names no device and no time for certain. So an erasure takes
-  /// all of its operator's earlier ones, and those of no operator that mention what it erases.
+  /// all of its operator's earlier ones, and those of the admin key that may be its device's.
   boolean isErasedBy(Erasure order) {
-    String name = Objects.requireNonNullElse(order.device(), order.operator());
+    String reader = subject.reader();
+    String device = order.device();
     return lastMillis <= order.orderedMillis()
-        && (subject.operator == null
-            ? Stream.of(message, subject.sender, subject.cause)
-                .anyMatch(text -> text.contains(name))
-            : subject.operator.equals(order.operator()));
+        && (reader == null
+            ? mayBeOf(order.operator()) && (device == null || mentions(device, "\\p{Alnum}"))
+            : reader.equals(order.operator()));
+  }
+
+  /// The name may also have stood in the part of the message that was not kept.
+  private boolean mayBeOf(String operator) {
+    return operator.equals(Objects.requireNonNullElse(subject.operator, Ids.DEFAULT_OPERATOR))
+        || mentions(operator, "[\\w-]")
+        || (message.endsWith("…") && !message.contains("operator"));
+  }
+
+  /// Whether an id stands anywhere, as it is or as in a URL, with no `idCharacter` next to it.
+  private boolean mentions(String id, String idCharacter) {
+    String text = String.join("\n", message, subject.sender, subject.cause);
+    String encoded = URLEncoder.encode(id, UTF_8);
+    return Stream.of(id, encoded, encoded.replace("+", "%20"))
+        .filter(text::contains)
+        .map(each -> "(?<!%1$s)%2$s(?!%1$s)".formatted(idCharacter, Pattern.quote(each)))
+        .anyMatch(whole -> Pattern.compile(whole).matcher(text).find());
   }
 
   MessageFault orNewer(MessageFault copy) {

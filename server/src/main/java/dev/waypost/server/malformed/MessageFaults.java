@@ -101,7 +101,7 @@ final class MessageFaults {
 
   private SequencedMap<MessageFault.Id, Held> of(MessageFault fault) {
     return byOperator.computeIfAbsent(
-        Optional.ofNullable(fault.subject().operator()), _ -> new LinkedHashMap<>());
+        Optional.ofNullable(fault.subject().reader()), _ -> new LinkedHashMap<>());
   }
 
   /// The oldest of the commonest kind.

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.model.Erasure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MalformedListTest {
   private long nowMillis;
@@ -104,5 +107,32 @@ class MalformedListTest {
 
   private List<String> causes(String operator) {
     return list.newest(operator, 1_000).stream().map(fault -> fault.subject().cause()).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "traccar", "osmand"})
+  void whatTheAdminKeySentForAnOperatorIsNotListedForIt(String way) {
+    list.causesOf("acme", way, "admin", "rival,van,52.2".getBytes(UTF_8)).accept("bad lat");
+    list.causesOf("acme", "mqtt", "admin", new byte[0]).accept("its own topic");
+
+    assertThat(causes("acme")).containsExactly("its own topic");
+    assertThat(list.newest(null, 9)).hasSize(2);
+  }
+
+  @Test
+  void anErasureTakesOnlyThoseOfTheAdminKeyThatMayBeItsDevices() {
+    for (String row : List.of("other,2,x", "acme,van-21,x", "acme,2,x", "acme-west,2,x")) {
+      list.causesOf(null, "http", "admin", ("operator,device,lat\n" + row).getBytes(UTF_8))
+          .accept(row);
+    }
+    list.causesOf("acme", "osmand", "admin", "id=2&lat=x".getBytes(UTF_8)).accept("for acme");
+    list.causesOf("other", "osmand", "admin", "id=2&lat=x".getBytes(UTF_8)).accept("for other");
+    var order = new Erasure("1", "acme", "2", 0, 1, nowMillis);
+
+    list.removeIf(fault -> fault.isErasedBy(order));
+
+    assertThat(list.newest(null, 9))
+        .map(fault -> fault.subject().cause())
+        .containsExactlyInAnyOrder("other,2,x", "acme,van-21,x", "acme-west,2,x", "for other");
   }
 }
