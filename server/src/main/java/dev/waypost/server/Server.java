@@ -3,9 +3,7 @@ package dev.waypost.server;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.catalog.EditRescue;
 import dev.waypost.cluster.chore.Chore;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.PauseWatch;
-import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.upkeep.Upkeep;
@@ -120,7 +118,11 @@ public final class Server implements AutoCloseable {
             () ->
                 node.shards()
                     .report(
-                        Stream.of(credit.tick(), loops.tick(), signIns.tick(), gathering(node))
+                        Stream.of(
+                                credit.tick(),
+                                loops.tick(),
+                                signIns.tick(),
+                                spacing.tick(System.nanoTime()))
                             .flatMap(List::stream)
                             .toList()));
     var malformed = new MalformedList(node.catalog()::likelyMillis);
@@ -155,7 +157,7 @@ public final class Server implements AutoCloseable {
             ingest,
             malformed,
             (operator, id) -> node.queries().device(operator, id).isPresent(),
-            new HistoryUpload(node.imports(), node.control())::save)
+            new HistoryUpload(node.imports())::save)
         .addTo(routes);
     alerts.addTo(routes);
     new ZonesApi(edits, node.shares().readers(), node.stateFolder()).addTo(routes);
@@ -211,11 +213,6 @@ public final class Server implements AutoCloseable {
     new ProcessorMetrics().bindTo(registry);
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
-  }
-
-  /// Nodes of release 0.3.0 would not lengthen waits for it, so nobody is spaced beside them.
-  private List<Holdup> gathering(Node node) {
-    return Level.isBeforeV4(node.control().view()) ? List.of() : spacing.tick(System.nanoTime());
   }
 
   /// Returns once the node's client ports are open. Closing the server closes the porch.

@@ -5,7 +5,6 @@ import dev.waypost.catalog.Generations;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.geo.zone.Horizon;
 import java.io.IOException;
 import java.util.List;
@@ -73,7 +72,7 @@ final class CompactionLead {
       later = afterMoves(plan, store);
     } else if (plan.next() != null) {
       later = afterCopies(plan, plan.next(), store);
-    } else if (!Level.isBeforeV4(view)) {
+    } else {
       later = plan.copying(choose(plan, store).orElse(null));
     }
     if (!later.equals(plan)) {

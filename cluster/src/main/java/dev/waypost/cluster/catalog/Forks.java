@@ -2,7 +2,6 @@ package dev.waypost.cluster.catalog;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -60,7 +59,7 @@ final class Forks {
       return;
     }
     RaftGroup replica = host.group(GroupPlacement.CATALOG);
-    if (Level.isBeforeV4(control.view()) || (replica != null && replica.isElected())) {
+    if (replica != null && replica.isElected()) {
       doubt.complete(null);
       return;
     }

@@ -153,14 +153,10 @@ public final class ControlGroup implements Control, ReplicaKind {
   /// logs its term, which is how the other nodes find theirs. To be called every second or so.
   public void restoreLostChanges() throws IOException {
     RaftGroup group = raft.group(CONTROL);
-    if (group != null && group.isLeader() && termToLog(group) > VersionGaps.in(view()).term()) {
+    if (group != null && group.isLeader() && group.term() > VersionGaps.in(view()).term()) {
       commit(new Change());
     }
     mirror.lost().restoreTo(this);
-  }
-
-  private long termToLog(RaftGroup group) {
-    return Level.isBeforeV4(machine.view()) ? 0 : group.term();
   }
 
   private boolean ask(@Nullable Proposal proposal, Duration patience) {
@@ -204,7 +200,7 @@ public final class ControlGroup implements Control, ReplicaKind {
           if (request.proposal() == null) {
             Peers.await(group.barrier());
           } else {
-            byte[] entry = Entry.of(request.proposal(), termToLog(group));
+            byte[] entry = Entry.of(request.proposal(), group.term());
             applied = Json.read(Peers.await(group.submit(entry)), Boolean.class);
           }
           return Json.write(new Reply(applied, machine.view().since(request.knownVersion())));

@@ -39,7 +39,7 @@ final class ControlMachine implements Machine {
 
   /// A log entry: a proposal, or a whole view that replaces the tables if it is newer.
   ///
-  /// @param term see [VersionGaps]; 0 while a member may run release 0.3.0
+  /// @param term see [VersionGaps]; 0 in entries from before release 0.4.0
   record Entry(int format, @Nullable Proposal proposal, @Nullable ControlView seed, long term) {
     static byte[] of(Proposal proposal, long term) {
       return Json.write(new Entry(FORMAT, proposal, null, term));

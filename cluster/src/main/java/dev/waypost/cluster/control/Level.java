@@ -14,7 +14,7 @@ public final class Level {
   private static final String KEY = "cluster";
 
   /// That of the oldest release that can run beside this one.
-  private static final int OLDEST_PEER = Rules.V3.number();
+  private static final int OLDEST_PEER = Rules.V4.number();
 
   /// This release's own.
   public static final int KNOWN = Rules.CURRENT.number();
@@ -25,12 +25,12 @@ public final class Level {
     return view.get(TABLE, KEY).orElse(UNSTATED);
   }
 
-  /// Whether a member may still run release 0.2.0. A view that is out of date errs towards true.
-  public static boolean isBeforeV3(ControlView view) {
-    return rules(view).isBeforeV3();
+  /// Whether a member may still run a release that cannot run beside this one.
+  public static boolean mayHaveTooOldMembers(ControlView view) {
+    return of(view) < OLDEST_PEER;
   }
 
-  /// Whether a member may still run release 0.3.0. A view that is out of date errs towards true.
+  /// Never true.
   public static boolean isBeforeV4(ControlView view) {
     return rules(view).isBeforeV4();
   }
@@ -42,7 +42,7 @@ public final class Level {
 
   /// The rules for new entries.
   public static Rules rules(ControlView view) {
-    return Rules.of(Math.min(of(view), KNOWN));
+    return Rules.of(Math.clamp(of(view), OLDEST_PEER, KNOWN));
   }
 
   /// A new cluster has no older members.

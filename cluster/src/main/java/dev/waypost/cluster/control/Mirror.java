@@ -22,7 +22,6 @@ public final class Mirror implements AutoCloseable {
   private static final String FILE = "control-view";
 
   /// What has changed since [#FILE] was written, while that is under one row in [#NEWS_SHARE].
-  /// Release 0.3.0 does not read it.
   private static final String NEWS_FILE = "control-news";
 
   private static final int NEWS_SHARE = 100;
@@ -150,7 +149,7 @@ public final class Mirror implements AutoCloseable {
 
   private void write(ControlView newest) throws IOException {
     Delta news = newest.since(wholeVersion);
-    if (!Level.isBeforeV4(newest) && news.rows().size() < newest.rowCount() / NEWS_SHARE) {
+    if (news.rows().size() < newest.rowCount() / NEWS_SHARE) {
       CheckedFile.write(file.resolveSibling(NEWS_FILE), news);
     } else {
       CheckedFile.write(file, newest);

@@ -3,7 +3,6 @@ package dev.waypost.cluster.delay;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.peer.Body;
 import dev.waypost.cluster.peer.Lane;
@@ -27,25 +26,17 @@ import java.util.concurrent.ThreadLocalRandom;
 /// word:     varint stirred for | holdup...
 /// holdup:   u8 kind | text operator | i64 sender | varint delay | varint lasts | i64 tag
 /// ```
-///
-/// Release 0.3.0 has neither that connection, nor the first field, nor tags.
 public final class WordCalls implements Gossip.Calls {
   private static final String METHOD = "shard.word";
-  private static final String METHOD_BEFORE_V4 = "shard.holdups.senders";
   private static final Kind[] KINDS = Kind.values();
 
   /// An answer that takes longer counts as none.
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /// Word with no tags loses this much at each node, so that it ends.
-  private static final Duration HOP = Duration.ofMillis(30);
-
   private final Peers peers;
-  private final Control control;
 
-  private WordCalls(Peers peers, Control control) {
+  private WordCalls(Peers peers) {
     this.peers = peers;
-    this.control = control;
   }
 
   /// Returns a node's gossip, which from now on answers its peers.
@@ -54,24 +45,21 @@ public final class WordCalls implements Gossip.Calls {
         new Gossip(
             peers.self().id(),
             control::view,
-            new WordCalls(peers, control),
+            new WordCalls(peers),
             System::nanoTime,
             ThreadLocalRandom.current().nextLong());
-    peers.register(METHOD, request -> completedFuture(serve(gossip, request, true)));
-    peers.register(METHOD_BEFORE_V4, request -> completedFuture(serve(gossip, request, false)));
+    peers.register(METHOD, request -> completedFuture(serve(gossip, request)));
     return gossip;
   }
 
   @Override
   public void tell(NodeId node, Word word) {
-    boolean tagged = !Level.isBeforeV4(control.view());
-    var _ = call(node, write(word, tagged), tagged);
+    var _ = call(node, write(word));
   }
 
   @Override
   public CompletableFuture<Word> ask(NodeId node) {
-    boolean tagged = !Level.isBeforeV4(control.view());
-    return call(node, new byte[0], tagged)
+    return call(node, new byte[0])
         .exceptionally(
             failure -> {
               if (Causes.unwrap(failure) instanceof PeerException refusal
@@ -80,57 +68,45 @@ public final class WordCalls implements Gossip.Calls {
               }
               throw new CompletionException(Causes.unwrap(failure));
             })
-        .thenApply(answer -> read(answer, tagged));
+        .thenApply(answer -> read(answer));
   }
 
-  private CompletableFuture<byte[]> call(NodeId node, byte[] request, boolean tagged) {
-    return tagged
-        ? peers.call(Lane.WORD, node, METHOD, Body.of(request), TIMEOUT)
-        : peers.call(Lane.CONTROL, node, METHOD_BEFORE_V4, Body.of(request), TIMEOUT);
+  private CompletableFuture<byte[]> call(NodeId node, byte[] request) {
+    return peers.call(Lane.WORD, node, METHOD, Body.of(request), TIMEOUT);
   }
 
-  private static byte[] serve(Gossip gossip, byte[] request, boolean tagged) {
+  private static byte[] serve(Gossip gossip, byte[] request) {
     if (request.length == 0) {
-      return write(gossip.answer(), tagged);
+      return write(gossip.answer());
     }
-    gossip.hear(read(request, tagged));
+    gossip.hear(read(request));
     return new byte[0];
   }
 
-  private static byte[] write(Word word, boolean tagged) {
+  private static byte[] write(Word word) {
     long nowNanos = System.nanoTime();
     ByteWriter out = new ByteWriter();
-    if (tagged) {
-      out.varint(Math.max(0, word.stirredUntilNanos() - nowNanos));
-    }
+    out.varint(Math.max(0, word.stirredUntilNanos() - nowNanos));
     for (Holdup holdup : word.holdups()) {
-      long leftNanos = holdup.untilNanos() - nowNanos - (tagged ? 0 : HOP.toNanos());
-      if (leftNanos > 0 && (tagged || holdup.kind() != Kind.GATHERING)) {
-        Kind kind = !tagged && holdup.kind() == Kind.UNSURE ? Kind.LATE : holdup.kind();
-        out.u8(kind.ordinal()).text(holdup.operator()).i64(holdup.sender());
+      long leftNanos = holdup.untilNanos() - nowNanos;
+      if (leftNanos > 0) {
+        out.u8(holdup.kind().ordinal()).text(holdup.operator()).i64(holdup.sender());
         out.varint(holdup.delayNanos()).varint(leftNanos);
-        if (tagged) {
-          out.i64(holdup.tag());
-        }
+        out.i64(holdup.tag());
       }
     }
     return out.toByteArray();
   }
 
-  private static Word read(byte[] word, boolean tagged) {
+  private static Word read(byte[] word) {
     long nowNanos = System.nanoTime();
     ByteReader in = new ByteReader(word);
-    long stirredNanos = tagged && in.hasMore() ? in.varint() : 0;
+    long stirredNanos = in.hasMore() ? in.varint() : 0;
     List<Holdup> holdups = new ArrayList<>();
     while (in.hasMore()) {
       holdups.add(
           new Holdup(
-              KINDS[in.u8()],
-              in.text(),
-              in.i64(),
-              in.varint(),
-              nowNanos + in.varint(),
-              tagged ? in.i64() : Holdup.UNTAGGED));
+              KINDS[in.u8()], in.text(), in.i64(), in.varint(), nowNanos + in.varint(), in.i64()));
     }
     return new Word(holdups, nowNanos + stirredNanos);
   }

@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.toSet;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.Founding;
@@ -49,7 +48,7 @@ final class Readiness {
         Founding.of(control.view()).placements().stream()
             .anyMatch(placement -> placement.replicas().contains(self.id()));
     boolean joins = !founder && foothold.identity().admittedAt() == 0;
-    absent = joins && !Level.isBeforeV4(control.view()) ? null : Set.of();
+    absent = joins ? null : Set.of();
     raft.serveOnLeader(
         SILENT,
         (_, uptimeNanos) -> {

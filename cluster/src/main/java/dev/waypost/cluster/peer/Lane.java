@@ -11,9 +11,9 @@ public enum Lane {
   ORDINARY,
   /// Checkpoints, segments and other long transfers.
   BULK,
-  /// Word of delays, which must not queue behind what it tells of. Only from version 4 on.
+  /// Word of delays, which must not queue behind what it tells of.
   WORD,
   /// Votes, and questions about who leads, on a thread of their own. They are many just when
-  /// heartbeats are late. See [Peers#useElectionLaneWhile].
+  /// heartbeats are late.
   ELECTION
 }

@@ -43,7 +43,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -97,7 +96,6 @@ public final class Peers implements AutoCloseable {
   private final EventLoopGroup electionLoop = loops("peers-election", 1);
   private final ChannelGroup incoming = new DefaultChannelGroup(loops.next());
   private final MeterRegistry meters;
-  private volatile BooleanSupplier electionLaneIsKnown = () -> true;
 
   private Peers(
       Peer self, PeerTls tls, Function<NodeId, Optional<Address>> directory, MeterRegistry meters)
@@ -192,11 +190,6 @@ public final class Peers implements AutoCloseable {
 
   public Peer self() {
     return self;
-  }
-
-  /// Release 0.3.0 hangs up on [Lane#ELECTION], so its calls otherwise go in [Lane#CONTROL].
-  public void useElectionLaneWhile(BooleanSupplier allKnowIt) {
-    electionLaneIsKnown = allKnowIt;
   }
 
   public void register(String method, Handler handler) {
@@ -342,10 +335,9 @@ public final class Peers implements AutoCloseable {
     if (request.size() > MAX_BODY_BYTES) {
       throw new IllegalArgumentException(request.size() + " bytes is too long for " + method);
     }
-    Lane known = lane == Lane.ELECTION && !electionLaneIsKnown.getAsBoolean() ? Lane.CONTROL : lane;
     try {
       return links
-          .computeIfAbsent(new Route(address, known), this::newLink)
+          .computeIfAbsent(new Route(address, lane), this::newLink)
           .call(node, method, request, timeout);
     } catch (RejectedExecutionException e) {
       return failedFuture(new PeerException(Reason.UNREACHABLE, "this node is stopping"));

@@ -1,7 +1,6 @@
 package dev.waypost.cluster.query;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.limit.Shares;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +75,6 @@ public final class ClusterQueries {
       new Method<>("reclassify/1", OperatorQuestion.class, Boolean.class);
 
   private final Scatter scatter;
-  private final BooleanSupplier isUpgraded;
   private final Completeness completeness;
   private final Presumptions presumptions;
   private final Nearest nearest;
@@ -85,11 +82,10 @@ public final class ClusterQueries {
   /// There is one on each node, since it also answers the others.
   public ClusterQueries(Shards shards, Shares shares, Control control, Corrector corrector) {
     scatter = new Scatter(shards, Duration.ofSeconds(10));
-    isUpgraded = () -> !Level.isBeforeV4(control.view());
-    completeness = new Completeness(scatter, isUpgraded);
+    completeness = new Completeness(scatter);
     ReadTurns turns = shares.turns();
-    presumptions = new Presumptions(scatter, turns, isUpgraded);
-    nearest = new Nearest(scatter, turns, isUpgraded);
+    presumptions = new Presumptions(scatter, turns);
+    nearest = new Nearest(scatter, turns);
     var visits = new VisitSteps(shares.memory());
     Function<Walk.Question, String> walker = question -> question.selection().operator();
     scatter.serve(PositionSteps.METHOD, turns, walker, PositionSteps::answer);
@@ -241,12 +237,10 @@ public final class ClusterQueries {
 
   /// The history of one operator, or of all, that could not be judged, from a time of ours on.
   public List<Unjudged> unjudged(@Nullable String operator, long sinceMillis) {
-    return isUpgraded.getAsBoolean()
-        ? scatter.all(UNJUDGED, new Since(operator, sinceMillis)).stream()
-            .flatMap(each -> each.all().stream())
-            .distinct()
-            .toList()
-        : List.of();
+    return scatter.all(UNJUDGED, new Since(operator, sinceMillis)).stream()
+        .flatMap(each -> each.all().stream())
+        .distinct()
+        .toList();
   }
 
   /// How many devices, of one operator or all, have positions that are saved but not yet judged, or

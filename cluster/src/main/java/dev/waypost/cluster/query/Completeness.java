@@ -7,7 +7,6 @@ import dev.waypost.store.SegmentId.Kind;
 import dev.waypost.store.Selection;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Asks the shards from when on retention has left a selection's history whole.
@@ -18,12 +17,9 @@ public final class Completeness {
       new Method<>("complete-from/1", Question.class, Long.class);
 
   private final Scatter scatter;
-  private final BooleanSupplier allCanAnswer;
 
-  /// @param allCanAnswer whether every node is known to run a release that has this question
-  Completeness(Scatter scatter, BooleanSupplier allCanAnswer) {
+  Completeness(Scatter scatter) {
     this.scatter = scatter;
-    this.allCanAnswer = allCanAnswer;
     scatter.serve(
         METHOD,
         (shard, question) ->
@@ -33,9 +29,6 @@ public final class Completeness {
 
   /// Empty if nothing has been dropped. It vouches for all that was read before the call.
   public OptionalLong fromMillis(Kind kind, Selection selection) {
-    if (!allCanAnswer.getAsBoolean()) {
-      return OptionalLong.empty();
-    }
     String operator = selection.operator();
     var question = new Question(kind, operator.equals(Selection.ALL_OPERATORS) ? null : operator);
     List<Long> answers =

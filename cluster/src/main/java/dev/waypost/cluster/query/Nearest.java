@@ -4,9 +4,7 @@ import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.engine.query.NearestScan.Found;
-import dev.waypost.model.MalformedException;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /// Finds the devices nearest to a point. Any shard may have them all, so each gives its own
 /// nearest.
@@ -19,11 +17,9 @@ public final class Nearest {
       new Method<>("nearest/1", Question.class, Answer.class);
 
   private final Scatter scatter;
-  private final BooleanSupplier isUpgraded;
 
-  Nearest(Scatter scatter, ReadTurns turns, BooleanSupplier isUpgraded) {
+  Nearest(Scatter scatter, ReadTurns turns) {
     this.scatter = scatter;
-    this.isUpgraded = isUpgraded;
     scatter.serve(METHOD, turns, Question::operator, Nearest::answer);
   }
 
@@ -34,9 +30,6 @@ public final class Nearest {
 
   /// The nearest first, and by id among equals.
   public List<Found> find(String operator, int lonE7, int latE7, int limit) {
-    if (!isUpgraded.getAsBoolean()) {
-      throw new MalformedException("near can be asked once every node is upgraded");
-    }
     return scatter.all(METHOD, new Question(operator, lonE7, latE7, limit)).stream()
         .flatMap(answer -> answer.devices.stream())
         .sorted(Found.ORDER)

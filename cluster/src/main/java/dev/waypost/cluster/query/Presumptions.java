@@ -8,7 +8,6 @@ import dev.waypost.store.Selection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Asks the shards for their [LastPresumed], so that an export can say how far its replay must run.
@@ -19,12 +18,9 @@ public final class Presumptions {
       new Method<>("last-presumed/1", Selection.class, Found.class);
 
   private final Scatter scatter;
-  private final BooleanSupplier allCanAnswer;
 
-  /// @param allCanAnswer whether every node is known to run a release that has this question
-  Presumptions(Scatter scatter, ReadTurns turns, BooleanSupplier allCanAnswer) {
+  Presumptions(Scatter scatter, ReadTurns turns) {
     this.scatter = scatter;
-    this.allCanAnswer = allCanAnswer;
     scatter.serve(
         METHOD,
         turns,
@@ -36,7 +32,7 @@ public final class Presumptions {
 
   /// The selection's period is one of logging.
   public Optional<LastPresumed> last(Selection selection) {
-    if (selection.fromMillis() >= selection.toMillis() || !allCanAnswer.getAsBoolean()) {
+    if (selection.fromMillis() >= selection.toMillis()) {
       return Optional.empty();
     }
     String device = selection.device();

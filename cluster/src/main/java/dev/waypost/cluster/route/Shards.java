@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.limit.Verdicts;
@@ -397,9 +396,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     Shard shard = local(group);
     RaftGroup replica = raft.group(group);
     if (shard != null && replica != null) {
-      if (!Level.isBeforeV4(control.view())) {
-        new DroppedRows(raft).keepBeyond(lineageAt(shard.slots().from()), replica);
-      }
+      new DroppedRows(raft).keepBeyond(lineageAt(shard.slots().from()), replica);
       missedSplits.keep(shard, control.view().placement(group).slots().to());
     }
     raft.remove(group);

@@ -284,8 +284,7 @@ public final class Followers {
             && now - orderedNanos < ABSENCE.toNanos()
             && (!ordering.isDone() || machine.checkpoints().isOwed());
     return (rounds.standbyRests() || awaitsCheckpoint)
-        && (takeover.isWorthResting(report) || handOffs.pay(report, now))
-        && node.roles().allCanRest();
+        && (takeover.isWorthResting(report) || handOffs.pay(report, now));
   }
 
   /// A keeper that took a wrong checkpoint would side with the owner that wrote it.

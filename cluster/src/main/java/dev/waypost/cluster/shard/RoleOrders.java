@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -49,11 +48,6 @@ public final class RoleOrders {
 
   static boolean isRest(long mark) {
     return mark != NO_ENTRY && mark != EVERY_ENTRY;
-  }
-
-  /// A standby of release 0.3.0 takes no hand-offs, and would begin to catch up too late.
-  boolean allCanRest() {
-    return !Level.isBeforeV4(control.view());
   }
 
   /// Racks are often a cloud's zones, between which every byte is paid for.

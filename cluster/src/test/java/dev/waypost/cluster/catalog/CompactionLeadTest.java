@@ -8,8 +8,6 @@ import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.Generations;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.CompactionLead.Standing;
-import dev.waypost.cluster.control.Change;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.grid.IndexOptions;
@@ -47,10 +45,7 @@ class CompactionLeadTest implements CompactionLead.Cluster {
   }
 
   @Test
-  void nothingBeginsBeforeEveryNodeIsUpgradedAndHasRoom() throws IOException {
-    assertThat(step().next()).isNull();
-
-    upgrade();
+  void nothingBeginsBeforeEveryNodeHasRoom() throws IOException {
     other = new Standing(0, null, catalog.current().sizeBytes());
 
     assertThatThrownBy(this::step).hasMessageContaining("free disk");
@@ -59,7 +54,6 @@ class CompactionLeadTest implements CompactionLead.Cluster {
 
   @Test
   void eachStepWaitsForTheSlowestNode() throws IOException {
-    upgrade();
     Horizon next = step().next();
     step();
     assertThat(catalog.current().horizon()).isEqualTo(Horizon.NONE);
@@ -79,7 +73,6 @@ class CompactionLeadTest implements CompactionLead.Cluster {
 
   @Test
   void anIdIsForgottenOnlyWithTheLastAlertThatCouldNameIt() throws IOException {
-    upgrade();
     doJobs("second");
     long movedMillis = ++nowMillis;
     compact();
@@ -101,12 +94,6 @@ class CompactionLeadTest implements CompactionLead.Cluster {
     control.commit(CompactionPlan.in(control.view()).copying(lost).replacing(control.view()));
 
     assertThat(step().next()).isNull();
-  }
-
-  private void upgrade() {
-    var change = new Change();
-    Level.found(change);
-    control.commit(change);
   }
 
   private void compact() throws IOException {

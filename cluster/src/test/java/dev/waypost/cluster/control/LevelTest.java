@@ -13,15 +13,16 @@ class LevelTest {
 
   @Test
   void oneMemberThatIsOldOrSilentHoldsItBack() {
-    assertThat(Level.rules(after(ControlView.EMPTY, 3, 0, 3))).isEqualTo(Rules.V2);
+    assertThat(Level.rules(after(ControlView.EMPTY, 5, 0, 5))).isEqualTo(Rules.V4);
   }
 
   @Test
   void itRisesToWhatAllKnowAndNeverFalls() {
-    ControlView raised = after(ControlView.EMPTY, 3, 4, 3);
+    ControlView raised = after(ControlView.EMPTY, 5, 6, 5);
 
-    assertThat(Level.rules(raised)).isEqualTo(Rules.V3);
-    assertThat(Level.rules(after(raised, 3, 0, 3))).isEqualTo(Rules.V3);
+    assertThat(Level.rules(raised)).isEqualTo(Rules.V5);
+    assertThat(Level.of(raised)).isEqualTo(5);
+    assertThat(Level.rules(after(raised, 5, 0, 5))).isEqualTo(Rules.V5);
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.waypost.server.api;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
@@ -44,8 +43,6 @@ public record BackupAgeApi(Control control, LongSupplier clockMillis, MeterRegis
   private void note(Call call) {
     long tookMillis = 1000L * call.intParam("took_s", 0, 0, Integer.MAX_VALUE);
     int everyS = call.intParam("every_s", 0, 0, Integer.MAX_VALUE);
-    if (!Level.isBeforeV4(control.view())) {
-      control.put(TABLE, KEY, new Latest(clockMillis.getAsLong() - tookMillis, everyS));
-    }
+    control.put(TABLE, KEY, new Latest(clockMillis.getAsLong() - tookMillis, everyS));
   }
 }

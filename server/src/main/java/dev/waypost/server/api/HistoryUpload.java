@@ -1,7 +1,5 @@
 package dev.waypost.server.api;
 
-import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.recompute.HistoryImports;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -10,11 +8,8 @@ import dev.waypost.server.problem.Problem;
 import java.util.concurrent.CompletableFuture;
 
 /// Saves the rows of `POST /v1/positions?history=true`.
-public record HistoryUpload(HistoryImports imports, Control control) {
+public record HistoryUpload(HistoryImports imports) {
   public CompletableFuture<Void> save(PositionWriter rows) {
-    if (Level.isBeforeV4(control.view())) {
-      throw Problem.unavailable("history can be imported once every node runs 0.4.0 or later");
-    }
     for (PositionCursor row = rows.cursor(); row.next(); ) {
       if (row.timeMillis() == Position.ABSENT) {
         throw Problem.badRequest(

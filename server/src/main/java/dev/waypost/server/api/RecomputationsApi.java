@@ -7,7 +7,6 @@ import static io.vertx.core.http.HttpMethod.POST;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.query.Page;
 import dev.waypost.cluster.recompute.Job;
 import dev.waypost.cluster.recompute.KeptPast;
@@ -57,9 +56,6 @@ public record RecomputationsApi(
   }
 
   private void begin(Call call) {
-    if (Level.isBeforeV4(control.view())) {
-      throw Problem.unavailable("visits can be recomputed once every node runs 0.4.0 or later");
-    }
     Wanted wanted = call.body(Wanted.class);
     long from = millis("from", wanted.from());
     long to = millis("to", wanted.to());

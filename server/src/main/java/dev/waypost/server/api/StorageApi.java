@@ -12,7 +12,6 @@ import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.catalog.ErasedZones;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
@@ -66,9 +65,6 @@ public record StorageApi(Node node) {
     RetentionPolicy policy = call.body(RetentionPolicy.class);
     ControlView view = node.control().view();
     if (policy.archive() != null && !policy.archive().equals(RetentionPolicy.in(view).archive())) {
-      if (Level.isBeforeV4(view)) {
-        throw new Problem(409, "an archive needs every node to run release 0.4.0 or later");
-      }
       node.archive().requireUsable(policy.archive());
     }
     policy.saveTo(new RequestControl(node.control(), call));
@@ -101,10 +97,7 @@ public record StorageApi(Node node) {
     if (from != null) {
       call.header(Backup.CATALOG_AFTER, from.text());
     }
-    // Release 0.3.0 knows no `after`.
-    if (!Level.isBeforeV4(node.control().view())) {
-      call.header(Backup.CATALOG_END, stream.end().text());
-    }
+    call.header(Backup.CATALOG_END, stream.end().text());
     stream.writeTo(new DataOutputStream(body(call)), from);
   }
 

@@ -4,7 +4,6 @@ import static dev.waypost.cluster.query.ClusterQueries.BYTES_PER_VISIT;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedPage;
 import dev.waypost.cluster.feed.Subject;
@@ -15,7 +14,6 @@ import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.ApiJson;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
-import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.ZoneDetails;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Visit;
@@ -39,9 +37,6 @@ public record VisitChangesApi(
   }
 
   private void changes(Call call) throws IOException {
-    if (Level.isBeforeV4(control.view())) {
-      throw Problem.unavailable("the feed of visits begins once every node runs 0.4.0 or later");
-    }
     ZoneDetails details = Params.included(call, zones);
     String operator = call.operatorOrAll();
     int limit =

@@ -11,7 +11,6 @@ import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.RefusedEditException;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.geo.EditRules;
@@ -75,8 +74,7 @@ public record ZoneEditsApi(CatalogAccess edits, ZoneUploads uploads, Control con
       edit.make(call, true);
     } catch (LimitException over) {
       int quota = ZoneQuotas.placeOf(over.limit());
-      // Release 0.3.0 would take the reason for a revision.
-      if (quota < 0 || !call.mayHaveCopies() || Level.isBeforeV4(control.view())) {
+      if (quota < 0 || !call.mayHaveCopies()) {
         throw over;
       }
       try {

@@ -1,7 +1,5 @@
 package dev.waypost.server.auth;
 
-import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.model.Ids;
 import dev.waypost.server.problem.Problem;
 import java.util.Objects;
@@ -47,12 +45,5 @@ public record Caller(
       throw Problem.forbidden("this key belongs to operator '" + operator + "'");
     }
     return named;
-  }
-
-  /// Throws a 409 while some node may not know of [#ignoresOperator], and would drop the rows.
-  public static void requireIgnorable(ControlView view) {
-    if (Level.isBeforeV4(view)) {
-      throw new Problem(409, "ignore_operator needs every node to run release 0.4.0 or later");
-    }
   }
 }

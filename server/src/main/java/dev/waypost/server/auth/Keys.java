@@ -96,9 +96,6 @@ public final class Keys implements Authenticator {
 
   /// @param ignoresOperator as in [Caller]
   public Issued issue(String operator, Set<Scope> scopes, String label, boolean ignoresOperator) {
-    if (ignoresOperator) {
-      Caller.requireIgnorable(control.view());
-    }
     String hex = HEX.formatHex(secret.derive("key " + seeds.get(), ID_BYTES + SECRET_BYTES));
     String id = hex.substring(0, 2 * ID_BYTES);
     String key = sealed(id) + hex.substring(id.length());

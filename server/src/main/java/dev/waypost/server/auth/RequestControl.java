@@ -3,7 +3,6 @@ package dev.waypost.server.auth;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.server.problem.Problem;
 import java.util.function.Consumer;
 
@@ -43,7 +42,7 @@ public final class RequestControl implements Control {
 
   @Override
   public boolean refuse(RuntimeException refusal) {
-    if (!remembersRefusals()) {
+    if (!request.mayHaveCopies()) {
       throw refusal;
     }
     return commit(new Change().asRefusal(nextId() + REFUSED), refusal);
@@ -65,7 +64,7 @@ public final class RequestControl implements Control {
       return true;
     }
     request.confirm();
-    if (remembersRefusals()
+    if (request.mayHaveCopies()
         && control.commit(new Change().onlyAsRepeat().identifiedAs(id + REFUSED))) {
       throw refusal;
     }
@@ -74,10 +73,6 @@ public final class RequestControl implements Control {
 
   private String nextId() {
     return request.id() + "/" + commits;
-  }
-
-  private boolean remembersRefusals() {
-    return request.mayHaveCopies() && !Level.isBeforeV4(view());
   }
 
   /// A late copy must find the outcome even of a request that had nothing to change.

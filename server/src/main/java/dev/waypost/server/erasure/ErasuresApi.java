@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.erasure.Erasures;
 import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.AlertIds;
@@ -118,9 +117,6 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
 
   /// Its id is the same for all tries of a request.
   private Erasure orderOf(Call call, String operator, @Nullable String device, long from, long to) {
-    if (Level.isBeforeV4(node.control().view())) {
-      throw new Problem(409, "erasure begins once every node runs 0.4.0 or later");
-    }
     byte[] hash = AlertIds.sha256().digest(call.id().toString().getBytes(UTF_8));
     return new Erasure(
         HexFormat.of().formatHex(hash, 0, ID_BYTES),

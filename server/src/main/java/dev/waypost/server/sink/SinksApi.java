@@ -10,7 +10,6 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.server.auth.RequestControl;
@@ -74,9 +73,6 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
             operator,
             readableCursor(operator, requireNonNullElse(request.from(), "now")),
             networks);
-    if (sink.includesZone() || (sink.webhook() != null && !sink.webhook().headers().isEmpty())) {
-      requireUpgradedCluster();
-    }
     CountedRows.add(
         new RequestControl(control, call), "sinks of " + operator, view -> addition(view, sink));
     // Another copy of the request may have chosen the secret, or a later request changed it.
@@ -155,7 +151,6 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
   }
 
   private Sink updateWebhook(Call call, UnaryOperator<Webhook> change) {
-    requireUpgradedCluster();
     return update(call, sink -> sink.with(change.apply(webhookOf(sink))));
   }
 
@@ -164,14 +159,6 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
       throw Problem.badRequest("only a webhook has a secret and headers");
     }
     return sink.webhook();
-  }
-
-  /// Release 0.3.0 would post without them, and drop them when it paused the sink.
-  private void requireUpgradedCluster() {
-    if (Level.isBeforeV4(control.refresh())) {
-      throw new Problem(
-          409, "headers, include and a change of secret need release 0.4.0 on every node");
-    }
   }
 
   private void change(Call call, UnaryOperator<Sink> change) {

@@ -9,7 +9,6 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
-import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
@@ -112,9 +111,6 @@ public record SourcesApi(Control control, KafkaSources readers) {
   }
 
   private static Change saving(ControlView view, KafkaSource source) {
-    if (source.ignoresOperator()) {
-      Caller.requireIgnorable(view);
-    }
     var existing = view.list(KafkaSource.TABLE);
     if (existing.size() >= MAX_SOURCES && !existing.containsKey(source.name())) {
       throw new Problem(409, "a cluster may have " + MAX_SOURCES + " sources at most");

@@ -126,11 +126,11 @@ public final class Discovery {
     }
   }
 
-  /// Throws if a member answers that runs release 0.2.0. Its data opens here, but only once every
-  /// node of that release has stopped.
+  /// Throws if a member answers that runs too old a release. Its data opens here, but only once
+  /// every node of that release has stopped.
   void refuseOldMembers() throws IOException {
     ControlView view = mirror.view();
-    if (!Level.isBeforeV3(view)) {
+    if (!Level.mayHaveTooOldMembers(view)) {
       return;
     }
     Greeting mine = greeting();
@@ -145,8 +145,8 @@ public final class Discovery {
             .findFirst();
     if (old.isPresent()) {
       throw new IOException(
-          ("the node at %s runs release 0.2.0, which cannot run beside this one. Stop every node"
-                  + " and start them all with this release, or upgrade them to 0.3.0 first")
+          ("the node at %s runs a release before 0.4.0, which cannot run beside this one. Stop"
+                  + " every node and start them all with this release, or upgrade them to 0.4.0 first")
               .formatted(old.get()));
     }
   }

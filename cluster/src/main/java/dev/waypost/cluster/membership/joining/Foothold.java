@@ -4,7 +4,6 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.ControlGroup;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.identity.DataFolder;
@@ -62,7 +61,6 @@ public record Foothold(
       Peer self = new Peer(identity.id(), config.advertise());
       Peers peers =
           parts.add(Peers.listen(self, config.listen(), tls, directory::addressOf, registry));
-      peers.useElectionLaneWhile(() -> !Level.isBeforeV4(mirror.view()));
       NeighbourCalls neighbours =
           parts.add(new NeighbourCalls(peers, identity, mirror, directory, config.join()));
       neighbours.consultNeighbours();

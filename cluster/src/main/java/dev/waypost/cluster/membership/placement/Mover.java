@@ -4,7 +4,6 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.joining.AddressBook;
 import dev.waypost.cluster.membership.report.NodeReport;
@@ -64,7 +63,7 @@ public final class Mover {
   public void runOnce() {
     reports.watchLogs();
     ControlView view = control.view();
-    boolean slow = reports.promptness().isSlow() && !Level.isBeforeV4(view);
+    boolean slow = reports.promptness().isSlow();
     for (RaftGroup group : raft.groups()) {
       Optional<GroupPlacement> found = view.get(GroupPlacement.TABLE, group.name());
       if (group.isLeader() && found.isPresent()) {

@@ -85,15 +85,19 @@ class DiscoveryTest {
   }
 
   @Test
-  void aNodeWithTheDataOfRelease020DoesNotStartBesideThatRelease() throws IOException {
+  void aNodeWithTheDataOfTooOldAReleaseDoesNotStartBesideThatRelease() throws IOException {
     Member old = new Member(b.self().id(), b.self().address(), "", Member.State.ACTIVE);
     mirror.adopt(ControlView.EMPTY.with(new Change().put(Member.TABLE, "b", old)).orElseThrow());
     greeting.put("in_cluster", true);
-    greeting.put("level", 3);
+    greeting.put("level", 4);
     discovery.refuseOldMembers();
 
+    greeting.put("level", 3);
+    assertThatThrownBy(discovery::refuseOldMembers)
+        .hasMessageContaining("runs a release before 0.4.0");
     greeting.remove("level");
-    assertThatThrownBy(discovery::refuseOldMembers).hasMessageContaining("runs release 0.2.0");
+    assertThatThrownBy(discovery::refuseOldMembers)
+        .hasMessageContaining("runs a release before 0.4.0");
   }
 
   private Object greet() {
