@@ -867,6 +867,21 @@ paths:
           description: The limits.
           content: { application/json: { schema: { $ref: "#/components/schemas/Retention" } } }
         default: { $ref: "#/components/responses/Problem" }
+    patch:
+      operationId: changeRetention
+      tags: [storage]
+      summary: Change only the limits that are given. A null takes one away
+      security: [key: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, description: Any members of a Retention. } } }
+      responses:
+        "200":
+          description: The limits.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Retention" } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/backup/copies:
     post:
       operationId: takeCopy
@@ -1528,6 +1543,7 @@ components:
         changed: { type: integer, format: int64 }
         removed: { type: integer, format: int64 }
         unjudged_devices: { type: integer, format: int64, description: Those for which some of the period could not be judged. }
+        waiting_for: { type: string, description: A failure that holds it up. It goes on by itself once that has passed. }
         error: { type: string, description: Why it has failed. }
     RecomputationList:
       type: object

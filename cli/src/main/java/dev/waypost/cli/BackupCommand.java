@@ -73,7 +73,7 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  /// The backup is whole even if the cluster cannot be told, as one of release 0.3.0 cannot.
+  /// The backup is whole even if the cluster cannot be told.
   private void report(HttpApi http, Duration took) {
     String query =
         "?took_s=" + took.toSeconds() + "&every_s=" + (every == null ? 0 : every.toSeconds());

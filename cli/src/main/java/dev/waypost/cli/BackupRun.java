@@ -14,6 +14,7 @@ import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.shard.ShardCopy;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpHeaders;
@@ -224,12 +225,13 @@ final class BackupRun {
     Exports.Export copy =
         JSON.readValue(http.post("/v1/backup/copies?slot=" + slot, "{}"), Exports.Export.class);
     String path = "/v1/backup/copies/" + copy.node() + "/" + copy.id();
-    for (String segment : copy.segments()) {
-      fetchSegment(path + "/" + segment, segment);
+    try (Closeable _ = () -> http.delete(path)) {
+      for (String segment : copy.segments()) {
+        fetchSegment(path + "/" + segment, segment);
+      }
+      Backup.Checked state = fetchChecked(path + "/" + Exports.STATE, id + "-" + slot + ".state");
+      return new Backup.ShardFiles(copy.slots(), state, copy.segments());
     }
-    Backup.Checked state = fetchChecked(path + "/" + Exports.STATE, id + "-" + slot + ".state");
-    http.delete(path);
-    return new Backup.ShardFiles(copy.slots(), state, copy.segments());
   }
 
   /// The client asks again only for an answer that has not begun.

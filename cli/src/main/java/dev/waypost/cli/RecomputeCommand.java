@@ -151,6 +151,10 @@ final class RecomputeCommand {
             now.has("applying")
                 ? "Applied " + percent + "%."
                 : "Judged " + percent + "%: " + count(now, "positions", "position") + ".");
+        if (now.has("waiting_for")) {
+          System.err.println(
+              "It will go on once this has passed: " + now.get("waiting_for").asText());
+        }
       }
       Thread.sleep(POLL_GAP);
       now = Answers.parse(http.get(pathOf(now.required("id").asText(), "", operator)));

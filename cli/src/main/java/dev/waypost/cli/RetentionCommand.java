@@ -2,9 +2,12 @@ package dev.waypost.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostException;
 import java.io.IOException;
-import java.util.List;
+import java.net.HttpURLConnection;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
@@ -71,32 +74,46 @@ final class RetentionCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    ObjectNode changes = JsonNodeFactory.instance.objectNode();
+    set(changes, "positions_s", positions, RetentionCommand::seconds);
+    set(changes, "alerts_s", alerts, RetentionCommand::seconds);
+    set(changes, "max_bytes", maxSize, RetentionCommand::bytes);
+    set(changes, "spool_bytes", spool, RetentionCommand::bytes);
+    set(changes, "backlog_s", backlog, RetentionCommand::seconds);
+    if ("none".equals(archive)) {
+      changes.putNull("archive").putNull("keep_local_s");
+    } else if (archive != null) {
+      changes.put("archive", archive);
+    }
+    set(changes, "keep_local_s", keepLocal, RetentionCommand::seconds);
     try (var client = cluster.connect()) {
-      var before = (ObjectNode) Answers.parse(client.http().get(PATH));
-      ObjectNode policy = before.deepCopy();
-      set(policy, "positions_s", positions, RetentionCommand::seconds);
-      set(policy, "alerts_s", alerts, RetentionCommand::seconds);
-      set(policy, "max_bytes", maxSize, RetentionCommand::bytes);
-      set(policy, "spool_bytes", spool, RetentionCommand::bytes);
-      set(policy, "backlog_s", backlog, RetentionCommand::seconds);
-      if ("none".equals(archive)) {
-        policy.remove(List.of("archive", "keep_local_s"));
-      } else if (archive != null) {
-        policy.put("archive", archive);
-      }
-      set(policy, "keep_local_s", keepLocal, RetentionCommand::seconds);
-      if (!policy.equals(before)) {
-        client.http().send("PUT", PATH, "application/json", policy.toString().getBytes(UTF_8));
-      }
-      System.out.println(policy);
+      HttpApi http = client.http();
+      System.out.println(Answers.parse(changes.isEmpty() ? http.get(PATH) : save(http, changes)));
     }
     return 0;
+  }
+
+  /// Returns all the limits.
+  private static String save(HttpApi http, ObjectNode changes) throws IOException {
+    try {
+      return send(http, "PATCH", changes);
+    } catch (WaypostException e) {
+      if (e.status() != HttpURLConnection.HTTP_BAD_METHOD) {
+        throw e;
+      }
+      // In a rolling upgrade, a node of release 0.4.0 can only replace them all.
+      return send(http, "PUT", ((ObjectNode) Answers.parse(http.get(PATH))).setAll(changes));
+    }
+  }
+
+  private static String send(HttpApi http, String method, ObjectNode body) {
+    return http.send(method, PATH, "application/json", body.toString().getBytes(UTF_8)).body();
   }
 
   private static void set(
       ObjectNode policy, String field, @Nullable String given, ToLongFunction<String> parser) {
     if ("none".equals(given)) {
-      policy.remove(field);
+      policy.putNull(field);
     } else if (given != null) {
       policy.put(field, parser.applyAsLong(given));
     }

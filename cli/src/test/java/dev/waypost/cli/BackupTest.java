@@ -137,6 +137,29 @@ class BackupTest {
     return Backup.read(new FolderStore(backup));
   }
 
+  @Test
+  void aListWithAnyBitFlippedIsRefusedOrSaysTheSame() throws Exception {
+    Path backup = folder.resolve("backup");
+    try (var nodes = new InProcessNodes(folder.resolve("nodes"), 1)) {
+      assertThat(nodes.run("operators", "create", "fleet-2").exitCode()).isZero();
+      assertThat(nodes.run("backup", backup.toString()).exitCode()).isZero();
+    }
+    var store = new FolderStore(backup);
+    Backup sound = Backup.read(store);
+    Path list = backup.resolve("backup.json");
+    byte[] bytes = Files.readAllBytes(list);
+    for (int at = 0; at < bytes.length; at++) {
+      byte[] flipped = bytes.clone();
+      flipped[at] ^= (byte) (1 << at % Byte.SIZE);
+      Files.write(list, flipped);
+      try {
+        assertThat(Backup.read(store)).isEqualTo(sound);
+      } catch (IOException e) {
+        assertThat(e).hasMessageContainingAll("damaged", "backup.json");
+      }
+    }
+  }
+
   private static Path file(Path backup, String name) throws IOException {
     return backup.resolve(Backup.path(name));
   }
@@ -144,7 +167,7 @@ class BackupTest {
   /// Makes it a backup as release 0.2.0 took them.
   private static void forgetItsCluster(Path backup) throws IOException {
     Path list = backup.resolve("backup.json");
-    Files.writeString(list, Files.readString(list).replace("cluster_id", "unknown"));
+    Files.writeString(list, Files.readString(list).replaceAll("cluster_id|list_checksum", "un$0"));
   }
 
   @Test

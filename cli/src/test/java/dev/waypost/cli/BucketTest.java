@@ -164,6 +164,23 @@ class BucketTest {
   }
 
   @Test
+  void aBackupThatFailsLeavesNoCopyOnTheNodes() throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      backUp(nodes);
+      ObjectStore full =
+          before(
+              "write",
+              _ -> {
+                throw new IOException("over quota");
+              });
+
+      assertThatThrownBy(() -> BackupRun.take(nodes.client().http(), full))
+          .hasMessageContaining("over quota");
+      assertThat(nodes.first().exports().holdsAny()).isFalse();
+    }
+  }
+
+  @Test
   void aWriteThatBreaksOffLeavesNoFile() throws IOException {
     DurableFiles.Content broken =
         out -> {

@@ -12,7 +12,12 @@ import dev.waypost.store.SegmentId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +37,27 @@ class RetentionTest {
   @AfterEach
   void stop() throws Exception {
     nodes.close();
+  }
+
+  @Test
+  void commandsThatSetDifferentLimitsAtOnceUndoNothing(@TempDir Path own) throws Exception {
+    try (var nodes = new InProcessNodes(own, 1);
+        var threads = Executors.newCachedThreadPool()) {
+      for (int days = 1; days <= 5; days++) {
+        String age = days + "d";
+        List<Callable<Integer>> commands =
+            Stream.of("--positions", "--alerts", "--backlog")
+                .<Callable<Integer>>map(
+                    limit -> () -> nodes.run("retention", limit, age).exitCode())
+                .toList();
+
+        assertThat(threads.invokeAll(commands)).extracting(Future::get).containsOnly(0);
+        assertThat(nodes.get("retention"))
+            .hasSize(3)
+            .extracting(limit -> limit.asInt())
+            .containsOnly(days * 86_400);
+      }
+    }
   }
 
   @Test

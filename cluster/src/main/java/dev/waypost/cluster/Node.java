@@ -90,7 +90,9 @@ public final class Node implements AutoCloseable {
     String clusterId = Founding.of(control().view()).clusterId();
     archive =
         parts
-            .add(new BucketArchive(clusterId, shards, raft(), exports, peers(), control()))
+            .add(
+                new BucketArchive(
+                    clusterId, stateFolder(), shards, raft(), exports, peers(), control()))
             .measuredIn(registry());
     erasures =
         new Erasures(

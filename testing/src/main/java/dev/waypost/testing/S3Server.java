@@ -37,6 +37,13 @@ public final class S3Server implements AutoCloseable {
         "aws.sharedCredentialsFile", folder + "/none");
   }
 
+  /// Has the clients that are made from now on go through a new proxy.
+  public StoreProxy behindProxy() throws IOException {
+    var proxy = new StoreProxy(port);
+    settingsVia(proxy.port()).forEach(System::setProperty);
+    return proxy;
+  }
+
   /// Changes a setting for the clients that are made until the result is closed.
   public AutoCloseable with(String setting, String value) {
     System.setProperty(setting, value);

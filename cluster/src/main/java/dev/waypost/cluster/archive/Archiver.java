@@ -1,5 +1,6 @@
 package dev.waypost.cluster.archive;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Command;
@@ -33,21 +34,14 @@ final class Archiver {
     this.clockMillis = clockMillis;
   }
 
-  /// A shard that fails holds up no other.
   void round() throws IOException {
-    IOException failure = null;
-    for (Shard shard : shards.local()) {
-      try {
-        if (shard.isOwner()) {
-          attend(shard, RetentionPolicy.in(control.view()));
-        }
-      } catch (IOException e) {
-        failure = e;
-      }
-    }
-    if (failure != null) {
-      throw failure;
-    }
+    Chore.each(
+        shards.local(),
+        shard -> {
+          if (shard.isOwner()) {
+            attend(shard, RetentionPolicy.in(control.view()));
+          }
+        });
   }
 
   private void attend(Shard shard, RetentionPolicy policy) throws IOException {
@@ -64,8 +58,10 @@ final class Archiver {
       if (policy.archive() != null) {
         long dueStamp = dueStamp(policy);
         String place = BucketArchive.placeOf(policy.archive(), clusterId);
-        note(place);
-        archiving.sendThrough(dueStamp, place, this::newUpload);
+        if (!archiving.localThrough(dueStamp).isEmpty()) {
+          note(place);
+          archiving.sendThrough(dueStamp, place, this::newUpload);
+        }
         cut = history.isChangedBy(new Retention(0, 0, dueStamp, Map.of()));
       }
       var _ = archiving.purge(history, this::newUpload);

@@ -18,11 +18,14 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 
 /// A node's part in keeping history in a bucket. Each owner sends its own shards' segments, and the
 /// member with the least id deletes objects for all.
@@ -38,24 +41,28 @@ public final class BucketArchive implements AutoCloseable {
   private final String self;
   private final String clusterId;
   private final Archiver archiver;
-  private final Sweeper sweeper;
+  private final NeededObjects needed;
+  private final Map<String, Sweeper> sweepers = new ConcurrentHashMap<>();
   private final List<Chore> chores;
 
   public BucketArchive(
       String clusterId,
+      Path stateFolder,
       Shards shards,
       RaftHost raft,
       Exports exports,
       Peers peers,
-      Control control) {
+      Control control)
+      throws IOException {
     this.shards = shards;
     this.control = control;
     this.clusterId = clusterId;
     self = peers.self().id().text();
     archiver = new Archiver(clusterId, shards, control, System::currentTimeMillis);
-    var marks = new Marks(self, control, this::isMember, shards.buckets()::at, System::nanoTime);
-    var needed = new NeededObjects(shards, raft, exports, peers, control, marks);
-    sweeper = new Sweeper(shards.buckets()::at, needed::on, needed::marks, System::nanoTime);
+    var origin = new Origin(stateFolder, peers, List.copyOf(control.view().members()));
+    var marks =
+        new Marks(self, control, this::members, origin, shards.buckets()::at, System::nanoTime);
+    needed = new NeededObjects(shards, raft, exports, peers, control, marks);
     chores =
         List.of(
             new Chore("archive history", PAUSE, archiver::round),
@@ -104,7 +111,19 @@ public final class BucketArchive implements AutoCloseable {
 
   /// Why these erasures, which no replica holds anything of, are not done yet. It does not block.
   public Optional<String> sweepFor(List<String> erasures) {
-    return isSweeping() && !places().isEmpty() ? sweeper.awaitedBy(erasures) : Optional.empty();
+    if (!isSweeping()) {
+      return Optional.empty();
+    }
+    // Asking is what starts a sweep, so every place is asked.
+    List<String> reasons =
+        places().stream().flatMap(place -> sweeperOf(place).awaitedBy(erasures).stream()).toList();
+    return reasons.stream().findFirst();
+  }
+
+  private Sweeper sweeperOf(String place) {
+    return sweepers.computeIfAbsent(
+        place,
+        _ -> new Sweeper(shards.buckets().at(place), needed::on, needed::marks, System::nanoTime));
   }
 
   private void sweep() throws IOException {
@@ -115,26 +134,26 @@ public final class BucketArchive implements AutoCloseable {
     String inUse = policy.archive() == null ? "" : placeOf(policy.archive(), clusterId);
     Duration interval =
         policy.keepLocal().compareTo(BETWEEN_SWEEPS) < 0 ? policy.keepLocal() : BETWEEN_SWEEPS;
-    for (String empty : sweeper.round(places(), interval)) {
-      if (!empty.equals(inUse)) {
-        control.delete(PLACES, empty);
-      }
-    }
+    Chore.each(
+        places(),
+        place -> {
+          if (sweeperOf(place).round(interval) && !place.equals(inUse)) {
+            control.delete(PLACES, place);
+            sweepers.remove(place);
+          }
+        });
   }
 
   private Set<String> places() {
     return control.view().list(PLACES).keySet();
   }
 
-  private boolean isMember(String node) {
-    return control.view().members().stream().anyMatch(member -> member.id().text().equals(node));
+  private List<String> members() {
+    return control.view().members().stream().map(member -> member.id().text()).sorted().toList();
   }
 
   private boolean isSweeping() {
-    return control.view().members().stream()
-        .map(member -> member.id().text())
-        .min(String::compareTo)
-        .equals(Optional.of(self));
+    return members().indexOf(self) == 0;
   }
 
   private long sizeBytes() {

@@ -1,26 +1,38 @@
 package dev.waypost.cluster.archive;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.objects.NoSuchStoreException;
 import dev.waypost.cluster.objects.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /// Keeps an empty object with a random name in each place, by which a [Sweeper] of another cluster
-/// with the same id can tell that it is not alone. Such a cluster takes the marks from before the
-/// two parted for its own old ones, and deletes them, so a mark is written again and again.
+/// with the same id can tell that it is not alone.
+///
+/// A node that may be a copy leaves the marks that it finds, since they may be the original's. A
+/// copy that cannot know it is one takes them for its own old ones and deletes them, so a mark is
+/// written again and again.
 final class Marks {
   static final String FOLDER = "nodes";
   static final Duration PAUSE = Duration.ofSeconds(3);
 
   /// A copy of the disks that is older than this knows no mark, even if this cluster has stopped.
   private static final Duration LIFE = Duration.ofMinutes(10);
+
+  /// Longer than a [Sweeper] watches, so that it sees a mark which a live stranger puts back.
+  static final Duration BETWEEN_DELETIONS = PAUSE.multipliedBy(5);
 
   /// By URL, the marks that this cluster may have written.
   private static final Table<Mark> OWN = new Table<>("archive-marks", Mark.class);
@@ -35,23 +47,39 @@ final class Marks {
     }
   }
 
+  /// Whether this node may be a copy of one that exists elsewhere.
+  interface Doubt {
+    boolean remains() throws IOException;
+
+    void end() throws IOException;
+  }
+
+  /// When this node first and last deleted a mark that is no longer in use.
+  private record Deletions(long firstNanos, long lastNanos) {}
+
   private final String self;
   private final Control control;
-  private final Predicate<String> isMember;
+  private final Supplier<List<String>> members;
+  private final Doubt doubt;
   private final Function<String, ObjectStore> stores;
   private final LongSupplier steadyNanos;
+  private final Set<Mark> written = new HashSet<>();
+  private final Map<Mark, Deletions> deleted = new HashMap<>();
   private volatile String name;
   private long namedNanos;
 
+  /// @param members gives their ids in order
   Marks(
       String self,
       Control control,
-      Predicate<String> isMember,
+      Supplier<List<String>> members,
+      Doubt doubt,
       Function<String, ObjectStore> stores,
       LongSupplier steadyNanos) {
     this.self = self;
     this.control = control;
-    this.isMember = isMember;
+    this.members = members;
+    this.doubt = doubt;
     this.stores = stores;
     this.steadyNanos = steadyNanos;
     rename();
@@ -67,42 +95,71 @@ final class Marks {
     return name;
   }
 
-  /// A place that fails holds up no other.
   void round(Set<String> places) throws IOException {
-    if (!isMember.test(self)) {
+    if (!members.get().contains(self)) {
       return;
     }
     if (steadyNanos.getAsLong() - namedNanos >= LIFE.toNanos()) {
       rename();
     }
+    Set<Mark> listed = Set.copyOf(control.view().list(OWN).values());
+    written.retainAll(listed);
+    deleted.keySet().retainAll(listed);
     Set<String> marked = new TreeSet<>(places);
-    control.view().list(OWN).values().forEach(mark -> marked.add(mark.place));
-    IOException failure = null;
-    for (String place : marked) {
-      try {
-        renew(new Mark(place, self, name), places.contains(place));
-      } catch (IOException e) {
-        failure = e;
-      }
-    }
-    if (failure != null) {
-      throw failure;
+    listed.forEach(mark -> marked.add(mark.place));
+    boolean mayBeCopy = doubt.remains();
+    Chore.each(
+        marked, place -> renew(new Mark(place, self, name), places.contains(place), mayBeCopy));
+    if (mayBeCopy && listed.stream().noneMatch(this::isInherited)) {
+      doubt.end();
     }
   }
 
-  private void renew(Mark mine, boolean isWanted) throws IOException {
-    ObjectStore store = stores.apply(mine.place);
+  private void renew(Mark mine, boolean isWanted, boolean mayBeCopy) throws IOException {
     if (isWanted) {
+      written.add(mine);
       if (control.view().get(OWN, mine.url()).isEmpty()) {
         control.put(OWN, mine.url(), mine);
       }
-      store.write(mine.path(), _ -> {});
+      stores.apply(mine.place).write(mine.path(), _ -> {});
     }
     for (Mark mark : control.view().list(OWN).values()) {
-      boolean stays =
-          mark.node.equals(self) ? isWanted && mark.equals(mine) : isMember.test(mark.node);
-      if (!stays && mark.place.equals(mine.place)) {
-        store.delete(mark.path());
+      if (mark.place.equals(mine.place) && !(isWanted && mark.equals(mine))) {
+        try {
+          if (mayBeCopy && isInherited(mark)) {
+            forgetIfGone(mark);
+          } else if (mark.node.equals(self)
+              || (isInherited(mark) && members.get().indexOf(self) == 0)) {
+            retire(mark);
+          }
+        } catch (NoSuchStoreException _) {
+          control.delete(OWN, mark.url());
+        }
+      }
+    }
+  }
+
+  /// Whether an earlier run of this node wrote it, or a node that is no longer a member.
+  private boolean isInherited(Mark mark) {
+    return mark.node.equals(self) ? !written.contains(mark) : !members.get().contains(mark.node);
+  }
+
+  /// By deleting it, an administrator says that no other cluster needs the objects.
+  private void forgetIfGone(Mark mark) throws IOException {
+    if (stores.apply(mark.place).stat(mark.path()).isEmpty()) {
+      control.delete(OWN, mark.url());
+    }
+  }
+
+  /// A last write may land after a deletion, so a mark is deleted now and then for a while.
+  private void retire(Mark mark) throws IOException {
+    long nowNanos = steadyNanos.getAsLong();
+    Deletions past = deleted.get(mark);
+    if (past == null || nowNanos - past.lastNanos >= BETWEEN_DELETIONS.toNanos()) {
+      stores.apply(mark.place).delete(mark.path());
+      long firstNanos = past == null ? nowNanos : past.firstNanos;
+      deleted.put(mark, new Deletions(firstNanos, nowNanos));
+      if (nowNanos - firstNanos >= LIFE.toNanos()) {
         control.delete(OWN, mark.url());
       }
     }

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.archive;
 
+import dev.waypost.cluster.objects.NoSuchStoreException;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
@@ -15,11 +16,12 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/// Deletes the objects that no node needs: those that have expired, that an erasure has replaced,
-/// or that were sent and never listed. One round finds them, and a later one asks again before it
-/// deletes, since nodes do not answer at one instant and a checkpoint may pass between them.
+/// Deletes the objects of one place that no node needs: those that have expired, that an erasure
+/// has replaced, or that were sent and never listed. One round finds them, and a later one asks
+/// again before it deletes, since nodes do not answer at one instant and a checkpoint may pass
+/// between them.
 ///
-/// It deletes nothing in a place that has [Marks] of other nodes than the members.
+/// It deletes nothing while the place has [Marks] of other nodes than the members.
 final class Sweeper {
   /// Long enough for a live node to put back a mark that this cluster has deleted.
   static final Duration WATCH = Marks.PAUSE.multipliedBy(4);
@@ -27,9 +29,9 @@ final class Sweeper {
   private static final Pattern DAY = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern OBJECT = Pattern.compile(".*\\.segment\\.[0-9a-f]+");
 
-  private record Unneeded(String place, String day, List<String> names) {}
+  private record Unneeded(String day, List<String> names) {}
 
-  private final Function<String, ObjectStore> stores;
+  private final ObjectStore store;
   private final Function<String, Set<String>> neededOn;
   private final Supplier<Set<String>> ownMarks;
   private final LongSupplier steadyNanos;
@@ -47,12 +49,12 @@ final class Sweeper {
 
   /// @param neededOn gives the names of a day's objects that any node needs
   Sweeper(
-      Function<String, ObjectStore> stores,
+      ObjectStore store,
       Function<String, Set<String>> neededOn,
       Supplier<Set<String>> ownMarks,
       LongSupplier steadyNanos) {
     this.ownMarks = ownMarks;
-    this.stores = stores;
+    this.store = store;
     this.neededOn = neededOn;
     this.steadyNanos = steadyNanos;
     lastNanos = steadyNanos.getAsLong();
@@ -68,19 +70,15 @@ final class Sweeper {
         : Optional.of("it has yet to delete old objects from the archive" + failure);
   }
 
-  /// Returns the places that it found empty.
-  List<String> round(Set<String> places, Duration interval) throws IOException {
-    List<String> empty = new ArrayList<>();
+  /// Returns whether it found the place empty, or its bucket gone.
+  boolean round(Duration interval) throws IOException {
+    boolean empty = false;
     try {
       if (found.isEmpty()
           && (!waiting.isEmpty() || steadyNanos.getAsLong() - lastNanos >= interval.toNanos())) {
         Set<String> erasures = Set.copyOf(waiting);
         List<Unneeded> unneeded = new ArrayList<>();
-        for (String place : places) {
-          if (search(place, unneeded) == 0) {
-            empty.add(place);
-          }
-        }
+        empty = search(unneeded) == 0;
         found = unneeded;
         serving = erasures;
         lastNanos = steadyNanos.getAsLong();
@@ -88,6 +86,10 @@ final class Sweeper {
       if (!found.isEmpty() && hasLongBeenAlone()) {
         deleteFound();
       }
+    } catch (NoSuchStoreException _) {
+      empty = true;
+      found = List.of();
+      serving = Set.copyOf(waiting);
     } catch (IOException | RuntimeException e) {
       failure = ": " + Peers.messageOf(e);
       throw e;
@@ -101,8 +103,7 @@ final class Sweeper {
   }
 
   /// Returns how many objects the place has.
-  private int search(String place, List<Unneeded> unneeded) throws IOException {
-    ObjectStore store = stores.apply(place);
+  private int search(List<Unneeded> unneeded) throws IOException {
     int count = 0;
     for (String day : store.list("").keySet().stream().filter(DAY.asMatchPredicate()).toList()) {
       List<String> names =
@@ -113,7 +114,7 @@ final class Sweeper {
       count += names.size();
       List<String> spare = spareOf(day, names);
       if (!spare.isEmpty()) {
-        unneeded.add(new Unneeded(place, day, spare));
+        unneeded.add(new Unneeded(day, spare));
       }
     }
     return count;
@@ -123,26 +124,24 @@ final class Sweeper {
     Long sinceNanos = aloneSinceNanos;
     long nowNanos = steadyNanos.getAsLong();
     aloneSinceNanos = null;
-    for (String place : found.stream().map(Unneeded::place).distinct().toList()) {
-      requireAloneIn(place);
-    }
+    requireAlone();
     aloneSinceNanos = sinceNanos == null ? steadyNanos.getAsLong() : sinceNanos;
     return nowNanos - aloneSinceNanos >= WATCH.toNanos();
   }
 
-  private void requireAloneIn(String place) throws IOException {
-    Set<String> marks = stores.apply(place).list(Marks.FOLDER).keySet();
+  private void requireAlone() throws IOException {
+    Set<String> marks = store.list(Marks.FOLDER).keySet();
     if (!ownMarks.get().containsAll(marks)) {
       throw new IOException(
           "another cluster with this one's id may need the old objects. If none does, delete the marks in "
-              + (place + "/" + Marks.FOLDER));
+              + (store + "/" + Marks.FOLDER));
     }
   }
 
   private void deleteFound() throws IOException {
     for (Unneeded some : found) {
       for (String name : spareOf(some.day, some.names)) {
-        stores.apply(some.place).delete(name);
+        store.delete(name);
       }
     }
     found = List.of();

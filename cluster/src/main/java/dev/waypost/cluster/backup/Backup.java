@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.objects.ObjectStore.Stat;
 import dev.waypost.cluster.peer.Json;
+import dev.waypost.model.Checksums;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,6 +63,9 @@ public record Backup(
 
   static final String LIST = "backup.json";
   static final String FILES = "backup-files";
+
+  /// The member that has the checksum of all the others. Lists from before release 0.5.0 lack it.
+  private static final String CHECKSUM = "list_checksum";
 
   private static final String RETENTION = "retention";
   private static final List<String> RESTORED_LIMITS = List.of("spool_bytes", "backlog_s");
@@ -187,9 +191,25 @@ public record Backup(
   private static Backup parse(ObjectStore store) throws IOException {
     try (InputStream in = store.open(LIST)) {
       byte[] json = in.readAllBytes();
+      var tree = Json.read(json, ObjectNode.class);
+      JsonNode checksum = tree.remove(CHECKSUM);
+      if (checksum != null && checksum.asLong() != checksumOf(tree)) {
+        throw new UncheckedIOException(damaged(store, LIST, "fails its checksum"));
+      }
       int known = Math.clamp(Json.formatOf(json), FORMAT, FORMAT_WITH_ADDITIONS);
       return Json.readVersioned(store, json, known, Backup.class);
     }
+  }
+
+  /// The list as it is stored.
+  byte[] toBytes() {
+    var tree = Json.read(Json.write(this), ObjectNode.class);
+    return Json.write(tree.put(CHECKSUM, checksumOf(tree)));
+  }
+
+  private static long checksumOf(ObjectNode list) {
+    byte[] json = Json.write(list);
+    return Integer.toUnsignedLong(Checksums.of(json, 0, json.length));
   }
 
   private static IOException damaged(ObjectStore store, String path, String fault) {

@@ -2,7 +2,6 @@ package dev.waypost.cluster.backup;
 
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.objects.ObjectStore.Stat;
-import dev.waypost.cluster.peer.Json;
 import dev.waypost.model.DurableFiles.Content;
 import dev.waypost.store.SegmentStream;
 import java.io.Closeable;
@@ -134,7 +133,7 @@ public final class BackupWriter implements Closeable {
       }
       stats.put(name, found.getOrDefault(name, stat));
     }
-    if (!store.replace(Backup.LIST, earlierList, Json.write(backup.withStats(stats)))) {
+    if (!store.replace(Backup.LIST, earlierList, backup.withStats(stats).toBytes())) {
       throw overtaken();
     }
     Set<String> unneeded = new HashSet<>(found.keySet());

@@ -39,6 +39,10 @@ public final class Exports implements AutoCloseable {
 
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration ABANDONED = Duration.ofMinutes(10);
+
+  /// A backup begins to read at once, so a copy that stays unread never reached one.
+  private static final Duration UNREAD = Duration.ofMinutes(1);
+
   private static final Method<String, Export> TAKE =
       new Method<>("export.take/1", String.class, Export.class);
   private static final Method<String, Boolean> RELEASE =
@@ -48,7 +52,7 @@ public final class Exports implements AutoCloseable {
   public record Export(String node, String id, SlotRange slots, List<String> segments) {}
 
   /// @param archived the copy's archived segments, by the names that their files had
-  private record Held(Shard shard, Map<String, SegmentId> archived, long usedNanos) {}
+  private record Held(Shard shard, Map<String, SegmentId> archived, long untilNanos) {}
 
   private final Path folder;
   private final Peers peers;
@@ -69,7 +73,7 @@ public final class Exports implements AutoCloseable {
         request ->
             CompletableFuture.supplyAsync(
                 () -> chunkHere(new ByteReader(request)), Thread::startVirtualThread));
-    sweeper = new Chore("sweep exports", Duration.ofMinutes(1), this::sweep);
+    sweeper = new Chore("sweep exports", Duration.ofSeconds(10), this::sweep);
   }
 
   /// Whether this node holds any copy.
@@ -115,15 +119,21 @@ public final class Exports implements AutoCloseable {
   private Export takeHere(Shard shard) throws IOException {
     shard.history().requireFiles();
     String id = UUID.randomUUID().toString();
-    held.put(id, new Held(shard, Map.of(), System.nanoTime()));
-    ShardCopy copy = shard.export(folder.resolve(id));
+    held.put(id, new Held(shard, Map.of(), after(ABANDONED)));
+    ShardCopy copy;
+    try {
+      copy = shard.export(folder.resolve(id));
+    } catch (IOException | RuntimeException e) {
+      releaseHere(id);
+      throw e;
+    }
     Manifest manifest = copy.manifest();
     held.put(
         id,
         new Held(
             shard,
             manifest.archived().stream().collect(toMap(SegmentId::fileName, each -> each)),
-            System.nanoTime()));
+            after(UNREAD)));
     return new Export(
         peers.self().id().text(),
         id,
@@ -137,7 +147,7 @@ public final class Exports implements AutoCloseable {
     long offset = request.varint();
     Held copy =
         held.computeIfPresent(
-            id, (_, was) -> new Held(was.shard(), was.archived(), System.nanoTime()));
+            id, (_, was) -> new Held(was.shard(), was.archived(), after(ABANDONED)));
     if (copy == null || !name.matches("\\w[\\w.-]*")) {
       throw new IllegalArgumentException("this node has no such copy of a shard");
     }
@@ -179,9 +189,13 @@ public final class Exports implements AutoCloseable {
     return known;
   }
 
+  private static long after(Duration time) {
+    return System.nanoTime() + time.toNanos();
+  }
+
   private void sweep() throws IOException {
     for (Map.Entry<String, Held> copy : held.entrySet()) {
-      if (System.nanoTime() - copy.getValue().usedNanos() > ABANDONED.toNanos()) {
+      if (System.nanoTime() - copy.getValue().untilNanos() > 0) {
         releaseHere(copy.getKey());
       }
     }

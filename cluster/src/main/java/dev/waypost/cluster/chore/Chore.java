@@ -1,6 +1,7 @@
 package dev.waypost.cluster.chore;
 
 import dev.waypost.cluster.peer.Peers;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,12 @@ public final class Chore implements AutoCloseable {
     void run() throws Exception;
   }
 
+  /// The part of a round that is for one item.
+  @FunctionalInterface
+  public interface Step<T> {
+    void take(T item) throws IOException;
+  }
+
   private final Semaphore wakeUps = new Semaphore(0);
   private final Thread thread;
   private volatile boolean closed;
@@ -29,6 +36,22 @@ public final class Chore implements AutoCloseable {
   /// @param name completes "Cannot ...", and names the thread
   public Chore(String name, Duration pause, Task task) {
     thread = Thread.ofPlatform().daemon().name(name).start(() -> repeat(name, pause, task));
+  }
+
+  /// Takes the step for every item, so that one which fails holds up no other. It then throws the
+  /// first failure.
+  public static <T> void each(Iterable<T> items, Step<T> step) throws IOException {
+    Exception first = null;
+    for (T item : items) {
+      try {
+        step.take(item);
+      } catch (IOException | RuntimeException e) {
+        first = first == null ? e : first;
+      }
+    }
+    if (first != null) {
+      throw new IOException(first.getMessage(), first);
+    }
   }
 
   /// Cuts the present pause short, or else the next one.

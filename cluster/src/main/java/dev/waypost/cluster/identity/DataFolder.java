@@ -141,8 +141,18 @@ public final class DataFolder implements AutoCloseable {
 
     Identity identity =
         Identity.read(state()).orElseThrow(() -> new IOException(root + " holds no node's data"));
+    noteCopy(state());
     identity.vouchFor();
     return identity;
+  }
+
+  /// A file that exists while a state may be a copy whose original is still in use.
+  public static Path copyNote(Path state) {
+    return state.resolve("copied");
+  }
+
+  public static void noteCopy(Path state) throws IOException {
+    DurableFiles.write(copyNote(state), _ -> {});
   }
 
   public Optional<JoinSecret> secret() throws IOException {

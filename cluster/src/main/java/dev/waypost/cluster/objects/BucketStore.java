@@ -8,9 +8,11 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -26,6 +29,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /// the usual `AWS_*` settings, which are read at the first request.
 public final class BucketStore implements ObjectStore {
   public static final String SCHEME = "s3://";
+
+  /// Longer than the SDK waits for an answer before it tries again.
+  static final Duration WRITE_PATIENCE = Duration.ofSeconds(45);
 
   private static final Pattern URL =
       Pattern.compile(SCHEME + "(\\w[\\w.-]+)((?:/(?!\\.\\.?(?:/|$))[^/]+)*)/?");
@@ -43,15 +49,18 @@ public final class BucketStore implements ObjectStore {
   private final String prefix;
 
   private final @Nullable Duration readPatience;
+  private final Duration writePatience;
   private @Nullable S3Client client;
 
   /// @throws MalformedException unless it is `s3://BUCKET` or `s3://BUCKET/PATH`
   public BucketStore(String url) {
-    this(url, null);
+    this(url, null, WRITE_PATIENCE);
   }
 
   /// @param readPatience the longest that [#read] may take, with its retries
-  BucketStore(String url, @Nullable Duration readPatience) {
+  /// @param writePatience the longest that an upload may stand still
+  public BucketStore(String url, @Nullable Duration readPatience, Duration writePatience) {
+    this.writePatience = writePatience;
     this.readPatience = readPatience;
     Matcher parts = URL.matcher(url);
     if (!parts.matches()) {
@@ -109,13 +118,11 @@ public final class BucketStore implements ObjectStore {
         name,
         s3 -> {
           try {
-            return s3.getObjectAsBytes(
-                    get ->
-                        get.bucket(bucket)
-                            .key(prefix + name)
-                            .range(range)
-                            .overrideConfiguration(call -> call.apiCallTimeout(readPatience)))
-                .asByteArrayUnsafe();
+            Supplier<byte[]> request =
+                () ->
+                    s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name).range(range))
+                        .asByteArrayUnsafe();
+            return readPatience == null ? request.get() : new Headway(readPatience).await(request);
           } catch (S3Exception e) {
             if (e.statusCode() == PAST_THE_END) {
               return new byte[0];
@@ -130,7 +137,7 @@ public final class BucketStore implements ObjectStore {
     ask(
         name,
         s3 -> {
-          try (var upload = new ObjectUpload(s3, bucket, prefix + name)) {
+          try (var upload = new ObjectUpload(s3, bucket, prefix + name, writePatience)) {
             content.writeTo(upload);
             upload.finish();
             return true;
@@ -140,13 +147,34 @@ public final class BucketStore implements ObjectStore {
 
   @Override
   public boolean replace(String name, @Nullable Stat expected, byte[] content) throws IOException {
+    boolean saved;
+    try {
+      saved = putIf(name, expected == null ? null : expected.tag(), content);
+      if (!saved && expected != null && stat(name).equals(Optional.of(expected))) {
+        // Some stores give a tag in quotes, and match it only without them.
+        saved = putIf(name, expected.tag().replace("\"", ""), content);
+      }
+    } catch (IOException e) {
+      if (!holds(name, content)) {
+        throw e;
+      }
+      saved = true;
+    }
+    return saved || holds(name, content);
+  }
+
+  /// Settles a write whose answer was lost. The SDK sends it again, and is refused for its own
+  /// first try.
+  private boolean holds(String name, byte[] content) throws IOException {
+    return stat(name).isPresent() && Arrays.equals(read(name, 0, content.length + 1), content);
+  }
+
+  private boolean putIf(String name, @Nullable String tag, byte[] content) throws IOException {
     return ask(
         name,
         s3 -> {
-          try (var upload = new ObjectUpload(s3, bucket, prefix + name)) {
-            upload.putWhole(
-                content,
-                put -> expected == null ? put.ifNoneMatch("*") : put.ifMatch(expected.tag()));
+          try (var upload = new ObjectUpload(s3, bucket, prefix + name, writePatience)) {
+            upload.putWhole(content, put -> tag == null ? put.ifNoneMatch("*") : put.ifMatch(tag));
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() == PRECONDITION_FAILED || e.statusCode() == CONFLICT) {
@@ -178,6 +206,8 @@ public final class BucketStore implements ObjectStore {
       return request.to(client());
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(this + "/" + name);
+    } catch (NoSuchBucketException e) {
+      throw new NoSuchStoreException(this + "/" + name + ": " + e.getMessage());
     } catch (SdkException | UncheckedIOException e) {
       throw new IOException(this + "/" + name + ": " + e.getMessage(), e);
     }

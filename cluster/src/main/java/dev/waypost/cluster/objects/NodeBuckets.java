@@ -44,7 +44,7 @@ public final class NodeBuckets implements Buckets {
         throw e;
       } catch (IOException e) {
         failure = e;
-        throw unreadable(e);
+        throw new StoreDownException(e);
       }
     }
 
@@ -64,7 +64,9 @@ public final class NodeBuckets implements Buckets {
   private final Map<String, Place> places = new ConcurrentHashMap<>();
 
   public NodeBuckets() {
-    this(url -> new BucketStore(url, READ_PATIENCE), Thread::startVirtualThread);
+    this(
+        url -> new BucketStore(url, READ_PATIENCE, BucketStore.WRITE_PATIENCE),
+        Thread::startVirtualThread);
   }
 
   NodeBuckets(Function<String, ObjectStore> stores, Executor background) {
@@ -102,7 +104,7 @@ public final class NodeBuckets implements Buckets {
     if (place.trying.compareAndSet(false, true)) {
       background.execute(() -> place.tryAgain(name, offset));
     }
-    throw unreadable(failure);
+    throw new StoreDownException(failure);
   }
 
   @Override
@@ -112,10 +114,5 @@ public final class NodeBuckets implements Buckets {
 
   private Place placeOf(String url) {
     return places.computeIfAbsent(url, _ -> new Place(stores.apply(url)));
-  }
-
-  /// It has no cause, since other nodes are told only the innermost message.
-  private static IOException unreadable(IOException cause) {
-    return new IOException("the archive cannot be read: " + cause.getMessage());
   }
 }

@@ -2,8 +2,10 @@ package dev.waypost.cluster.objects;
 
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -21,11 +23,13 @@ final class ObjectUpload extends OutputStream {
   private final S3Client s3;
   private final String bucket;
   private final String key;
+  private final Duration patience;
   private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
   private final List<CompletedPart> parts = new ArrayList<>();
   private @Nullable String uploadId;
 
-  ObjectUpload(S3Client s3, String bucket, String key) {
+  ObjectUpload(S3Client s3, String bucket, String key, Duration patience) {
+    this.patience = patience;
     this.s3 = s3;
     this.bucket = bucket;
     this.key = key;
@@ -67,7 +71,15 @@ final class ObjectUpload extends OutputStream {
   void putWhole(byte[] bytes, UnaryOperator<PutObjectRequest.Builder> condition) {
     var put =
         PutObjectRequest.builder().bucket(bucket).key(key).contentMD5(Md5Utils.md5AsBase64(bytes));
-    s3.putObject(condition.apply(put).build(), RequestBody.fromBytes(bytes));
+    var _ = send(bytes, body -> s3.putObject(condition.apply(put).build(), body));
+  }
+
+  private <T> T send(byte[] bytes, Function<RequestBody, T> request) {
+    var headway = new Headway(patience);
+    var body =
+        RequestBody.fromContentProvider(
+            () -> headway.sending(bytes), bytes.length, "application/octet-stream");
+    return headway.await(() -> request.apply(body));
   }
 
   private void sendPart() {
@@ -77,14 +89,17 @@ final class ObjectUpload extends OutputStream {
     byte[] bytes = unsent.toByteArray();
     int number = parts.size() + 1;
     var sent =
-        s3.uploadPart(
-            part ->
-                part.bucket(bucket)
-                    .key(key)
-                    .uploadId(uploadId)
-                    .partNumber(number)
-                    .contentMD5(Md5Utils.md5AsBase64(bytes)),
-            RequestBody.fromBytes(bytes));
+        send(
+            bytes,
+            body ->
+                s3.uploadPart(
+                    part ->
+                        part.bucket(bucket)
+                            .key(key)
+                            .uploadId(uploadId)
+                            .partNumber(number)
+                            .contentMD5(Md5Utils.md5AsBase64(bytes)),
+                    body));
     parts.add(CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build());
     unsent.reset();
   }

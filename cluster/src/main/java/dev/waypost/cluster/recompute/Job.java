@@ -14,6 +14,8 @@ public record Job(
     String id, Recomputation order, State state, Rejudging.Counts counts, @Nullable String error) {
   static final Table<Job> TABLE = new Table<>("recomputations", Job.class);
 
+  private static final String PARTLY_APPLIED = "it may be partly applied, since ";
+
   public enum State {
     RUNNING,
     DONE,
@@ -31,15 +33,20 @@ public record Job(
     return state == State.APPLIED || state == State.FAILED;
   }
 
+  /// Whether applying it would begin something. One that failed half-way can be finished.
+  boolean awaitsApplying() {
+    return state == State.DONE || (error != null && error.startsWith(PARTLY_APPLIED));
+  }
+
   Job in(State next) {
-    return new Job(id, order, next, counts, error);
+    return new Job(id, order, next, counts, null);
   }
 
   /// What becomes of it, given a report from every shard.
   Job after(List<ShardReport> reports) {
     for (ShardReport report : reports) {
       if (report.error() != null) {
-        String partly = state == State.APPLYING ? "it may be partly applied, since " : "";
+        String partly = state == State.APPLYING ? PARTLY_APPLIED : "";
         return new Job(id, order, State.FAILED, counts, partly + report.error());
       }
     }

@@ -14,12 +14,15 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.Recomputation;
 import dev.waypost.record.Rejudging;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /// A node's part in the cluster's [Job]s. Every owner works on its own shards, and the owner of the
 /// first slot also records when all have finished. The methods block.
@@ -34,7 +37,9 @@ public final class Recomputations implements AutoCloseable {
   /// A job, with the counts so far if it is running.
   ///
   /// @param share from 0 to 1, of judging or else of applying
-  public record Progress(Job job, Rejudging.Counts counts, double share) {}
+  /// @param obstacle what some shard is waiting out
+  public record Progress(
+      Job job, Rejudging.Counts counts, double share, @Nullable String obstacle) {}
 
   /// The operator's other jobs, or this one's state, do not allow it.
   public static final class ConflictException extends RuntimeException {
@@ -84,14 +89,12 @@ public final class Recomputations implements AutoCloseable {
     }
   }
 
-  private void oversee() {
+  private void oversee() throws IOException {
     for (Shard shard : scatter.shards().local()) {
       if (shard.isOwner() && shard.slots().contains(0)) {
-        control
-            .view()
-            .list(Job.TABLE)
-            .values()
-            .forEach(job -> oversee(job, shard.ledger().stamp() / 1000));
+        Chore.each(
+            control.view().list(Job.TABLE).values(),
+            job -> oversee(job, shard.ledger().stamp() / 1000));
       }
     }
   }
@@ -166,10 +169,10 @@ public final class Recomputations implements AutoCloseable {
           Job job =
               view.get(Job.TABLE, id)
                   .orElseThrow(() -> new ConflictException("it has been deleted"));
-          if (job.state() == Job.State.RUNNING || job.state() == Job.State.FAILED) {
+          boolean begins = job.awaitsApplying();
+          if (job.state() == Job.State.RUNNING || (job.state() == Job.State.FAILED && !begins)) {
             throw new ConflictException("only a recomputation that is done can be applied");
           }
-          boolean begins = job.state() == Job.State.DONE;
           if (begins
               && of(view, job.order().operator()).stream()
                   .anyMatch(other -> other.state() == Job.State.APPLYING)) {
@@ -196,7 +199,7 @@ public final class Recomputations implements AutoCloseable {
 
   public Progress progress(Job job) {
     if (!job.isUnderWay()) {
-      return new Progress(job, job.counts(), job.state() == Job.State.FAILED ? 0 : 1);
+      return new Progress(job, job.counts(), job.state() == Job.State.FAILED ? 0 : 1, null);
     }
     var answers = scatter.reachable(ShardReport.METHOD, job.id());
     boolean running = job.state() == Job.State.RUNNING;
@@ -212,7 +215,12 @@ public final class Recomputations implements AutoCloseable {
         running
             ? ShardReport.sum(answers.stream().map(Scatter.Answer::value).toList())
             : job.counts(),
-        slots / SlotRange.SLOTS);
+        slots / SlotRange.SLOTS,
+        answers.stream()
+            .map(each -> each.value().obstacle())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null));
   }
 
   public Differences differences() {

@@ -32,14 +32,10 @@ import org.slf4j.LoggerFactory;
 final class ShardWork implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardWork.class);
   private static final long SLICE_MILLIS = 50;
-  private static final int MOST_FAILURES = 3;
   private static final int MOST_ROUNDS = 100;
 
   /// A shard that lacks a job's zones for longer was restored from before them.
   private static final long CATALOG_WAIT_MILLIS = 600_000;
-
-  /// Long enough for a damaged segment to be fetched again, or a new owner to be known.
-  private static final long RETRY_MILLIS = 5_000;
 
   private final Recomputation order;
   private final ShardHost host;
@@ -50,6 +46,7 @@ final class ShardWork implements AutoCloseable {
   private final ReadTurns turns;
   private final LongSupplier steadyMillis;
   private final long erasures;
+  private final Setbacks setbacks = new Setbacks();
 
   /// What is left to apply, or null until that has begun.
   private @Nullable Recomputation unapplied;
@@ -58,7 +55,6 @@ final class ShardWork implements AutoCloseable {
   private int rounds;
   private @Nullable Rejudging rejudging;
   private @Nullable Publishing publishing;
-  private int failures;
   private long resumesMillis = Long.MIN_VALUE;
   private volatile @Nullable Proposals proposals;
   private volatile ShardReport report = ShardReport.NOT_BEGUN;
@@ -113,24 +109,24 @@ final class ShardWork implements AutoCloseable {
       return false;
     }
     try {
-      report = next(mayPublish);
+      report = next(mayPublish).waitingFor(null);
     } catch (LimitException _) {
       return false; // The node is too busy for now.
     } catch (Exception e) {
       LOG.warn("Shard {} failed to recompute: {}", slots, Peers.messageOf(e));
       close();
-      resumesMillis = steadyMillis.getAsLong() + RETRY_MILLIS;
       report =
-          ++failures < MOST_FAILURES
-              ? ShardReport.NOT_BEGUN
+          setbacks.survives(e)
+              ? ShardReport.NOT_BEGUN.waitingFor(Peers.messageOf(e))
               : ShardReport.failed(Peers.messageOf(e));
+      resumesMillis = steadyMillis.getAsLong() + setbacks.pauseMillis();
     }
     return true;
   }
 
   private ShardReport next(boolean mayPublish) throws Exception {
     if (mayPublish && host.archive().recomputed().isWhole(order)) {
-      return new ShardReport(true, true, 1, 1, report.counts(), null);
+      return new ShardReport(true, true, 1, 1, report.counts());
     }
     ShardReport next = objection() != null ? report : mayPublish ? apply() : preview();
     String objection = objection();
@@ -154,7 +150,7 @@ final class ShardWork implements AutoCloseable {
       return report;
     }
     boolean isJudged = proposals != null;
-    return new ShardReport(isJudged, false, isJudged ? 1 : run.progress(), 0, run.counts(), null);
+    return new ShardReport(isJudged, false, isJudged ? 1 : run.progress(), 0, run.counts());
   }
 
   /// Null while the shard has yet to log all that counts.
@@ -195,8 +191,7 @@ final class ShardWork implements AutoCloseable {
       share = (1 + publishing.progress()) / 2;
       publish(publishing);
     }
-    return new ShardReport(
-        true, false, 1, Math.max(share, report.publishing()), report.counts(), null);
+    return new ShardReport(true, false, 1, Math.max(share, report.publishing()), report.counts());
   }
 
   private void beginRound(Recomputation part) throws IOException {

@@ -7,7 +7,9 @@ import dev.waypost.cluster.control.Table;
 import dev.waypost.model.MalformedException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +37,29 @@ public record RetentionPolicy(
   public static final Table<RetentionPolicy> TABLE =
       new Table<>("retention", RetentionPolicy.class);
 
+  private static final RetentionPolicy NONE =
+      new RetentionPolicy(null, null, null, null, null, null, null);
   private static final String KEY = "cluster";
   private static final long DEFAULT_SPOOL_BYTES = 1L << 30;
   private static final Duration DEFAULT_KEEP_LOCAL = Duration.ofDays(1);
   private static final long DEFAULT_BACKLOG_S = TimeUnit.DAYS.toSeconds(3);
 
   public static RetentionPolicy in(ControlView view) {
-    return view.get(TABLE, KEY)
-        .orElse(new RetentionPolicy(null, null, null, null, null, null, null));
+    return view.get(TABLE, KEY).orElse(NONE);
   }
 
   public void saveTo(Control control) {
+    control.put(TABLE, KEY, checked());
+  }
+
+  /// Saves what `change` makes of the newest policy, so that no change made meanwhile is undone.
+  public static RetentionPolicy update(Control control, UnaryOperator<RetentionPolicy> change) {
+    return control
+        .update(TABLE, KEY, old -> Optional.of(change.apply(old.orElse(NONE)).checked()))
+        .orElseThrow();
+  }
+
+  private RetentionPolicy checked() {
     if (Stream.of(positionsS, alertsS, maxBytes, spoolBytes, backlogS, keepLocalS)
         .anyMatch(limit -> limit != null && limit <= 0)) {
       throw new MalformedException("a limit must be above 0; leave it out to have none");
@@ -57,7 +71,7 @@ public record RetentionPolicy(
       throw new MalformedException(
           "a limit on size drops the oldest history, which is the archive's; give only one of the two");
     }
-    control.put(TABLE, KEY, this);
+    return this;
   }
 
   public Duration keepLocal() {

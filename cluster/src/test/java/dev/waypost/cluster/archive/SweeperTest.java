@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.objects.FolderStore;
+import dev.waypost.cluster.objects.NoSuchStoreException;
+import dev.waypost.cluster.objects.ObjectStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SweeperTest {
+class SweeperTest implements Marks.Doubt {
   private static final String OBJECT = "2027-01-08/positions-0-9-1-2.segment.1f";
   private static final Set<String> PLACES = Set.of("place");
   private static final List<String> ERASURE = List.of("one");
@@ -25,15 +29,16 @@ class SweeperTest {
 
   private final Set<String> needed = new HashSet<>();
   private boolean isNodeDown;
+  private boolean mayBeCopy;
   private long nanos;
   private final MemoryControl control = new MemoryControl();
   private Marks marks = startNode(control);
-  private final Sweeper sweeper =
-      new Sweeper(
-          _ -> new FolderStore(root), _ -> askAll(), () -> Set.of(marks.name()), () -> nanos);
+  private Sweeper sweeper;
 
   @BeforeEach
   void upload() throws IOException {
+    sweeper =
+        new Sweeper(new FolderStore(root), _ -> askAll(), () -> Set.of(marks.name()), () -> nanos);
     Files.createDirectory(root.resolve("2027-01-08"));
     Files.createFile(root.resolve(OBJECT));
     Files.createDirectory(root.resolve(Marks.FOLDER));
@@ -74,13 +79,13 @@ class SweeperTest {
     marks.round(PLACES);
     assertThat(sweeper.awaitedBy(ERASURE)).isPresent();
     for (; nanos <= Marks.PAUSE.toNanos(); nanos += 1_000_000_000) {
-      var _ = sweeper.round(PLACES, Duration.ZERO);
+      var _ = sweeper.round(Duration.ZERO);
     }
     original.round(PLACES);
     marks.round(PLACES);
 
     assertSweepsAreRefused();
-    assertThat(sweeper.awaitedBy(ERASURE).orElseThrow()).endsWith("place/nodes");
+    assertThat(sweeper.awaitedBy(ERASURE).orElseThrow()).endsWith(root + "/nodes");
 
     Files.delete(root.resolve(Marks.FOLDER).resolve(original.name()));
     round(Duration.ZERO);
@@ -108,7 +113,7 @@ class SweeperTest {
 
   @Test
   void neitherARestartNorARemovedNodeIsTakenForAClone() throws IOException {
-    new Marks("removed", control, _ -> true, _ -> new FolderStore(root), () -> 0).round(PLACES);
+    startRemovedNode().round(PLACES);
     marks = startNode(control);
     marks.round(PLACES);
     round(Duration.ZERO);
@@ -119,6 +124,76 @@ class SweeperTest {
     assertThat(root.resolve(Marks.FOLDER)).isEmptyDirectory();
   }
 
+  @Test
+  void aFreshCopyDeletesNothingThoughTheOriginalHasStopped() throws IOException {
+    String original = marks.name();
+    mayBeCopy = true;
+    marks = startNode(control.copy());
+    for (int i = 0; i < 3; i++) {
+      marks.round(PLACES);
+      assertSweepsAreRefused();
+    }
+
+    Files.delete(root.resolve(Marks.FOLDER).resolve(original));
+    marks.round(PLACES);
+    marks.round(PLACES);
+    round(Duration.ZERO);
+    round(Duration.ZERO);
+    assertThat(root.resolve(OBJECT)).doesNotExist();
+    assertThat(mayBeCopy).isFalse();
+  }
+
+  @Test
+  void aRemovedNodesLastWriteIsDeletedToo() throws IOException {
+    Marks removed = startRemovedNode();
+    removed.round(PLACES);
+    marks.round(PLACES);
+    Files.createFile(root.resolve(Marks.FOLDER).resolve(removed.name()));
+
+    nanos += Marks.BETWEEN_DELETIONS.toNanos();
+    marks.round(PLACES);
+    round(Duration.ZERO);
+    round(Duration.ZERO);
+    assertThat(root.resolve(OBJECT)).doesNotExist();
+  }
+
+  @Test
+  void aBucketThatIsGoneHoldsUpNoErasure() throws IOException {
+    InvocationHandler gone =
+        (_, _, _) -> {
+          throw new NoSuchStoreException("no such bucket");
+        };
+    var store =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, gone);
+    var former = new Sweeper(store, _ -> askAll(), Set::of, () -> nanos);
+    assertThat(former.awaitedBy(ERASURE)).isPresent();
+
+    assertThat(former.round(Duration.ofHours(1))).isTrue();
+    assertThat(former.awaitedBy(ERASURE)).isEmpty();
+  }
+
+  @Override
+  public boolean remains() {
+    return mayBeCopy;
+  }
+
+  @Override
+  public void end() {
+    mayBeCopy = false;
+  }
+
+  private Marks startRemovedNode() {
+    return new Marks(
+        "removed",
+        control,
+        () -> List.of("n1", "removed"),
+        this,
+        _ -> new FolderStore(root),
+        () -> 0);
+  }
+
   private void assertSweepsAreRefused() {
     for (int i = 0; i < 3; i++) {
       assertThatThrownBy(() -> round(Duration.ZERO)).hasMessageContaining("another cluster");
@@ -127,12 +202,13 @@ class SweeperTest {
   }
 
   private Marks startNode(MemoryControl tables) {
-    return new Marks("n1", tables, "n1"::equals, _ -> new FolderStore(root), () -> nanos);
+    return new Marks(
+        "n1", tables, () -> List.of("n1"), this, _ -> new FolderStore(root), () -> nanos);
   }
 
   private void round(Duration interval) throws IOException {
     nanos += Sweeper.WATCH.toNanos();
-    var _ = sweeper.round(PLACES, interval);
+    var _ = sweeper.round(interval);
   }
 
   private Set<String> askAll() {

@@ -131,24 +131,6 @@ class CatalogTest {
   }
 
   @Test
-  void jobZonesWaitUntilEveryNodeCanReadThem() throws Exception {
-    found(REPLICAS, 3);
-    Zone dock = zone("dock", "{}");
-    List<Zone> jobs =
-        List.of(
-            dock.withEffectiveUntil(Long.MAX_VALUE / 2),
-            dock.withRules(ZoneRules.DEFAULT.withOnlyDevices(List.of("truck"))));
-    for (Zone job : jobs) {
-      assertThatThrownBy(() -> edit(0, List.of(job), null)).hasMessageContaining("upgraded");
-    }
-
-    Change upgrade = new Change();
-    Level.found(upgrade);
-    control.commit(upgrade);
-    assertThat(edit(0, jobs, null).applied()).isTrue();
-  }
-
-  @Test
   void anEditThatACompactionOvertakesIsMadeOnce() throws Exception {
     found(REPLICAS, 3);
     Zone depot = zone("depot", "{}");

@@ -7,22 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class MirrorTest {
   private static final Table<Integer> COUNTS = new Table<>("counts", Integer.class);
 
-  @ParameterizedTest
-  @CsvSource({"true, 2", "false, 12"})
-  void aChangeIsOnDiskWithoutAllBeingWrittenAgain(
-      boolean upgraded, int expectedRewrites, @TempDir Path folder) throws IOException {
+  @Test
+  void aChangeIsOnDiskWithoutAllBeingWrittenAgain(@TempDir Path folder) throws IOException {
     var first = new Change();
     IntStream.range(0, 500).forEach(i -> first.put(COUNTS, "k" + i, i));
-    if (upgraded) {
-      Level.found(first);
-    }
     int rewrites = 0;
     try (var mirror = new Mirror(folder)) {
       mirror.adopt(ControlView.EMPTY.with(first).orElseThrow());
@@ -40,6 +34,6 @@ class MirrorTest {
         assertThat(Mirror.savedIn(folder).list(COUNTS)).isEqualTo(mirror.view().list(COUNTS));
       }
     }
-    assertThat(rewrites).isEqualTo(expectedRewrites);
+    assertThat(rewrites).isEqualTo(2);
   }
 }

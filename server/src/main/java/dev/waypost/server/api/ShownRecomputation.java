@@ -24,6 +24,7 @@ record ShownRecomputation(
     @Nullable Boolean applying,
     double progress,
     @JsonUnwrapped Rejudging.Counts counts,
+    @Nullable String waitingFor,
     @Nullable String error) {
 
   static ShownRecomputation of(Recomputations.Progress progress) {
@@ -41,6 +42,7 @@ record ShownRecomputation(
         job.state() == Job.State.APPLYING ? Boolean.TRUE : null,
         Math.floor(100 * progress.share()) / 100,
         progress.counts(),
+        progress.obstacle(),
         job.error());
   }
 }

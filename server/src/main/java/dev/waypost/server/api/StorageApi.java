@@ -2,9 +2,11 @@ package dev.waypost.server.api;
 
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PATCH;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.catalog.CatalogStream;
 import dev.waypost.catalog.CatalogStream.Mark;
 import dev.waypost.cluster.Node;
@@ -32,6 +34,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// `/v1/retention`, and the parts of a backup under `/v1/backup`, which `waypost backup` puts
 /// together.
@@ -45,6 +48,7 @@ public record StorageApi(Node node) {
         Scope.READ,
         call -> call.json(RetentionPolicy.in(node.control().refresh())));
     routes.add(PUT, "/v1/retention", Scope.ADMIN, this::setRetention);
+    routes.add(PATCH, "/v1/retention", Scope.ADMIN, this::changeRetention);
     routes.add(
         POST,
         "/v1/backup/copies",
@@ -63,12 +67,26 @@ public record StorageApi(Node node) {
 
   private void setRetention(Call call) {
     RetentionPolicy policy = call.body(RetentionPolicy.class);
-    ControlView view = node.control().view();
-    if (policy.archive() != null && !policy.archive().equals(RetentionPolicy.in(view).archive())) {
-      node.archive().requireUsable(policy.archive());
-    }
+    requireUsable(policy.archive());
     policy.saveTo(new RequestControl(node.control(), call));
     call.json(policy);
+  }
+
+  private void changeRetention(Call call) {
+    requireUsable(call.body(RetentionPolicy.class).archive());
+    ObjectNode changes = call.body(ObjectNode.class);
+    call.json(
+        RetentionPolicy.update(
+            new RequestControl(node.control(), call),
+            old ->
+                Json.fromTree(
+                    ((ObjectNode) Json.toTree(old)).setAll(changes), RetentionPolicy.class)));
+  }
+
+  private void requireUsable(@Nullable String archive) {
+    if (archive != null && !archive.equals(RetentionPolicy.in(node.control().view()).archive())) {
+      node.archive().requireUsable(archive);
+    }
   }
 
   /// What the holder itself cannot give will not come by asking again, but with a new copy.

@@ -1,0 +1,119 @@
+package dev.waypost.cli;
+
+import static dev.waypost.cli.InProcessNodes.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.cluster.objects.BucketStore;
+import dev.waypost.cluster.objects.ObjectStore;
+import dev.waypost.fleet.local.FreePorts;
+import dev.waypost.testing.S3Server;
+import dev.waypost.testing.StoreProxy;
+import dev.waypost.testing.StoreProxy.Fault;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A real store behind a proxy that fails. The time-out is shorter than the SDK's own.
+@EnabledIfEnvironmentVariable(named = "WEED", matches = ".+")
+@Timeout(value = 29, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FailingStoreTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static S3Server server;
+
+  private final String url = "s3://" + S3Server.BUCKET + "/" + UUID.randomUUID();
+  private final BucketStore store = new BucketStore(url);
+  private final BucketStore impatient = new BucketStore(url, PATIENCE, PATIENCE);
+  private StoreProxy proxy;
+
+  @BeforeAll
+  static void startServer(@TempDir Path data) throws IOException {
+    server = new S3Server(data, FreePorts.find(8));
+    new BucketStore("s3://" + S3Server.BUCKET).write("warm", out -> out.write(1));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @BeforeEach
+  void startProxy() throws IOException {
+    proxy = server.behindProxy();
+  }
+
+  @AfterEach
+  void stopProxy() throws IOException {
+    proxy.close();
+  }
+
+  @Test
+  void anUploadThatTheStoreStopsReadingEnds() {
+    proxy.setFaults(_ -> Fault.STOPS_READING);
+
+    assertThatThrownBy(() -> impatient.write("file", out -> out.write(new byte[15 << 20])))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("stood still");
+  }
+
+  @Test
+  void aReadWhoseAnswerStopsHalfWayEnds() throws IOException {
+    store.write("file", out -> out.write(new byte[100_000]));
+    proxy.setFaults(_ -> Fault.STOPS_ANSWERING);
+
+    assertThatThrownBy(() -> impatient.read("file", 0, 100_000)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aReplacementWhoseAnswersAreLostIsKnownToBeOurs() throws IOException {
+    proxy.setFaults(head -> head.startsWith("PUT") ? Fault.LOSES_ANSWER : Fault.NONE);
+    assertThat(store.replace("list", null, new byte[1])).isTrue();
+
+    proxy.failOnce(Fault.LOSES_ANSWER);
+    assertThat(store.replace("other", null, new byte[1])).isTrue();
+    assertThat(store.replace("other", null, new byte[2])).isFalse();
+  }
+
+  @Test
+  @Timeout(180)
+  void aRecomputationOutlastsAnOutageOfTheArchive(@TempDir Path folder) throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.call(
+          "POST", "positions", "{'device': 'van', 'time': 1750000000, 'lat': 52, 'lon': 21}");
+      nodes.call("PUT", "retention", "{'archive': '%s', 'keep_local_s': 1}".formatted(url));
+      await().until(() -> nodes.gauge("waypost.archive.size") > 0);
+      proxy.setFaults(_ -> Fault.IS_DOWN);
+
+      String period = "{'from': '2025-06-15T00:00:00Z', 'to': '2025-06-16T00:00:00Z'}";
+      String job =
+          "recomputations/" + nodes.call("POST", "recomputations", period).get("id").asText();
+      await().until(() -> nodes.get(job).has("waiting_for"));
+      await()
+          .during(Duration.ofSeconds(12))
+          .until(() -> nodes.get(job).get("state").asText().equals("running"));
+
+      proxy.setFaults(_ -> Fault.NONE);
+      await().until(() -> nodes.get(job).get("state").asText().equals("done"));
+      assertThat(nodes.get(job).get("positions").asInt()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aStoreThatMatchesOnlyBareTagsTakesASecondList() throws IOException {
+    proxy.setFaults(head -> head.contains("If-Match: \"") ? Fault.FAILS_CONDITION : Fault.NONE);
+    assertThat(store.replace("list", null, new byte[1])).isTrue();
+    ObjectStore.Stat first = store.stat("list").orElseThrow();
+
+    assertThat(store.replace("list", first, new byte[2])).isTrue();
+    assertThat(store.replace("list", first, new byte[3])).isFalse();
+  }
+}
