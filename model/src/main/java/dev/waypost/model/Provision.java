@@ -6,13 +6,24 @@ public enum Provision {
   /// A saved position names the rules that judged it, so that `replay` can use the same.
   ROWS_NAME_THEIR_RULES(Rules.V5),
 
-// The zone catalog, its compaction, and repairs.
+  // The zone catalog, its compaction, and repairs.
 
-// Reviews, recomputations and imports.
+  // Reviews, recomputations and imports.
 
-// Erasure.
+  // Erasure.
 
-// Order, clocks, silence and speeding.
+  // Order, clocks, silence and speeding.
+
+  /// Held positions keep the order that their sender states, if that makes a track.
+  STATED_ORDER_IS_KEPT(Rules.V5),
+  /// A step of a live device's clock adds no more to its stays than our own clock saw pass.
+  CLOCK_STEPS_ADD_NO_DWELL(Rules.V5),
+  /// Sound positions do not bear out a few before them that go back in time and lie off the way.
+  STRAYS_BEGIN_NO_EPOCH(Rules.V5),
+  /// Where only times show a gap, a position waits if its device sets off or sends in disorder.
+  HIDDEN_GAPS_ARE_AWAITED(Rules.V5),
+  /// A device that keeps pace with our clock is alive, however wrong or coarse its own is.
+  ANY_STEADY_CLOCK_SHOWS_LIFE(Rules.V5),
 
 // Job zones, limits and sinks.
 

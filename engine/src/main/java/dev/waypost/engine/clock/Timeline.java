@@ -23,6 +23,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.track.TrackFilter;
+import dev.waypost.model.Provision;
 import org.jspecify.annotations.Nullable;
 
 /// Takes positions in sequence, makes sense of their times and accounts for the gaps between them,
@@ -162,12 +163,14 @@ public final class Timeline {
     device.setEpoch(fix.epoch);
     device.setSeq(fix.seq);
     boolean setBack = link.kind() == Link.Kind.RELAPSES && fix.timeMillis < device.timeMillis();
+    missing = withTimeFor(device, fix, missing);
     if (ignored) {
       passBlind(device, fix, missing);
     } else if (fix.ownTime
         && (setBack
             || Times.isFirstDated(fix.timeMillis, device.timeMillis())
-            || (fix.byTime && isSetOn(device, fix)))) {
+            || (fix.byTime && isSetOn(device, fix))
+            || isSetRightAgain(device, fix, missing))) {
       offer(device, fix, missing, followNewClock(device, fix, missing));
     } else if (Leap.isShownBy(world, device, fix, missing) && !agreesWithDoubted(device, fix)) {
       device.extras(Device.LEAP).leap = Leap.of(world, device, fix, missing);
@@ -248,12 +251,64 @@ public final class Timeline {
     long step = fix.timeMillis - device.timeMillis();
     return world.hasTrueClock
         && !world.aside
-        && Pace.isLive(device.pace())
+        && (Pace.isLive(device.pace()) || showedOurTime(device))
         && device.usualIntervalMillis() > 0
         && step > Habits.rhythm(device).reachMillis()
         && !fix.refuted
         && step <= WILD_TIME_MILLIS
         && Pace.slowerMillis(device.pace(), paceOf(device, fix)) > CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /// Whether a clock that was set back goes forward by as much again. It need not have been live
+  /// for that, but then it must not yet have made up the time.
+  private boolean isSetRightAgain(Device device, Fix fix, long missing) {
+    long behindMillis = -device.clockErrorMillis();
+    return behindMillis > 0
+        && undoesLastStep(device, fix, missing)
+        && (world.aside || Pace.isLive(device.pace()) || hasHadLaterTime(device))
+        && (!world.hasTrueClock
+            || Pace.slowerMillis(device.pace(), paceOf(device, fix)) > behindMillis / 2);
+  }
+
+  /// Whether its newest position came as it was taken, by our own clock. A device that sends in
+  /// batches takes long to show a pace.
+  private boolean showedOurTime(Device device) {
+    return world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL)
+        && Pace.isOurs(device.pace(), Limits.SMALL_GAP_WAIT_MILLIS);
+  }
+
+  private static boolean hasHadLaterTime(Device device) {
+    return device.has(Device.LEDGER)
+        && device.ledger().judged.stream().anyMatch(run -> run.toMillis > device.timeMillis());
+  }
+
+  /// Whether a position goes on from the last by the clock that its device had before this one.
+  private boolean undoesLastStep(Device device, Fix fix, long missing) {
+    long errorMillis = device.clockErrorMillis();
+    long passedMillis = fix.timeMillis - device.timeMillis() + errorMillis;
+    return world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL)
+        && Math.abs(passedMillis)
+            < Math.min(mostPassedMillis(device, fix, missing), Math.abs(errorMillis) / 2);
+  }
+
+  private static long mostPassedMillis(Device device, Fix fix, long missing) {
+    return Math.max(
+            fix.arrivedAt - device.heardAt(),
+            fix.byTime ? 0 : Math.min(missing, YOUNG_SEQ) * device.usualIntervalMillis())
+        + Habits.rhythm(device).reachMillis();
+  }
+
+  /// How many of the positions that seem to be missing a live device can have taken. Where its
+  /// counter does not tell, they were reckoned by its own time, which may have leapt.
+  private long withTimeFor(Device device, Fix fix, long missing) {
+    if (missing <= 1 || !world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL) || !isSetOn(device, fix)) {
+      return missing;
+    }
+    long seenMillis =
+        fix.timeMillis
+            - device.timeMillis()
+            - Pace.slowerMillis(device.pace(), paceOf(device, fix));
+    return Math.clamp(Habits.rhythm(device).missingIn(seenMillis), 1, missing);
   }
 
   private static long paceOf(Device device, Fix fix) {
@@ -318,7 +373,9 @@ public final class Timeline {
         step < 0
             && device.timeMillis() > world.wallMillis + WILD_TIME_MILLIS
             && fix.timeMillis <= world.wallMillis + CLOCK_TOLERANCE_MILLIS;
-    if (doubts == RESET_POSITIONS || backFromFuture) {
+    if (undoesLastStep(device, fix, doubts)) {
+      goBack(device, fix);
+    } else if (doubts == RESET_POSITIONS || backFromFuture) {
       goOver(device, fix, estimate);
     } else {
       distrust(fix, estimate);
@@ -353,6 +410,10 @@ public final class Timeline {
   private long followNewClock(Device device, Fix fix, long missing) {
     long unheardMillis = device.has(Device.PLACED) ? fix.arrivedAt - device.heardAt() : 0;
     long step = fix.timeMillis - device.timeMillis();
+    if (undoesLastStep(device, fix, missing)) {
+      goBack(device, fix);
+      return -1;
+    }
     long countedMillis =
         (long)
             Math.min((fix.byTime ? 1 : missing + 1.0) * device.usualIntervalMillis(), Limits.DAY);
@@ -376,6 +437,16 @@ public final class Timeline {
     return -1;
   }
 
+  /// Returns to the clock that the device left, which shows how long it was away.
+  private void goBack(Device device, Fix fix) {
+    long silenceMillis = fix.timeMillis - device.timeMillis() + device.clockErrorMillis();
+    resetClock(device, fix, -device.clockErrorMillis());
+    device.setClockErrorMillis(0);
+    if (Unobserved.isSilence(device, silenceMillis)) {
+      Unobserved.add(device, fix.timeMillis, silenceMillis);
+    }
+  }
+
   /// Goes over to the clock of a position that the old clock would have timed at `estimateMillis`.
   private void goOver(Device device, Fix fix, long estimateMillis) {
     long step = fix.timeMillis - device.timeMillis();
@@ -386,22 +457,24 @@ public final class Timeline {
         && !Times.isUndated(fix.timeMillis)
         && silenceMillis >= 0
         && silenceMillis <= WILD_TIME_MILLIS) {
-      // It is back on the clock that it left, which shows how long it was away.
-      resetClock(device, fix, -errorMillis);
-      device.setClockErrorMillis(0);
-      if (Unobserved.isSilence(device, silenceMillis)) {
-        Unobserved.add(device, fix.timeMillis, silenceMillis);
-      }
+      goBack(device, fix);
       return;
     }
     noteClockError(device, fix, shiftMillis);
     resetClock(device, fix, shiftMillis);
   }
 
-  private static void noteClockError(Device device, Fix fix, long shiftMillis) {
+  private void noteClockError(Device device, Fix fix, long shiftMillis) {
     boolean wild =
         Times.isWild(shiftMillis, 0) && !Times.isFirstDated(fix.timeMillis, device.timeMillis());
-    if (wild || fix.refuted) {
+    long errorMillis = device.clockErrorMillis();
+    // A small step does not replace the memory of a clock that went plainly wrong.
+    boolean plainlyWrong = errorMillis > Limits.FUTURE_TIME_MILLIS || Times.isWild(errorMillis, 0);
+    boolean mayBeUndone =
+        world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL)
+            && !plainlyWrong
+            && !Times.isWild(shiftMillis, 0);
+    if (wild || fix.refuted || mayBeUndone) {
       device.setClockErrorMillis(shiftMillis);
     } else if (Math.abs(shiftMillis) > Limits.FUTURE_TIME_MILLIS) {
       device.setClockErrorMillis(0);

@@ -18,10 +18,46 @@ final class Doubts {
   /// So many of the latest holes are looked at.
   private static final int HOLES = 4;
 
+  /// A sender is trusted again after so many requests that were in order.
+  private static final int ORDERLY_REQUESTS = 16;
+
   private Doubts() {}
+
+  /// Notes whether a new position came straight after a later one. Unless its counter shows each
+  /// gap, such a sender's positions wait for the rest of their request from then on.
+  static void noteOrder(Ledger ledger, Run position, long wallMillis, Costs costs) {
+    Run top = ledger.held.isEmpty() ? ledger.front() : ledger.held.last();
+    if (!position.byTime
+        && !costs.rhythm().skips()
+        && ledger.front() != null
+        && (costs.rhythm().steady() || costs.rhythm().measured())) {
+      ledger.unruly = 0;
+    } else if (top != null
+        && costs.hasArrivals()
+        && (position.arrivedAt - top.arrivedAt < Rhythm.BURST_MILLIS
+            || (costs.rhythm().stride() == 0 && !position.seen))
+        && position.firstSeq < top.lastSeq
+        && position.fromMillis <= top.toMillis) {
+      ledger.unruly = ORDERLY_REQUESTS;
+    } else if (wallMillis != ledger.unheard.heardMillis) {
+      ledger.unruly = Math.max(0, ledger.unruly - 1);
+    }
+  }
+
+  /// Whether the held positions wait for the rest of their request, however sound they seem.
+  static boolean awaitRest(Ledger ledger, Rhythm rhythm) {
+    Run front = ledger.front();
+    return ledger.unruly > 0
+        && front != null
+        && (front.byTime || rhythm.skips())
+        && ledger.held.positions() < Recent.MOST;
+  }
 
   /// For a position that has just come. One that came in its turn is doubted only by its place.
   static boolean holdsBack(Ledger ledger, Run position, Costs costs) {
+    if (awaitRest(ledger, costs.rhythm()) && position.firstSeq != ledger.judged.getLast().lastSeq) {
+      return true;
+    }
     return Copies.isDue(ledger, position, costs)
         ? position.byTime && isAstray(ledger, position, costs.rhythm())
         : (position.byTime

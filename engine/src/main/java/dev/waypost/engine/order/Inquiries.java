@@ -20,6 +20,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,21 @@ public final class Inquiries {
         && front.arrivedAt - run.arrivedAt < Limits.LONGEST_WAIT_MILLIS / 2;
   }
 
+  /// Whether a run that may be copies has stopped coming, and could be taken for a part of a
+  /// backlog.
+  static boolean mayMislead(Ledger ledger, Run run) {
+    return ledger.inquiry != null
+        && run.seen
+        && run.lookedUp == 0
+        && isInQuestion(ledger.inquiry, run)
+        && ledger.unsettledAt == Limits.NEVER
+        && ledger.held.areFew()
+        && ledger.judged.stream().anyMatch(judged -> judged.spans(run))
+        && (ledger.held.count() > 1
+            || (!Strays.mayBeOne(ledger, run)
+                && ledger.judged.stream().anyMatch(judged -> judged.outage != 0)));
+  }
+
   /// Whether a run was the last that was heard of a live device before a silence that has ended.
   private static boolean beganSilence(Ledger ledger, Run run) {
     Run front = requireNonNull(ledger.front());
@@ -93,7 +109,8 @@ public final class Inquiries {
     }
     withdraw(device, ledger);
     for (Run run : ledger.nearest()) {
-      if (isUnexamined(ledger, run)) {
+      if (isUnexamined(ledger, run)
+          || (world.has(Provision.STATED_ORDER_IS_KEPT) && mayMislead(ledger, run))) {
         ask(device, inquiry, run);
         return;
       }

@@ -18,6 +18,7 @@ import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +118,9 @@ final class Intake {
     }
     ledger.recent.add(hash, ++ledger.turns);
     inquiries.note(device, ledger, fix, position);
+    if (world.has(Provision.HIDDEN_GAPS_ARE_AWAITED)) {
+      Doubts.noteOrder(ledger, position, device.wallAt(fix), costs);
+    }
     if (recovered) {
       return judge(device, ledger, fix, position, false);
     }
@@ -180,6 +184,8 @@ final class Intake {
     if (last != null
         && rhythm.adjoins(last, position)
         && !(unmeasured && isHeldBetween(ledger, last, position))
+        && !(world.has(Provision.STATED_ORDER_IS_KEPT)
+            && StatedOrder.overtakes(ledger, last, position))
         && !Doubts.holdsBack(ledger, position, costs)
         && prefersFront(ledger, position, near, costs)) {
       return judge(device, ledger, fix, position, position.firstSeq == last.lastSeq);
@@ -329,7 +335,7 @@ final class Intake {
             && Habits.rhythm(device, ledger).missingIn(spanMillis) == 0;
     if (needless
         && ledger.skips + 1 == Habits.HABITUAL_SKIPS
-        && !Habits.rhythm(device, ledger).measured()
+        && (world.has(Provision.STATED_ORDER_IS_KEPT) || !Habits.rhythm(device, ledger).measured())
         && mayBeShuffled(ledger, top, position)) {
       return;
     }

@@ -98,6 +98,7 @@ public final class Ledgers {
             && ledger.ties.isEmpty()
             && ledger.unheard.fixes.isEmpty()
             && ledger.wary == 0
+            && ledger.unruly == 0
             && ledger.replayed == null
             && !ledger.ignoresCounter;
     if (!idle || (front != null && !isInRow(front, device))) {

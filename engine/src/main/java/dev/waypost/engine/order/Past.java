@@ -17,6 +17,7 @@ import dev.waypost.engine.state.Missed;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,23 @@ final class Past {
   /// left out. `arriving` is the run of a position that has just come, which others may follow at
   /// once. If the runs are in disorder, the ledger is then left unsettled.
   List<Run> sort(Device device, Ledger ledger, long now, @Nullable Run arriving) {
+    while (true) {
+      List<Run> line = lineUp(device, ledger, now, arriving);
+      List<Run> strays =
+          line.size() > 1 && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)
+              ? Strays.repeatsIn(ledger.front(), line, costs(device, ledger))
+              : List.of();
+      if (strays.isEmpty()) {
+        return line;
+      }
+      if (ledger.unsettledAt != Limits.NEVER) {
+        return line.stream().filter(run -> !strays.contains(run)).toList();
+      }
+      strays.forEach(run -> drop(device, ledger, run));
+    }
+  }
+
+  private List<Run> lineUp(Device device, Ledger ledger, long now, @Nullable Run arriving) {
     long unsettledAt = Math.min(ledger.unsettledAt, now);
     ledger.unsettledAt = Limits.NEVER;
     boolean combed = false;
@@ -65,7 +83,11 @@ final class Past {
       List<Run> runs = ledger.nearest();
       Costs costs = costs(device, ledger);
       boolean doubted = Doubts.areInDoubt(ledger, runs, costs.rhythm());
+      boolean mayGoOn = arriving != null && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS;
       if (!doubted && arePlain(ledger.front(), runs, costs)) {
+        if (mayGoOn && Doubts.awaitRest(ledger, costs.rhythm())) {
+          leaveUnsettled(ledger, unsettledAt, now);
+        }
         return runs;
       }
       if (arriving == runs.getFirst() && takeIfStraggler(device, ledger, runs.getFirst())) {
@@ -78,17 +100,22 @@ final class Past {
         return List.of();
       }
       world.meter.chargeWork(device, Effort.ofSorting(runs.size()));
-      if (Neighbours.bridgeWildTime(ledger.held, ledger.spent, costs.rhythm(), world.spill)
+      boolean trusting = world.has(Provision.STATED_ORDER_IS_KEPT);
+      if ((trusting && StatedOrder.interleave(ledger, runs, costs.rhythm(), world.spill))
+          || Neighbours.bridgeWildTime(ledger.held, ledger.spent, costs.rhythm(), world.spill)
           || WildTimes.dateOne(ledger, costs)) {
         continue;
       }
       List<Run> procession = Procession.of(ledger, runs, costs);
+      if (procession != null && trusting && StatedOrder.holds(ledger, runs, costs)) {
+        procession = runs;
+      }
       Slot ahead = new Slot(ledger.front(), null);
-      if (arriving != null
-          && (doubted || mayMislead(device, ledger, arriving, costs))
-          && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS) {
-        ledger.unsettledAt = unsettledAt;
-        ledger.letGoAt = now + Rhythm.BURST_MILLIS;
+      if (mayGoOn
+          && (doubted
+              || Doubts.awaitRest(ledger, costs.rhythm())
+              || mayMislead(device, ledger, requireNonNull(arriving), costs))) {
+        leaveUnsettled(ledger, unsettledAt, now);
         ledger.mayBeLate = runs.stream().anyMatch(run -> !run.seen);
         if (procession != null) {
           return procession;
@@ -106,6 +133,25 @@ final class Past {
           return ahead.runs;
         }
         ledger.unsettledAt = Limits.NEVER;
+        continue;
+      }
+      List<Run> strays =
+          world.has(Provision.STRAYS_BEGIN_NO_EPOCH)
+              ? Strays.among(device, ledger, runs, costs)
+              : List.of();
+      List<Run> others = runs.stream().filter(run -> !strays.contains(run)).toList();
+      if (trusting && !others.isEmpty() && StatedOrder.holds(ledger, others, costs)) {
+        return others;
+      }
+      if (trusting && awaitsLookUp(ledger, runs, now)) {
+        return runs.stream()
+            .filter(run -> !run.seen && isPlainlyAhead(device, ledger, run))
+            .toList();
+      }
+      if (others.isEmpty() && procession == null) {
+        if (!letGo(device, ledger, Placement.of(runs, List.of(ahead), costs), now)) {
+          return ahead.runs;
+        }
         continue;
       }
       if (procession != null && procession.size() == 1 && doubted && !combed) {
@@ -137,6 +183,23 @@ final class Past {
         return ahead.runs;
       }
     }
+  }
+
+  /// Whether some runs may be repeats, and would mislead the search for a place for the others.
+  private static boolean awaitsLookUp(Ledger ledger, List<Run> runs, long now) {
+    for (Run run : runs) {
+      long end = run.arrivedAt + Limits.LONGEST_WAIT_MILLIS / 2;
+      if (now < end && Inquiries.mayMislead(ledger, run)) {
+        ledger.letGoAt = end;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void leaveUnsettled(Ledger ledger, long since, long now) {
+    ledger.unsettledAt = since;
+    ledger.letGoAt = now + Rhythm.BURST_MILLIS;
   }
 
   /// Leaves the rest of very many runs until the operator has credit again, if it has none.
@@ -171,19 +234,29 @@ final class Past {
     Run front = ledger.front();
     for (Run run : runs) {
       if (front != null
-          && run.size == 1
-          && !run.byTime
           && run.isTimed()
-          && front.lastTurn - run.lastTurn >= Patience.RELAPSE_POSITIONS
-          && front.arrivedAt - run.arrivedAt >= Rhythm.BURST_MILLIS
           && run.toMillis < front.toMillis
-          && ledger.judged.stream().anyMatch(judged -> isOnBeatOf(judged, run))) {
+          && isLeftBehind(ledger, front, run)) {
         run.seen = true;
         drop(device, ledger, run);
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isLeftBehind(Ledger ledger, Run front, Run run) {
+    boolean apart = front.arrivedAt - run.arrivedAt >= Rhythm.BURST_MILLIS;
+    if (run.byTime) {
+      return apart
+          && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)
+          && Strays.mayBeOne(ledger, run)
+          && run.follows == Run.NOWHERE;
+    }
+    return apart
+        && run.size == 1
+        && front.lastTurn - run.lastTurn >= Patience.RELAPSE_POSITIONS
+        && ledger.judged.stream().anyMatch(judged -> isOnBeatOf(judged, run));
   }
 
   /// Whether a counted run had a position's number at about its time.

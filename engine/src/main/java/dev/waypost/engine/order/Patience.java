@@ -97,7 +97,8 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
           since + Math.min(SMALL_GAP_WAIT_MILLIS + moreMillis, device.operator().outageWaitMillis);
     } else {
       boolean unmeasured = next.byTime && !costs.rhythm().measured();
-      end = unmeasured ? start + SMALL_GAP_WAIT_MILLIS : Limits.LONG_AGO;
+      boolean setsOff = link.hole() != Link.Hole.NONE && costs.rhythm().setsOff(front, next);
+      end = unmeasured || setsOff ? start + SMALL_GAP_WAIT_MILLIS : Limits.LONG_AGO;
     }
     return Math.min(Math.max(end, frontsTurn(front, link)), start + LONGEST_WAIT_MILLIS);
   }

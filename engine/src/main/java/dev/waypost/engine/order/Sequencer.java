@@ -13,6 +13,7 @@ import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Ledger.Awaited;
 import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Recent;
+import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
@@ -20,6 +21,7 @@ import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.shape.Ground;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -82,6 +84,10 @@ public final class Sequencer {
         && step > 0
         && step <= Limits.HOUR
         && Habits.isTimely(device, step)
+        && !(step >= Limits.SMALL_GAP_SPAN_MILLIS
+            && Habits.hasRested(device)
+            && Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7)
+                > Rhythm.REST_METERS)
         && fix.arrivedAt - device.heardAt() - step <= Limits.SMALL_GAP_SPAN_MILLIS;
   }
 
@@ -307,6 +313,7 @@ public final class Sequencer {
       Run last = ledger.front();
       if (unsettled
           && (last == null
+              || Doubts.awaitRest(ledger, Habits.rhythm(device, ledger))
               || Doubts.isInDoubt(ledger, line.getFirst(), Habits.rhythm(device))
               || !Habits.rhythm(device).adjoins(last, line.getFirst()))) {
         deadline = Math.max(deadline, ledger.letGoAt);
@@ -375,6 +382,9 @@ public final class Sequencer {
       return Limits.NEVER;
     }
     next.gap = Gaps.widened(wasUnproven ? next.gap.reopenedAt(device.arrivalAt()) : next.gap, link);
+    if (link.hole() != Link.Hole.NONE && costs.rhythm().setsOff(last, next)) {
+      next.gap = next.gap.atLeast(Gap.Kind.SILENT);
+    }
     ledger.awaited =
         link.hole() == Link.Hole.OUTAGE || next.gap.kind() == Gap.Kind.FILLING
             ? Awaited.OUTAGE

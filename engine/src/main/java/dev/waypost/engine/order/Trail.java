@@ -14,7 +14,7 @@ final class Trail {
   static final double JITTER_METERS = 15;
 
   private static final double ORDINARY_MPS = 30;
-  private static final double FASTEST_MPS = 70;
+  static final double FASTEST_MPS = 70;
 
   private static final double BEAT_TOLERANCE = 0.1;
 

@@ -220,6 +220,7 @@ final class Upload {
         && ledger.unheard.fixes.isEmpty()
         && !ledger.ignoresCounter
         && ledger.skips == 0
+        && ledger.unruly == 0
         && ledger.held.count() <= MOST_RUNS
         && (!device.has(Device.OUTAGES) || device.outages().active.isEmpty());
   }

@@ -24,6 +24,8 @@ public final class Ledger {
   /// So many equal steps of a counter are its stride.
   private static final int EVEN_STEPS = 8;
 
+  private static final int AWAITED_BITS = 3;
+
   /// Those that have been judged, in order. The last is the front.
   public final List<Run> judged = new ArrayList<>(2);
 
@@ -39,6 +41,9 @@ public final class Ledger {
 
   /// For how many more positions the [#recent] ones are worth keeping.
   public int wary;
+
+  /// For how many more requests it is remembered that one was not in order. At most 31.
+  public int unruly;
 
   /// The rest of a run that was being judged when the operator's credit ran out.
   public @Nullable Run interrupted;
@@ -218,7 +223,7 @@ public final class Ledger {
         .signed(fillMillis)
         .bool(mayBeLate)
         .bool(ofRetired);
-    out.bytes.u8(awaited.ordinal()).signed(awaitedSeq);
+    out.bytes.u8(unruly << AWAITED_BITS | awaited.ordinal()).signed(awaitedSeq);
     out.bytes
         .signed(retriesUntil - Limits.LONG_AGO)
         .varint(Limits.NEVER - letGoAt)
@@ -260,7 +265,9 @@ public final class Ledger {
     ledger.fillMillis = bytes.signed();
     ledger.mayBeLate = bytes.bool();
     ledger.ofRetired = bytes.bool();
-    ledger.awaited = Awaited.values()[bytes.u8()];
+    int waits = bytes.u8();
+    ledger.awaited = Awaited.values()[waits % (1 << AWAITED_BITS)];
+    ledger.unruly = waits >> AWAITED_BITS;
     ledger.awaitedSeq = bytes.signed();
     ledger.retriesUntil = bytes.signed() + Limits.LONG_AGO;
     ledger.letGoAt = Limits.NEVER - bytes.varint();

@@ -17,13 +17,18 @@ import dev.waypost.engine.tick.Limits;
 /// @param skips whether it skips numbers by habit
 /// @param stride how far its counter goes with each position, or 0 if that varies
 /// @param ignoresCounter whether the time has come to stand in for its counter
+/// @param restedUntilMillis the time of its last position if the usual interval may be that of a
+///   rest, or else [Run#NO_TIME]
+/// @param countsPositions whether the usual rise of a counter is also reckoned without times
 public record Rhythm(
     long intervalMillis,
     boolean measured,
     boolean steady,
     boolean skips,
     long stride,
-    boolean ignoresCounter) {
+    boolean ignoresCounter,
+    long restedUntilMillis,
+    boolean countsPositions) {
   /// How far a counter may jump that is not steady, besides a step each millisecond.
   public static final long SPARSE_JUMP = 1 << 20;
 
@@ -33,13 +38,24 @@ public record Rhythm(
   /// A steady counter may jump this far, and a further [#POSITIONS_PER_SECOND] while unheard.
   public static final long STEADY_JUMP = 100;
 
+  /// A device that gets no further than this is still at rest.
+  public static final double REST_METERS = 50;
+
   private static final long POSITIONS_PER_SECOND = 10;
 
   /// The last values of the counters that wrap.
   private static final long[] LAST_SEQS = {0xffffL, 0xffff_ffffL};
 
   public Rhythm at(long otherIntervalMillis) {
-    return new Rhythm(otherIntervalMillis, measured, steady, skips, stride, ignoresCounter);
+    return new Rhythm(
+        otherIntervalMillis,
+        measured,
+        steady,
+        skips,
+        stride,
+        ignoresCounter,
+        restedUntilMillis,
+        countsPositions);
   }
 
   public Link link(Run before, Run after) {
@@ -114,6 +130,7 @@ public record Rhythm(
     boolean possible =
         (many && kind != Kind.LEAPS && countedMillis >= SMALL_GAP_SPAN_MILLIS)
             || (skips && missing > 0 && spanMillis > Limits.MINUTE)
+            || (!exact && setsOff(before, after))
             || (timed
                 && kind == Kind.COUNTS_ON
                 && hasTimeToCountTo(after.firstSeq, stepMillis)
@@ -128,7 +145,13 @@ public record Rhythm(
     Run known =
         before.toMillis - before.fromMillis >= after.toMillis - after.fromMillis ? before : after;
     long steps = missingIn(known.toMillis - known.fromMillis) + 1;
-    if (known.rough || known.toSeq <= known.fromSeq || !measured) {
+    // Times that are coarse, or not sent, show fewer steps than there were.
+    boolean bySize = countsPositions && before.size > Math.max(steps, SMALL_GAP_POSITIONS) + 1;
+    if (bySize) {
+      known = before;
+      steps = before.size - 1L;
+    }
+    if (known.rough || known.toSeq <= known.fromSeq || !(measured || bySize)) {
       return timed;
     }
     long counted = Math.round((skipped + 1.0) * steps / (known.toSeq - known.fromSeq)) - 1;
@@ -168,9 +191,21 @@ public record Rhythm(
                 : Kind.COUNTS_ON;
     long missing = Math.max(missingIn(stepMillis), lacksByOwnInterval(after, stepMillis) ? 1 : 0);
     boolean outage = missing > SMALL_GAP_POSITIONS && stepMillis >= SMALL_GAP_SPAN_MILLIS;
-    boolean possible = stepMillis > Limits.MINUTE && (missing > 0 || intervalMillis == 0);
+    boolean possible =
+        (stepMillis > Limits.MINUTE && (missing > 0 || intervalMillis == 0))
+            || setsOff(before, after);
     return new Link(
         kind, measured ? missing : 0, stepMillis, hole(outage && measured, outage || possible));
+  }
+
+  /// Whether the device has left a rest between two runs. It may report far more often on the move,
+  /// so a whole outage can hide in one usual interval.
+  public boolean setsOff(Run before, Run after) {
+    return before.isTimed()
+        && after.isTimed()
+        && before.toMillis == restedUntilMillis
+        && after.fromMillis - before.toMillis >= SMALL_GAP_SPAN_MILLIS
+        && before.metersTo(after) > REST_METERS;
   }
 
   /// Whether a held run was taken faster than usual, and at its rate a step has room for more. A

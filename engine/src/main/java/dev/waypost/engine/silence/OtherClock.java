@@ -10,6 +10,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.Pulse;
 import dev.waypost.engine.tick.Tick;
+import dev.waypost.model.Provision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,6 @@ final class OtherClock {
     boolean countsOn = !fix.byTime && fix.seq > pulse.seq;
     if (!fix.ownTime
         || !rhythm.measured()
-        || keepsCount(pulse, fix, rhythm)
         || (fix.timeMillis < pulse.timeMillis && liesInGap(device, pulse, position, rhythm))) {
       return Sign.NONE;
     }
@@ -51,7 +51,20 @@ final class OtherClock {
     long stepMillis = fix.timeMillis - pulse.unsureMillis;
     long slowerMillis = fix.arrivedAt - pulse.unsureAt - stepMillis;
     boolean follows = pulse.unsureAt > pulse.aliveAt && stepMillis > 0;
-    if (follows && stepMillis > 2 * slackMillis && Math.abs(slowerMillis) <= slackMillis) {
+    boolean lenient = device.follows(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
+    boolean keepsPace = follows && Math.abs(slowerMillis) <= slackMillis;
+    if (keepsCount(pulse, fix, rhythm)) {
+      // So does a backlog, but that catches up.
+      if (!lenient || fix.seq < pulse.seq) {
+        return Sign.NONE;
+      }
+      boolean lasts = stepMillis > Math.max(2 * slackMillis, 3 * rhythm.intervalMillis() / 2);
+      return !keepsPace ? Sign.OLD : lasts ? Sign.LIFE : Sign.NONE;
+    }
+    if (lenient && keepsPace && stepMillis <= 2 * slackMillis) {
+      return Sign.NONE; // Too little time has passed to show a pace.
+    }
+    if (keepsPace && stepMillis > 2 * slackMillis) {
       boolean isNew = run == null || !run.seen || device.heardAt() >= pulse.unsureAt;
       return pulse.doubted && isNew ? Sign.LIFE : Sign.DOUBT;
     }

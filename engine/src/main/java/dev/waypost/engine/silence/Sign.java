@@ -10,6 +10,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Pulse;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import org.jspecify.annotations.Nullable;
 
 /// What a position that has just come says of its device's present.
@@ -55,7 +56,10 @@ enum Sign {
   }
 
   private static boolean isAhead(Device device, Fix fix) {
-    return fix.ownTime ? fix.timeMillis > device.timeMillis() : fix.seq > device.seq();
+    boolean ties =
+        fix.timeMillis == device.timeMillis()
+            && device.follows(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
+    return fix.ownTime && !ties ? fix.timeMillis > device.timeMillis() : fix.seq > device.seq();
   }
 
   /// A position is live if it shows our time, or if its clock has gone on about as far as that of
@@ -64,14 +68,24 @@ enum Sign {
     long ageMillis = world.wallMillis - fix.timeMillis;
     long stepMillis = fix.timeMillis - pulse.timeMillis;
     boolean future = -ageMillis > Limits.CLOCK_TOLERANCE_MILLIS;
-    boolean fresh = !future && ageMillis <= BACKLOG_AGE_MILLIS + world.lagMillis(device.operator());
-    boolean keptUp =
-        stepMillis > 0 && fix.arrivedAt - pulse.aliveAt - stepMillis <= BACKLOG_AGE_MILLIS;
+    boolean lenient = world.has(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
+    // A time in whole minutes may be nearly one old as it is taken.
+    boolean coarse =
+        lenient && fix.timeMillis % Limits.MINUTE == 0 && stepMillis % Limits.MINUTE == 0;
+    long oldMillis = BACKLOG_AGE_MILLIS + (coarse ? Limits.MINUTE : 0);
+    long slowerMillis = fix.arrivedAt - pulse.aliveAt - stepMillis;
+    boolean fresh = !future && ageMillis <= oldMillis + world.lagMillis(device.operator());
+    boolean keptUp = stepMillis > 0 && slowerMillis <= BACKLOG_AGE_MILLIS;
     // Under a position that is still held, an earlier one is filling the gap.
     if (heard && (stepMillis >= 0 || !device.has(Device.GAPS))) {
       return fresh || keptUp || stepMillis == 0 || keepsPace(world, device, fix);
     }
-    return stepMillis > 0 && (fresh || keptUp) && !(future && device.has(Device.KEEPS_TIME));
+    boolean newer = stepMillis > 0 || (lenient && stepMillis == 0 && fix.seq > pulse.seq);
+    boolean leaps =
+        future
+            && device.has(Device.KEEPS_TIME)
+            && !(lenient && -slowerMillis <= BACKLOG_AGE_MILLIS);
+    return newer && (fresh || keptUp) && !leaps;
   }
 
   /// For a clock that has been set back.

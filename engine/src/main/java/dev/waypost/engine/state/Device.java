@@ -13,6 +13,7 @@ import dev.waypost.engine.storage.ZoneNotes;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Provision;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SortedMap;
@@ -171,6 +172,11 @@ public final class Device extends DeviceRow {
 
   public Operator operator() {
     return world.operators.get(operatorIndex());
+  }
+
+  /// Whether it is judged by rules that have a provision.
+  public boolean follows(Provision provision) {
+    return world.has(provision);
   }
 
   Watches watches() {

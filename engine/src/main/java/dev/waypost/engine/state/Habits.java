@@ -7,6 +7,9 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Rhythm;
+import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 
 /// What a device's gaps have taught: whether a skipped number means a missing position, and whether
 /// an outage is worth waiting for.
@@ -36,7 +39,21 @@ public final class Habits {
         device.has(Device.STEADY),
         skips,
         !skips ? 1 : device.has(Device.LEDGER) ? device.ledger().stride() : 0,
-        device.has(Device.BUSY) && (device.ledger().ignoresCounter || device.ledger().rises > 0));
+        device.has(Device.BUSY) && (device.ledger().ignoresCounter || device.ledger().rises > 0),
+        (skips || device.has(Device.BY_TIME)) && hasRested(device)
+            ? device.timeMillis()
+            : Run.NO_TIME,
+        device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED));
+  }
+
+  /// Whether its usual interval may be that of a rest: it stands, or has only just begun to hurry.
+  public static boolean hasRested(Device device) {
+    long usualMillis = device.usualIntervalMillis();
+    return 3 * usualMillis / 2 >= SMALL_GAP_SPAN_MILLIS
+        && (!device.has(Device.MOVING)
+            || Limits.QUIET_INTERVALS * Intervals.newestMillis(device.intervals(), true)
+                < usualMillis)
+        && device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED);
   }
 
   private static long missingIn(Device device, long spanMillis) {

@@ -1,0 +1,171 @@
+package dev.waypost.engine.order;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Recent;
+import dev.waypost.engine.sequence.Rhythm;
+import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Position;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Takes a sender at its word. If the order that its counter and its clock give makes a track that
+/// a vehicle could drive, no other is looked for, however much better it would fit the usual beat.
+final class StatedOrder {
+  /// The most that a vehicle's velocity changes in a second, as it brakes or turns.
+  private static final double HARDEST_MPS2 = 5;
+
+  /// To go back the way that it came, it has to stop and turn round.
+  private static final double DOUBLING_BACK_MPS2 = 1.5;
+
+  private StatedOrder() {}
+
+  /// Whether held runs, in the order of their times, are such a track on from the front.
+  static boolean holds(Ledger ledger, List<Run> runs, Costs costs) {
+    Run last = runs.getLast();
+    // Its number may be from an earlier count, and its time wild.
+    boolean astray =
+        !last.byTime && ledger.front() != null && Doubts.isAstray(ledger, last, costs.rhythm());
+    return !astray
+        && Past.arePlain(ledger.front(), runs, costs)
+        && isBelievable(ledger.front(), runs);
+  }
+
+  /// Whether judging a position now would leave behind a new one that belongs before it.
+  static boolean overtakes(Ledger ledger, Run front, Run position) {
+    for (Run held : ledger.held.near(position)) {
+      if (!held.seen
+          && held.firstSeq > front.lastSeq
+          && held.firstSeq < position.firstSeq
+          && held.fromMillis >= front.toMillis
+          && held.fromMillis <= position.fromMillis) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Whether a short held run already had the very time of a lone position when that came.
+  static boolean hadTimeOf(Run held, Run lone) {
+    return lone.size == 1
+        && held != lone
+        && held.size <= Recent.MOST
+        && held.spans(lone)
+        && positionsOf(held).stream()
+            .anyMatch(
+                each -> each.fromMillis == lone.fromMillis && each.firstTurn < lone.firstTurn);
+  }
+
+  private static boolean isBelievable(@Nullable Run front, List<Run> runs) {
+    List<Run> track = new ArrayList<>();
+    if (front != null) {
+      track.add(front);
+    }
+    long positions = 0;
+    for (Run run : runs) {
+      positions += run.size;
+      if (run.isBlind() || positions > Recent.MOST) {
+        return false;
+      }
+    }
+    runs.stream()
+        .flatMap(run -> positionsOf(run).stream())
+        .sorted(Comparator.comparingLong(position -> position.firstSeq))
+        .forEach(track::add);
+    return canBeDriven(track)
+        && IntStream.range(2, track.size())
+            .noneMatch(i -> cutsIn(track.get(i - 2), track.get(i - 1), track.get(i)));
+  }
+
+  /// Whether a position came well before both of its neighbours, and does not lie between them. It
+  /// was live, by a clock that is behind that of the backlog.
+  private static boolean cutsIn(Run before, Run position, Run after) {
+    return Math.min(before.arrivedAt, after.arrivedAt) - position.arrivedAt >= Rhythm.BURST_MILLIS
+        && before.metersTo(position) > Trail.JITTER_METERS
+        && !Trail.liesOnTheWay(before, position, after);
+  }
+
+  /// Where only times show a gap, a position that belongs between two others of a held run may
+  /// begin a run of its own. This makes one of two such runs if they are one track, and returns
+  /// whether there were any.
+  static boolean interleave(Ledger ledger, List<Run> runs, Rhythm rhythm, Spill spill) {
+    for (int i = 1; i < runs.size(); i++) {
+      Run host = runs.get(i - 1);
+      Run run = runs.get(i);
+      if (host.byTime == run.byTime
+          && (run.byTime || rhythm.skips())
+          && !host.seen
+          && run.firstSeq < host.lastSeq
+          && run.firstSeq >= host.firstSeq
+          && host.epoch == run.epoch
+          && Copies.source(ledger, run) == null
+          && isBelievable(null, List.of(host, run))) {
+        ledger.held.remove(run);
+        ledger.held.extend(host, run, rhythm.intervalMillis(), spill);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Run> positionsOf(Run run) {
+    List<Run> positions = new ArrayList<>();
+    requireNonNull(run.rows)
+        .copy(Spill.HEAP)
+        .release(
+            () -> false,
+            fix -> {
+              if (Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {
+                Run position = Run.of(fix, true);
+                position.firstTurn = fix.serial;
+                positions.add(position);
+              }
+            },
+            Spill.HEAP);
+    return positions;
+  }
+
+  /// Whether one step's velocity can become the next one's, given noise and times in whole seconds.
+  private static boolean canChange(Shift from, double fromSeconds, Shift to, double toSeconds) {
+    double change = to.minus(from).meters();
+    double slower = Math.min(from.meters(), to.meters());
+    boolean doublesBack = change > from.meters() + to.meters() - slower / 4;
+    return change
+        <= (doublesBack ? DOUBLING_BACK_MPS2 : HARDEST_MPS2) * (fromSeconds + toSeconds) / 2
+            + (Trail.JITTER_METERS + (doublesBack ? 0 : slower))
+                * (1 / fromSeconds + 1 / toSeconds);
+  }
+
+  private static boolean canBeDriven(List<Run> track) {
+    Shift velocity = null;
+    double lastSeconds = 0;
+    for (int i = 1; i < track.size(); i++) {
+      Run from = track.get(i - 1);
+      Run to = track.get(i);
+      double seconds = (double) (to.fromMillis - from.toMillis) / Limits.SECOND;
+      if (!Run.isKnown(from.toPlace)
+          || !from.isTimed()
+          || (seconds == 0 && (!to.byTime || from.toPlace == to.toPlace))) {
+        velocity = null;
+        continue;
+      }
+      Shift shift = Shift.between(from.toPlace, to.fromPlace);
+      if (seconds <= 0 || shift.meters() > Trail.JITTER_METERS + Trail.FASTEST_MPS * seconds) {
+        return false;
+      }
+      Shift next = shift.times(1 / seconds);
+      if (velocity != null && !canChange(velocity, lastSeconds, next, seconds)) {
+        return false;
+      }
+      velocity = next;
+      lastSeconds = seconds;
+    }
+    return true;
+  }
+}

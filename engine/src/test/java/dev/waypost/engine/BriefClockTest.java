@@ -1,0 +1,40 @@
+package dev.waypost.engine;
+
+import static dev.waypost.model.Position.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Alert;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// A live truck stays a minute in a depot, whatever its clock and its counter do there.
+class BriefClockTest {
+  enum Count {
+    SOUND,
+    REBOOTS,
+    NONE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noTimeIsBilledThatDidNotPass(Count count) {
+    for (int errorSeconds : new int[] {-86_400, -7_200, -600, 600, 7_200, 86_400}) {
+      for (int wrong : new int[] {1, 2, 3, 5, 8, 99}) {
+        Road road = new Road().zone("depot", 180, 1_380, Trip.LINGER_300);
+        for (int i = 0; i < 45; i++) {
+          long seq =
+              count == Count.NONE ? ABSENT : count == Count.REBOOTS && i >= 20 ? i - 19 : i + 1;
+          int error = i >= 20 && i < 20 + wrong ? errorSeconds : 0;
+          road.arrives(2.0 * i, road.at(seq, 2.0 * i + error, 40.0 * i));
+        }
+        String story = "%d positions are out by %d s".formatted(wrong, errorSeconds);
+        assertThat(road.alerts(Alert.Type.EXIT))
+            .as(story)
+            .singleElement()
+            .satisfies(
+                exit -> assertThat(exit.dwellMillis()).as(story).isBetween(56_000L, 64_000L));
+        assertThat(road.alerts(Alert.Type.LINGER)).as(story).isEmpty();
+      }
+    }
+  }
+}

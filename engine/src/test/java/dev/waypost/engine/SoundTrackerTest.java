@@ -1,0 +1,95 @@
+package dev.waypost.engine;
+
+import static dev.waypost.model.Position.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.model.Position;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/// Uneven intervals, batches, stops and coarse times are no sign of a fault.
+class SoundTrackerTest {
+  private final Road road = new Road();
+
+  @Test
+  void anUnevenBatchWithNoSeqKeepsItsOrder() {
+    SimulationTest.forEach(Story.seeds(100), SoundTrackerTest::sendUnevenBatch);
+  }
+
+  private static void sendUnevenBatch(long seed) {
+    Random random = new Random(seed);
+    Road road = new Road();
+    List<String> zones = road.zones(5, 400);
+    int[] seconds = new int[30];
+    for (int i = 1; i < seconds.length; i++) {
+      seconds[i] = seconds[i - 1] + (i >= 7 && i <= 14 ? random.nextInt(1, 13) : 5);
+    }
+    for (int i = 0; i < seconds.length; i++) {
+      road.arrives(
+          seconds[i >= 7 ? Math.max(i, 14) : i],
+          road.at(ABSENT, seconds[i], 20.0 * seconds[i] + 7));
+    }
+    assertThat(road.visited()).isSubsetOf(zones).isSorted().doesNotHaveDuplicates();
+    assertThat(road.trip.count(Counter.RESTARTS) + road.trip.count(Counter.LATE)).isZero();
+  }
+
+  @Test
+  void theCounterOrdersAShuffledBatchWhosePositionsShareTheirTimes() {
+    SimulationTest.forEach(Story.seeds(40), SoundTrackerTest::sendFiveASecond);
+  }
+
+  private static void sendFiveASecond(long seed) {
+    Random random = new Random(seed);
+    Road road = new Road();
+    List<String> zones = road.zones(5, 200);
+    int size = seed % 2 == 0 ? 6 : 12;
+    for (int first = 0; first < 300; first += size) {
+      List<Position> rows = new ArrayList<>();
+      for (int i = first; i < first + size; i++) {
+        rows.add(road.at(i + 1L, Math.floorDiv(i, 5), 4.0 * i + 7));
+      }
+      Collections.shuffle(rows, random);
+      for (Position row : rows) {
+        road.arrives((first + size) / 5.0, row);
+      }
+    }
+    assertThat(road.visited()).isEqualTo(zones);
+    assertThat(road.trip.count(Counter.RESTARTS)).isZero();
+  }
+
+  @Test
+  void soDoesOneThatGoesByTensIfTheBatchIsNewestFirst() {
+    List<String> zones = road.zones(9, 200);
+    for (int i = 53; i >= 0; i--) {
+      road.arrives(2.0 * (i - i % 6 + 5), road.at(10L * i + 1, 2.0 * (i - i % 30), 40.0 * i + 7));
+    }
+    assertThat(road.visited()).isEqualTo(zones);
+  }
+
+  @Test
+  void anOutageThatIsShorterThanTheIntervalAtRestIsAwaited() {
+    List<String> zones = road.zones(3, 300);
+    setOffUnheard(134.5);
+    assertThat(road.visited()).isEqualTo(zones);
+  }
+
+  @Test
+  void andIsRememberedForALateBacklog() {
+    road.zones(3, 300);
+    setOffUnheard(155);
+    assertThat(road.visited()).containsExactly("z2", "z0 late", "z1 late");
+  }
+
+  private void setOffUnheard(double backlogSecond) {
+    for (int second = 0; second <= 156; second += second < 100 ? 25 : 2) {
+      boolean stored = second > 100 && second < 134;
+      road.arrives(
+          stored ? backlogSecond : second,
+          road.at(ABSENT, second, Math.max(0, 20.0 * (second - 100))));
+    }
+  }
+}

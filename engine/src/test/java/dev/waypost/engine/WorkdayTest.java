@@ -1,0 +1,146 @@
+package dev.waypost.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.Workday.Fault;
+import dev.waypost.engine.Workday.Request;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/// Scores seeded [Workday] runs against the truth. Each place lies in a zone of its own, so the
+/// enters show what was judged, and in what order. For a long run, add `-Dseeds=20000`.
+class WorkdayTest {
+  private static final String EVERYWHERE = "everywhere";
+
+  enum Outcome {
+    RIGHT,
+    /// A place has its alerts, but they are marked `late`.
+    LATE,
+    /// A place has no alert.
+    LOST,
+    /// A place has alerts twice or out of turn, or has them though the van was never there.
+    DISORDER,
+    /// An epoch began for no reason.
+    EPOCH,
+    DWELL,
+    SILENT
+  }
+
+  @Test
+  void aSoundTrackerIsTakenAtItsWord() {
+    assertThat(wrong(Fault.NONE, Story.seeds(300))).isEmpty();
+  }
+
+  private static List<String> wrong(Fault fault, LongStream seeds) {
+    return seeds
+        .parallel()
+        .mapToObj(
+            seed -> {
+              Workday day = new Workday(seed, fault);
+              return "%s: -Dseed=%d -Dseeds=1: %s%n".formatted(outcome(day), seed, day);
+            })
+        .filter(line -> !line.startsWith(Outcome.RIGHT.name()))
+        .toList();
+  }
+
+  static Outcome outcome(Workday day) {
+    return outcome(day, play(day));
+  }
+
+  static List<Alert> play(Workday day) {
+    Trip trip = new Trip();
+    trip.zones.configure(
+        new OperatorSettings(Trip.OPERATOR, true, 0, longestPauseMillis(day) + 5_000, 60_000));
+    List<Zone> zones = new ArrayList<>();
+    day.places.forEach(place -> zones.add(zone(zones.size(), place)));
+    day.falsePlaces.forEach(place -> zones.add(zone(-zones.size(), place)));
+    zones.add(everywhere("too long", day.lengthMillis() + slackMillis(day)));
+    zones.add(everywhere("too short", Math.max(1, day.lengthMillis() - slackMillis(day))));
+    trip.edit(zones.toArray(Zone[]::new));
+    for (Request request : day.requests) {
+      trip.pass(Duration.ofMillis(request.arrivalMillis() - trip.wallMillis));
+      trip.send(request.positions());
+    }
+    trip.strict();
+    return trip.seconds(4).seconds(100).pass(Duration.ofHours(1)).alerts();
+  }
+
+  /// Where a clock is wrong or coarse, the length of a step or two has to be guessed.
+  private static long slackMillis(Workday day) {
+    return Limits.MINUTE + 2 * longestPauseMillis(day);
+  }
+
+  private static long longestPauseMillis(Workday day) {
+    long longest = 0;
+    long last = day.requests.getFirst().arrivalMillis();
+    Set<Position> known = new HashSet<>();
+    for (Request request : day.requests) {
+      if (known.addAll(request.positions())) {
+        longest = Math.max(longest, request.arrivalMillis() - last);
+        last = request.arrivalMillis();
+      }
+    }
+    return Math.ceilDiv(longest, 1_000) * 1_000;
+  }
+
+  private static Outcome outcome(Workday day, List<Alert> alerts) {
+    SimulationTest.checkPromises(alerts);
+    List<Alert> enters =
+        alerts.stream()
+            .filter(alert -> alert.type() == Alert.Type.ENTER && !alert.zone().startsWith("too"))
+            .filter(enter -> !day.unplaced.contains(Integer.valueOf(enter.zone())))
+            .toList();
+    List<Integer> all = enters.stream().map(enter -> Integer.valueOf(enter.zone())).toList();
+    List<Integer> inTime =
+        enters.stream()
+            .filter(enter -> !enter.has(Alert.LATE))
+            .map(enter -> Integer.valueOf(enter.zone()))
+            .toList();
+    if (all.stream().filter(number -> number >= 0).distinct().count() < all.size()
+        || !inTime.equals(inTime.stream().sorted().toList())) {
+      return Outcome.DISORDER;
+    }
+    if (IntStream.range(0, day.places.size())
+        .anyMatch(number -> !all.contains(number) && !day.unplaced.contains(number))) {
+      return Outcome.LOST;
+    }
+    List<String> lingers =
+        alerts.stream()
+            .filter(alert -> alert.type() == Alert.Type.LINGER)
+            .map(Alert::zone)
+            .toList();
+    if (lingers.contains("too long")
+        || (lingers.isEmpty() && day.lengthMillis() > slackMillis(day))) {
+      return Outcome.DWELL;
+    }
+    if (day.fault == Fault.NONE && enters.stream().anyMatch(enter -> enter.epoch() > 0)) {
+      return Outcome.EPOCH;
+    }
+    if (alerts.stream().anyMatch(alert -> alert.type() == Alert.Type.SILENT)) {
+      return Outcome.SILENT;
+    }
+    return inTime.size() < all.size() ? Outcome.LATE : Outcome.RIGHT;
+  }
+
+  private static Zone everywhere(String id, long lingerMillis) {
+    return Trip.zone(id, Shape.box(0, 40, 20, 60))
+        .withRules(ZoneRules.DEFAULT.withLingerMillis(lingerMillis));
+  }
+
+  private static Zone zone(int number, Trip.Place place) {
+    return Trip.zone(Integer.toString(number), Shape.circle(place.lon(), place.lat(), 0.4));
+  }
+}
