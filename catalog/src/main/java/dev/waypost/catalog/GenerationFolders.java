@@ -3,10 +3,12 @@ package dev.waypost.catalog;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -52,9 +54,39 @@ record GenerationFolders(Path root) {
   /// Keeps the journal of a generation that a snapshot has replaced before its end, in place of the
   /// last such. No other node could tell any more whether it has edits that they lost.
   void setAside(ZoneStore store) throws IOException {
-    Path aside = root.resolve("set-aside.journal");
-    Files.deleteIfExists(aside);
-    Files.createLink(aside, of(store.horizon()).resolve(ZoneStore.JOURNAL));
+    Files.deleteIfExists(aside());
+    Files.createLink(aside(), of(store.horizon()).resolve(ZoneStore.JOURNAL));
+  }
+
+  /// That of the journal which was set aside, if there is one.
+  Optional<Horizon> setAsideHorizon() throws IOException {
+    return Files.exists(aside())
+        ? Journal.firstRecord(aside()).map(this::begunBy)
+        : Optional.empty();
+  }
+
+  private Horizon begunBy(byte[] record) {
+    return record[0] == CatalogRecords.HEAD
+        ? CatalogRecords.horizon(MemorySegment.ofArray(record))
+        : Horizon.NONE;
+  }
+
+  /// A folder that counts as no generation, with a copy of that journal.
+  Path draftFromSetAside() throws IOException {
+    Path draft = root.resolve("draft");
+    DurableFiles.deleteTree(draft);
+    Files.copy(aside(), DurableFiles.createDirectories(draft).resolve(ZoneStore.JOURNAL));
+    return draft;
+  }
+
+  void adopt(Path draft, Horizon horizon) throws IOException {
+    DurableFiles.move(
+        draft.resolve(ZoneStore.JOURNAL),
+        DurableFiles.createDirectories(of(horizon)).resolve(ZoneStore.JOURNAL));
+  }
+
+  private Path aside() {
+    return root.resolve("set-aside.journal");
   }
 
   void delete(ZoneStore store) throws IOException {

@@ -6,6 +6,7 @@ import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.ZoneCodec;
+import dev.waypost.model.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -111,6 +113,18 @@ public final class Generations implements Closeable {
         : held().stream()
             .filter(store -> store.firstLogged() <= logged && version <= store.version())
             .findAny();
+  }
+
+  /// The first version from `version` on that an earlier generation logged, and that is not here.
+  public OptionalLong firstMissed(long version) {
+    long wanted = Math.max(1, version);
+    for (ZoneStore store : held()) {
+      if (wanted < store.firstLogged()) {
+        return OptionalLong.of(wanted);
+      }
+      wanted = Math.max(wanted, store.version() + 1);
+    }
+    return OptionalLong.empty();
   }
 
   /// What the next generation keeps of a catalog. The last answer is shared, as it reads every row.
@@ -255,15 +269,34 @@ public final class Generations implements Closeable {
   public boolean releaseEndedBefore(long version) throws IOException {
     List<ZoneStore> held = held();
     ZoneStore first =
-        held.stream()
-            .filter(store -> store.version() >= version)
+        held.reversed().stream()
+            .filter(store -> store.firstLogged() <= version)
             .findFirst()
-            .orElse(held.getLast());
+            .orElse(held.getFirst());
     if (first.equals(held.getFirst())) {
       return false;
     }
     releaseBefore(first.horizon().generation());
     return true;
+  }
+
+  /// Takes back the generation whose journal was set aside, if the one after it is the oldest here.
+  /// It gets a [RetoldEnd], so its records must not be given to other nodes.
+  public synchronized void bringBack() throws IOException {
+    ZoneStore next = held().getFirst();
+    Optional<Horizon> aside = folders.setAsideHorizon().filter(next.horizon()::follows);
+    if (aside.isPresent()) {
+      Path draft = folders.draftFromSetAside();
+      try (ZoneStore store = ZoneStore.open(draft, memoryBytes, options, aside.get())) {
+        if (!RetoldEnd.add(store, next)) {
+          return;
+        }
+        folders.adopt(draft, aside.get());
+      } finally {
+        DurableFiles.deleteTree(draft);
+      }
+      storeOf(aside.get());
+    }
   }
 
   /// See [ZoneStore#tellTimeBy].

@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -81,6 +82,15 @@ final class Journal implements Closeable {
     bytes = new JournalBytes(channel, memoryBytes);
     region = new Region(bytes);
     mappedZones = new MappedZones(region, sums, channel::isOpen);
+  }
+
+  /// That of a file which is not open, if it has a sound one.
+  static Optional<byte[]> firstRecord(Path file) throws IOException {
+    try (Journal journal = new Journal(file, 0)) {
+      long address = (long) MAGIC.length + FRAME_BYTES;
+      journal.bytes.load(address, journal.region.memory());
+      return journal.loadRecord(address) ? Optional.of(journal.read(address)) : Optional.empty();
+    }
   }
 
   /// Says who mends the damage that readers of a mapped file meet.

@@ -117,6 +117,39 @@ class GenerationsTest {
   }
 
   @Test
+  void aGenerationThatWasSetAsideUnfinishedComesBackWithTheSameRevisions() throws IOException {
+    for (OpenGenerations each : List.of(node, other)) {
+      each.save(500, named("gate", 0));
+      each.compactAt(600);
+      each.save(1000, A);
+      each.save(2000, B);
+    }
+    other.save(3000, C, named("yard", 0));
+    other.all.append(CatalogRecords.settings(4000, new OperatorSettings("acme", true)));
+    other.all.append(CatalogRecords.tuning(5000, "acme", Tuning.ofAccuracy(70)));
+    other.save(6000, C);
+    other.save(7000, GONE);
+    ZoneStore whole = other.store();
+    other.compactAt(2500);
+    node.fetch(other.store());
+    node.all.releaseBefore(2);
+
+    node.all.bringBack();
+
+    ZoneStore back = node.all.logging(whole.version()).orElseThrow();
+    assertThat(back.successor()).isEqualTo(whole.successor());
+    for (int handle = 0; handle < whole.catalog().revisions().count(); handle++) {
+      assertThat(back.catalog().revisions().read(handle))
+          .isEqualTo(whole.catalog().revisions().read(handle));
+    }
+    for (long version = whole.firstLogged(); version <= whole.version(); version++) {
+      assertThat(back.at(version).operators()).isEqualTo(whole.at(version).operators());
+      assertThat(back.catalog().editTimeMillis(version))
+          .isEqualTo(whole.catalog().editTimeMillis(version));
+    }
+  }
+
+  @Test
   void operatorsOutliveTheirZones() throws IOException {
     node.save(1000, A);
     node.save(2000, GONE);

@@ -263,13 +263,22 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   @Override
-  public ZoneCatalog zonesAt(long version) throws DamageException {
+  public ZoneCatalog zonesAt(long version) throws IOException {
+    Optional<ZoneStore> held = generations().logging(version);
+    if (held.isPresent()) {
+      return held.get().catalog();
+    }
+    if (version >= CompactionPlan.in(control.view()).floorVersion()) {
+      throw new IOException("this node has yet to fetch catalog version " + version);
+    }
+    generations().bringBack();
     return generations()
         .logging(version)
         .orElseThrow(
             () ->
                 new DamageException(
-                    "the zones of catalog version " + version + " are no longer kept"))
+                    "it is at catalog version %d, which all replicas that count have left behind"
+                        .formatted(version)))
         .catalog();
   }
 

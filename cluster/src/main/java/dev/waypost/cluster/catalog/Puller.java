@@ -15,6 +15,7 @@ import dev.waypost.model.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -45,6 +46,7 @@ final class Puller implements AutoCloseable {
   private final Freshness freshness;
   private final Snapshots snapshots;
   private final Chore chore;
+  private final Chore completer;
   private int round;
   private volatile boolean closed;
 
@@ -58,6 +60,8 @@ final class Puller implements AutoCloseable {
     peers.register(
         METHOD, request -> CompletableFuture.supplyAsync(() -> records(request), VIRTUAL_THREADS));
     chore = new Chore("add to the zone catalog", Duration.ofMillis(WAIT_MILLIS), this::run);
+    completer =
+        new Chore("complete the zone catalog", Duration.ofMillis(WAIT_MILLIS), this::fetchMissed);
   }
 
   Freshness freshness() {
@@ -82,8 +86,42 @@ final class Puller implements AutoCloseable {
 
   private byte[] records(byte[] request) {
     ByteWriter out = new ByteWriter();
-    copy.store().records(new ByteReader(request).varint(), BATCH_BYTES).forEach(out::blob);
+    long from = new ByteReader(request).varint();
+    if (isNeeded(from) || from >= copy.store().firstLogged()) {
+      copy.generations().records(from, BATCH_BYTES).forEach(out::blob);
+    }
     return out.toByteArray();
+  }
+
+  /// Whether a shard's log may still name the generation that logged a version.
+  private boolean isNeeded(long version) {
+    return version >= CompactionPlan.in(control.view()).floorVersion();
+  }
+
+  /// Fetches the versions that a snapshot has taken this node past, and that shards may still need.
+  private void fetchMissed() throws IOException {
+    long floor = CompactionPlan.in(control.view()).floorVersion();
+    OptionalLong missed = copy.generations().firstMissed(floor);
+    if (missed.isPresent() && !fetchGenerationOf(missed.getAsLong())) {
+      LOG.debug("No other node gave catalog version {}", missed.getAsLong());
+    }
+  }
+
+  /// Takes the rest of the generation that logged a version, from the first member that has it. The
+  /// version begins that generation, or follows one that is here.
+  private boolean fetchGenerationOf(long version) throws IOException {
+    for (NodeId node : others()) {
+      try {
+        if (!closed
+            && agreedVersionOf(node, version, 0).orElse(0) >= version
+            && snapshots.fetchLogging(version, node)) {
+          return true;
+        }
+      } catch (PeerException e) {
+        LOG.debug("No catalog version {} from {}: {}", version, node, e.getMessage());
+      }
+    }
+    return false;
   }
 
   /// Ends only on a failure or on closing.
@@ -198,6 +236,15 @@ final class Puller implements AutoCloseable {
     return peers.call(node, METHOD + ".version", question, ANSWER_TIMEOUT);
   }
 
+  /// A node's version, unless its copy is known to differ from this one before `next`.
+  private OptionalLong agreedVersionOf(NodeId node, long next, int waitMillis) {
+    ByteReader answer = new ByteReader(Peers.await(ask(node, next, waitMillis)));
+    long theirs = answer.varint();
+    return answer.hasMore() && !copy.agrees(Math.min(theirs, next - 1), answer.i64())
+        ? OptionalLong.empty()
+        : OptionalLong.of(theirs);
+  }
+
   private ByteReader recordsOf(NodeId node, long from) {
     return new ByteReader(
         Peers.await(peers.callBulk(node, METHOD, CatalogMachine.reply(from), TRANSFER_TIMEOUT)));
@@ -207,17 +254,19 @@ final class Puller implements AutoCloseable {
   private boolean pullFrom(NodeId node, int waitMillis) throws IOException {
     try {
       long next = copy.store().version() + 1;
-      ByteReader answer = new ByteReader(Peers.await(ask(node, next, waitMillis)));
-      long theirs = answer.varint();
-      if (answer.hasMore() && !copy.agrees(Math.min(theirs, next - 1), answer.i64())) {
+      OptionalLong agreed = agreedVersionOf(node, next, waitMillis);
+      if (agreed.isEmpty()) {
         copy.doubt();
         return false;
       }
+      long theirs = agreed.getAsLong();
       freshness.heard(theirs);
       boolean hadMore = false;
       while (!closed && (next = copy.store().version() + 1) <= theirs) {
         ByteReader in = recordsOf(node, next);
-        if (!in.hasMore() && !snapshots.skipPast(next, node)) {
+        if (!in.hasMore()
+            && !(isNeeded(next) && fetchGenerationOf(next))
+            && !snapshots.skipPast(next, node)) {
           break;
         }
         while (in.hasMore()) {
@@ -241,5 +290,6 @@ final class Puller implements AutoCloseable {
   public void close() {
     closed = true;
     chore.stop();
+    completer.stop();
   }
 }

@@ -23,7 +23,7 @@ final class Snapshots {
   Snapshots(LocalCopy copy, Peers peers) {
     this.copy = copy;
     this.peers = peers;
-    peers.register(FIRST_AFTER, this::firstAfter);
+    peers.register(FIRST_AFTER, this::firstHereAfter);
     peers.register(
         STORED,
         request ->
@@ -31,7 +31,7 @@ final class Snapshots {
                 () -> storedHere(new ByteReader(request)), Thread::startVirtualThread));
   }
 
-  private Horizon firstAfter(long version) {
+  private Horizon firstHereAfter(long version) {
     return copy.generations().held().stream()
         .filter(store -> store.firstLogged() > version)
         .map(ZoneStore::horizon)
@@ -62,17 +62,39 @@ final class Snapshots {
   /// Takes the oldest snapshot that covers a version, from a node that no longer has that version's
   /// record. Returns whether this node is then past it.
   boolean skipPast(long version, NodeId node) throws IOException {
-    Horizon horizon = Peers.await(peers.call(node, FIRST_AFTER, version, Puller.TRANSFER_TIMEOUT));
-    while (copy.store().horizon().generation() < horizon.generation()) {
-      long place = copy.generations().wanted(horizon);
-      ByteReader in = stored(node, horizon.generation(), place);
-      if (!in.hasMore()) {
-        break;
-      }
-      while (in.hasMore()) {
-        copy.receive(horizon, place++, in.blob());
-      }
+    Horizon horizon = firstAfter(version, node);
+    for (boolean more = true;
+        more && copy.store().horizon().generation() < horizon.generation(); ) {
+      more = fetchMore(horizon, node);
     }
     return copy.store().version() >= version;
+  }
+
+  /// Takes what a node has of the generation that logged a version, which begins that generation or
+  /// follows one that is here. Returns whether this node then has the version.
+  boolean fetchLogging(long version, NodeId node) throws IOException {
+    Horizon horizon =
+        copy.generations().held().stream()
+            .filter(own -> own.version() == version - 1 && own.successor().isEmpty())
+            .map(ZoneStore::horizon)
+            .findAny()
+            .orElseGet(() -> firstAfter(version - 1, node));
+    while (fetchMore(horizon, node)) {}
+    return copy.generations().logging(version).filter(store -> store.has(version)).isPresent();
+  }
+
+  private Horizon firstAfter(long version, NodeId node) {
+    return Peers.await(peers.call(node, FIRST_AFTER, version, Puller.TRANSFER_TIMEOUT));
+  }
+
+  /// Returns whether the node had any record of that generation beyond those here.
+  private boolean fetchMore(Horizon horizon, NodeId node) throws IOException {
+    long place = copy.generations().wanted(horizon);
+    ByteReader in = stored(node, horizon.generation(), place);
+    boolean hadMore = in.hasMore();
+    while (in.hasMore()) {
+      copy.receive(horizon, place++, in.blob());
+    }
+    return hadMore;
   }
 }

@@ -256,6 +256,19 @@ public final class RaftGroup {
     restart(new DamageException(reason));
   }
 
+  /// Whether this replica has been blank since release 0.4.0 set its sound files aside.
+  public boolean wasSetAsideInError() throws IOException {
+    return folder.wasSetAsideInError();
+  }
+
+  /// Goes on from those files, as the voter that they were. No override may have come between.
+  public synchronized void undoSetAsideInError() throws IOException {
+    LOG.info("Bringing back this replica of {}, which was set aside although it is sound", name);
+    stop();
+    folder.undoSetAsideInError();
+    tryStart();
+  }
+
   /// Tells any replica to set itself aside. It may not get the message.
   public void setAside(Voter other, String reason) {
     Replica replica = running;

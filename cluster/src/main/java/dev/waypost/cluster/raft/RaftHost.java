@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -180,6 +181,17 @@ public final class RaftHost implements AutoCloseable {
   /// a leader has added it, or by an override.
   public static void bringBack(Path directory, String name) throws IOException {
     replicaFolder(directory, name).bringBack();
+  }
+
+  /// In the folder of any host: where the newest copy of a group that was set aside lies.
+  public static Optional<Path> setAsideCopyIn(Path directory, String name) throws IOException {
+    return replicaFolder(directory, name).newestCopy().map(ReplicaFolder::root);
+  }
+
+  /// Whether the folder of a host has any data of a group, set aside or not.
+  public static boolean holdsData(Path directory, String name) throws IOException {
+    return replicaFolder(directory, name).holdsData()
+        || setAsideCopyIn(directory, name).isPresent();
   }
 
   /// The copies of some groups' replicas that were set aside, each with its reason.

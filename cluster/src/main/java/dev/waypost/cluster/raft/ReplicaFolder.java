@@ -14,7 +14,9 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /// One replica's files.
 ///
@@ -34,6 +36,10 @@ final class ReplicaFolder {
   private static final int COPIES_KEPT = 2;
   static final String REASON = "reason";
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  /// The reason for which release 0.4.0 set aside replicas that only lacked a part of the catalog.
+  private static final Pattern LACKED_ZONES =
+      Pattern.compile("the zones of catalog version \\d+ are no longer kept");
 
   /// `founders` is empty for a replica that waits to be added by a leader.
   record Identity(long incarnation, List<Voter> founders) {
@@ -153,6 +159,12 @@ final class ReplicaFolder {
     }
     format(Identity.blank());
     DurableFiles.deleteTree(suspect());
+    if (new ReplicaFolder(group, copy, setAside).holdsData()) {
+      deleteOldCopiesBut(copy);
+    }
+  }
+
+  private void deleteOldCopiesBut(Path copy) throws IOException {
     List<Path> copies = DurableFiles.list(setAside);
     for (Path old : copies.subList(0, Math.max(0, copies.size() - COPIES_KEPT))) {
       if (!old.equals(copy)) {
@@ -183,17 +195,43 @@ final class ReplicaFolder {
     if (holdsData()) {
       throw new IOException(root + " holds data, so no copy can take its place");
     }
+    ReplicaFolder copy =
+        newestCopy().orElseThrow(() -> new IOException(setAside + " holds no copy of " + group));
+    copy.write(Identity.blank());
+    replaceBy(copy);
+  }
+
+  /// Whether it has held nothing since release 0.4.0 set sound files aside.
+  boolean wasSetAsideInError() throws IOException {
+    Optional<Path> reason =
+        newestCopy().map(copy -> copy.root.resolve(REASON)).filter(Files::exists);
+    return reason.isPresent()
+        && LACKED_ZONES.matcher(Files.readString(reason.get()).strip()).matches()
+        && !holdsData();
+  }
+
+  /// Puts such files back as the voter that they were, which to Raft has only been down.
+  void undoSetAsideInError() throws IOException {
+    if (wasSetAsideInError()) {
+      replaceBy(newestCopy().orElseThrow());
+    }
+  }
+
+  /// Of those that were set aside and hold data.
+  Optional<ReplicaFolder> newestCopy() throws IOException {
     for (Path path : DurableFiles.list(setAside).reversed()) {
       ReplicaFolder copy = new ReplicaFolder(group, path, setAside);
       if (copy.holdsData()) {
-        copy.write(Identity.blank());
-        DurableFiles.deleteTree(root);
-        DurableFiles.move(path, root);
-        DurableFiles.deleteTree(root.resolve(REASON));
-        return;
+        return Optional.of(copy);
       }
     }
-    throw new IOException(setAside + " holds no copy of " + group);
+    return Optional.empty();
+  }
+
+  private void replaceBy(ReplicaFolder copy) throws IOException {
+    DurableFiles.deleteTree(root);
+    DurableFiles.move(copy.root, root);
+    DurableFiles.deleteTree(root.resolve(REASON));
   }
 
   private Path overruled() {

@@ -69,7 +69,7 @@ public final class Checkpoints {
     splitStamp = 0;
     markedStamp = 0;
     savedStamp = 0;
-    savedCatalogVersion = Long.MAX_VALUE;
+    savedCatalogVersion = 0;
     listedBytes = 0;
   }
 
@@ -98,8 +98,8 @@ public final class Checkpoints {
     return savedStamp;
   }
 
-  /// That of the checkpoint on disk: 0 until it has been read, and `Long.MAX_VALUE` if there is
-  /// none.
+  /// That of the checkpoint on disk, or 0 until one has been read. A blank replica may yet go on
+  /// from a copy of any age.
   public long savedCatalogVersion() {
     return savedCatalogVersion;
   }

@@ -170,7 +170,11 @@ public final class ShardState {
       zones = generations.zonesAt(entry.catalogVersion());
       this.engine = new LegacyEngine(zones, spill);
     }
-    while (entry.catalogVersion() > zones.version()) {
+    ZoneCatalog wanted =
+        entry.catalogVersion() > zones.version()
+            ? generations.zonesAt(entry.catalogVersion())
+            : zones;
+    while (zones.horizon().generation() < wanted.horizon().generation()) {
       moveOn(stamp++, (Engine) engineUnder(entry.rules()));
     }
     ShardEngine engine = engineUnder(entry.rules());
@@ -286,6 +290,9 @@ public final class ShardState {
   private void moveOn(long stamp, Engine old) throws IOException {
     long startNanos = System.nanoTime();
     ZoneCatalog next = generations.zonesAt(zones.version() + 1);
+    if (!next.horizon().follows(zones.horizon())) {
+      throw new IOException("this node is still fetching catalog version " + zones.version());
+    }
     Survivors survivors = generations.survivors(zones, next);
     long version = Math.max(ledger.catalogVersion(), next.horizon().version());
     positions.decode(new byte[0], 0, 0);

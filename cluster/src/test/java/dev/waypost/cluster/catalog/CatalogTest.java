@@ -160,6 +160,7 @@ class CatalogTest {
     Zone depot = zone("depot", "{\"name\":\"North gate\"}");
     edit(0, List.of(depot), null);
     compact(3);
+    releaseOldGenerations();
     long last = edit(0, List.of(zone("yard", "{}")), null).version();
 
     start(3);
@@ -175,6 +176,61 @@ class CatalogTest {
     assertThat(folder.resolve("n3/catalog/set-aside.journal"))
         .content(ISO_8859_1)
         .contains("depot");
+  }
+
+  @Test
+  void aNodeThatOnlyPullsGetsEveryGenerationThatShardsMayNeed() throws Exception {
+    found(REPLICAS, 5);
+    edit(4, List.of(zone("depot", "{}")), null);
+    stop(4);
+    for (int i = 0; i < 3; i++) {
+      edit(0, List.of(zone("depot", "{\"gate\":" + i + "}")), null);
+      compact(0);
+    }
+    start(4);
+
+    for (int node : List.of(3, 4)) {
+      long newest = catalog(node).current().version();
+      for (long version = 0; version <= newest; version++) {
+        assertThat(catalog(node).zonesAt(version).horizon())
+            .isEqualTo(catalog(0).zonesAt(version).horizon());
+      }
+    }
+  }
+
+  @Test
+  void versionsThatASnapshotPassedOverAreNoDamageAndAreFetchedLater() throws Exception {
+    found(REPLICAS, 4);
+    long old = edit(3, List.of(zone("depot", "{}")), null).version();
+    stop(3);
+    compact(0);
+    long between = edit(0, List.of(zone("yard", "{}")), null).version();
+    compact(0);
+    long last = catalog(2).current().version();
+    catalog(2).await(last).get(30, SECONDS);
+    stop(2);
+    for (int node : List.of(0, 1)) {
+      catalog(node).current();
+      catalog(node).generations().releaseEndedBefore(last);
+    }
+    start(3);
+    catalog(3).await(last).get(30, SECONDS);
+    assertThatThrownBy(() -> catalog(3).zonesAt(old + 1)).isExactlyInstanceOf(IOException.class);
+
+    start(2);
+
+    await().atMost(30, SECONDS).until(() -> catalog(3).generations().firstMissed(0).isEmpty());
+    assertThat(catalog(3).zonesAt(old + 1).horizon().generation()).isZero();
+    assertThat(catalog(3).zonesAt(between).horizon().generation()).isOne();
+  }
+
+  /// As once every replica has moved on.
+  private void releaseOldGenerations() {
+    ZoneStore store = catalog(0).current();
+    control.commit(
+        CompactionPlan.in(control.view())
+            .movedTo(store.horizon(), store.firstLogged(), 0)
+            .replacing(control.view()));
   }
 
   /// Up to the present, and has so many nodes delete the old generation.

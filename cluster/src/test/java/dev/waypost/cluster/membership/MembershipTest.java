@@ -18,6 +18,7 @@ import dev.waypost.cluster.membership.placement.Mover;
 import dev.waypost.cluster.membership.status.ClusterStatus;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -253,6 +255,48 @@ class MembershipTest {
     assertThatThrownBy(() -> cluster.start(0).admin(0).override(true))
         .hasMessageContaining("shard-0 that is not running");
     assertThat(identity).hasBinaryContent(newer);
+  }
+
+  @Test
+  void anOverrideGoesOnFromCopiesThatWereSetAsideAndStartsNoShardEmptyBesideOne()
+      throws IOException {
+    cluster.start(0, 1, 2).write();
+    cluster.awaitEqualLogs();
+    setAsideEverywhere("shard-0", "a test");
+    List<Path> marks = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      Path raft = cluster.node(node).foothold().raft().directory();
+      marks.add(RaftHost.setAsideCopyIn(raft, "shard-0").orElseThrow().resolve("flushed"));
+    }
+    byte[] sound = Files.readAllBytes(marks.get(1));
+    for (Path mark : marks) {
+      Files.delete(mark);
+    }
+
+    assertThatThrownBy(() -> cluster.admin(0).override(true)).hasMessageContaining("has a copy in");
+    Path raft = cluster.node(1).foothold().raft().directory();
+    Files.write(RaftHost.setAsideCopyIn(raft, "shard-0").orElseThrow().resolve("flushed"), sound);
+    assertThat(cluster.admin(0).override(true)).singleElement().asString().contains("goes on from");
+
+    cluster.write();
+  }
+
+  @Test
+  void aShardWhoseReplicasOnlyLackedZonesComesBackByItself() throws IOException {
+    cluster.start(0, 1, 2).write();
+
+    setAsideEverywhere("shard-0", "the zones of catalog version 7 are no longer kept");
+
+    cluster.write();
+  }
+
+  private void setAsideEverywhere(String group, String reason) throws IOException {
+    cluster.stop(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      Files.writeString(
+          cluster.folder(node).resolve("state/raft/groups/" + group + "/suspect"), reason);
+    }
+    cluster.start(0, 1, 2).awaitStatus(status -> status.control().owner() != null);
   }
 
   @Test

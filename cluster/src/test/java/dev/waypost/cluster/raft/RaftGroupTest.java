@@ -641,6 +641,28 @@ class RaftGroupTest {
   }
 
   @Test
+  void replicasThatWereSetAsideInErrorComeBackAsTheVotersThatTheyWere() throws IOException {
+    group.assertComplete(A, B, C);
+    group.stop(C);
+    for (NodeId node : List.of(A, B)) {
+      group
+          .node(node)
+          .host()
+          .setAside(TestGroup.NAME, "the zones of catalog version 7 are no longer kept");
+      group.stop(node);
+    }
+
+    for (NodeId node : List.of(A, B)) {
+      RaftGroup blank = group.start(node).group();
+      assertThat(blank.wasSetAsideInError()).isTrue();
+      blank.undoSetAsideInError();
+    }
+
+    group.write(1, 1);
+    group.assertComplete(A, B);
+  }
+
+  @Test
   void barredReplicasThatElectOneAnotherDoNotTakeOverTheSurvivor() throws IOException {
     group.assertComplete(A, B, C);
     group.stop(B);

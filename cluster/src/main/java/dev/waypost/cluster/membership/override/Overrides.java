@@ -69,6 +69,7 @@ public final class Overrides {
   private final RaftHost raft;
   private final LocalReplicas keeper;
   private final Reports reports;
+  private final SetAsideCopies copies;
 
   public Overrides(
       Peers peers,
@@ -83,6 +84,7 @@ public final class Overrides {
     this.raft = raft;
     this.keeper = keeper;
     this.reports = reports;
+    copies = new SetAsideCopies(peers, raft, keeper);
     peers.register(OBEY, this::obey);
   }
 
@@ -91,9 +93,19 @@ public final class Overrides {
   /// @throws IllegalStateException if it cannot tell what is left of such a group
   public synchronized List<String> run(Supplier<Survey> surveyor, boolean confirmed) {
     Survey survey = confirmed ? surveyWithCare(surveyor) : surveyor.get();
+    if (confirmed && copies.bringBack(survey, stuck(survey))) {
+      survey = surveyWithCare(surveyor);
+    }
+    return run(surveyor, survey, confirmed);
+  }
+
+  private List<String> run(Supplier<Survey> surveyor, Survey survey, boolean confirmed) {
     List<GroupPlacement> stuck = stuck(survey);
     for (GroupPlacement placement : stuck) {
       requireRunning(survey, placement);
+      if (confirmed) {
+        copies.requireNoneNeeded(survey, placement);
+      }
     }
 
     List<String> steps = new ArrayList<>();
@@ -209,14 +221,20 @@ public final class Overrides {
     }
   }
 
-  private static String describe(Survey survey, GroupPlacement placement) {
+  private String describe(Survey survey, GroupPlacement placement) {
     return survey
         .survivorOf(placement)
         .map(
             heir ->
                 "%s goes on from %s; what only the others had is lost"
                     .formatted(placement.group(), survey.name(heir.node())))
-        .orElse(placement.group() + " has no replica left, and starts again empty");
+        .orElseGet(
+            () ->
+                placement.group()
+                    + " has no replica left, and "
+                    + (copies.neededBy(survey, placement).isEmpty()
+                        ? "starts again empty"
+                        : "needs a copy that was set aside"));
   }
 
   private void override(Survey survey, GroupPlacement placement) {

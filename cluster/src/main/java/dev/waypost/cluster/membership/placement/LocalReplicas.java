@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,6 +94,41 @@ public final class LocalReplicas {
       createIfNeeded(placement);
     } else if (held && !placedHere) {
       deleteIfReleased(placement.group());
+    } else if (held) {
+      undoSetAsideInError(placement);
+    }
+  }
+
+  /// A group that has an owner rebuilds the replica instead. An override leaves only its heir among
+  /// the placement's replicas, and the others' old votes must not come back.
+  private void undoSetAsideInError(GroupPlacement placement) throws IOException {
+    RaftGroup group = raft.group(placement.group());
+    if (group != null
+        && isBlank(group)
+        && group.wasSetAsideInError()
+        && control.refresh().placement(group.name()).replicas().contains(self)
+        && confirmedVoters(placement).isEmpty()) {
+      group.undoSetAsideInError();
+    }
+  }
+
+  private static boolean isBlank(@Nullable RaftGroup group) {
+    LogEnd log = group == null ? null : group.logEnd();
+    return log != null && log.isBlank();
+  }
+
+  /// Runs the newest copy that was set aside, in place of a replica that is blank or missing. See
+  /// [RaftHost#bringBack].
+  public void bringBack(GroupPlacement placement) throws IOException {
+    lock.lock();
+    try {
+      if (isBlank(raft.group(placement.group()))) {
+        delete(placement.group());
+      }
+      RaftHost.bringBack(raft.directory(), placement.group());
+      kinds.apply(placement.group()).create(placement, List.of());
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -127,9 +163,7 @@ public final class LocalReplicas {
   public void salvage(GroupPlacement shard) throws IOException, InterruptedException {
     lock.lock();
     try {
-      RaftGroup group = raft.group(shard.group());
-      LogEnd log = group == null ? null : group.logEnd();
-      if (log != null && log.isBlank()) {
+      if (isBlank(raft.group(shard.group()))) {
         setAside(shard.group());
       }
       if (!raft.stored().contains(shard.group())) {
