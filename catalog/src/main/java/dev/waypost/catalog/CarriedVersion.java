@@ -4,6 +4,7 @@ import static dev.waypost.catalog.CatalogRecords.reader;
 
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Traces;
 import dev.waypost.model.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -64,6 +65,9 @@ final class CarriedVersion {
       } else {
         numbers.add(number);
         in.skip(zones.add(address + in.position()));
+        if (number > 1 && writer.catalog().horizon().traced()) {
+          Traces.skip(in);
+        }
       }
     }
   }

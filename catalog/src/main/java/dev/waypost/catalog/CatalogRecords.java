@@ -22,18 +22,18 @@ import org.jspecify.annotations.Nullable;
 ///
 /// ```
 /// stage      1  zones
-/// commit     6  time:8  expected revision:4  staged count:4  staged versions:8 each  zones
+/// commit    15  time:8  expected revision:4  staged count:4  staged versions:8 each  zones
 /// settings   3  time:8  strict:1  name
 /// clock      7  time:8
 /// signed     8  length:4  key id  label  a whole commit; the length is that of the id and label
 /// tuning     9  time:8  a [Tuning]  name
-/// end       10  the next horizon: generation:4  version:8  time:8  forgotten by:8
+/// end       10  the next horizon: generation:4  version:8  time:8  forgotten by:8  1 if traced
 /// zones      any number of: zone  |  0:4  generation of the handles after it:4, which is otherwise 0
 /// zone       as [dev.waypost.geo.zone.ZoneCodec] has it, or the complement of a revision's handle:4
 /// ```
 ///
-/// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2, 4 and 5
-/// are commits too, with other [EditRules]. Kinds 11 to 14 are those of a [CatalogSnapshot], and
+/// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2, 4, 5 and
+/// 6 are commits too, with other [EditRules]. Kinds 11 to 14 are those of a [CatalogSnapshot], and
 /// are never logged.
 public final class CatalogRecords {
   static final byte STAGE = 1;
@@ -41,7 +41,7 @@ public final class CatalogRecords {
   static final byte SETTINGS = 3;
   static final byte KEEPING_COMMIT = 4;
   static final byte VERBATIM_COMMIT = 5;
-  static final byte COMMIT = 6;
+  static final byte LOOSE_COMMIT = 6;
   static final byte CLOCK = 7;
   static final byte SIGNED = 8;
   static final byte TUNING = 9;
@@ -50,6 +50,7 @@ public final class CatalogRecords {
   static final byte PART = 12;
   static final byte CARRIED = 13;
   static final byte SEAL = 14;
+  static final byte COMMIT = 15;
 
   /// Takes the place of a zone's length.
   static final int GENERATION_MARK = 0;
@@ -72,6 +73,7 @@ public final class CatalogRecords {
     byte kind =
         switch (rules) {
           case SCHEDULE -> COMMIT;
+          case LOOSE_SCHEDULE -> LOOSE_COMMIT;
           case KEEP_PENDING -> KEEPING_COMMIT;
           case OVERRIDE_PENDING -> OVERRIDING_COMMIT;
           case VERBATIM -> VERBATIM_COMMIT;
@@ -98,6 +100,10 @@ public final class CatalogRecords {
         : 0;
   }
 
+  static boolean isLogged(byte kind) {
+    return kind < HEAD || kind > SEAL;
+  }
+
   /// Of a signed record, the kind of what it wraps.
   static byte kind(MemorySegment record) {
     return record.get(JAVA_BYTE, unsignedStart(record));
@@ -119,7 +125,7 @@ public final class CatalogRecords {
     long at = unsignedStart(record);
     switch (bytes[(int) at++]) {
       case STAGE -> {}
-      case COMMIT, KEEPING_COMMIT, OVERRIDING_COMMIT, VERBATIM_COMMIT -> {
+      case COMMIT, LOOSE_COMMIT, KEEPING_COMMIT, OVERRIDING_COMMIT, VERBATIM_COMMIT -> {
         at += Long.BYTES + Integer.BYTES;
         at += Integer.BYTES + (long) reader(record, at, Integer.BYTES).i32() * Long.BYTES;
       }
@@ -163,16 +169,14 @@ public final class CatalogRecords {
 
   private static byte[] naming(byte kind, Horizon horizon) {
     ByteWriter out = new ByteWriter().u8(kind).i32(horizon.generation());
-    return out.i64(horizon.version())
-        .i64(horizon.timeMillis())
-        .i64(horizon.forgottenMillis())
-        .toByteArray();
+    out.i64(horizon.version()).i64(horizon.timeMillis()).i64(horizon.forgottenMillis());
+    return (horizon.traced() ? out.bool(true) : out).toByteArray();
   }
 
   /// The horizon in an end or a head.
   static Horizon horizon(MemorySegment record) {
     ByteReader in = reader(record, 1, record.byteSize() - 1);
-    return new Horizon(in.i32(), in.i64(), in.i64(), in.i64());
+    return new Horizon(in.i32(), in.i64(), in.i64(), in.i64(), in.hasMore() && in.bool());
   }
 
   /// Sets back a catalog that was dated ahead. Release 0.2.0 cannot read it.

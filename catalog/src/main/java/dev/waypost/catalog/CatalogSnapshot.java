@@ -7,6 +7,7 @@ import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Survivors;
+import dev.waypost.geo.zone.Traces;
 import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
@@ -26,6 +27,8 @@ import java.util.Map;
 /// seal      14
 /// item      revision's number  zone, as in a stage  |  0  operator  strict:1  default accuracy
 /// ```
+///
+/// If the horizon is traced, [Traces] follow each zone whose number is above 1.
 ///
 /// A carried record, which may be signed, makes one version. The bytes depend on nothing but the
 /// store's records and the horizon, so a node can go on from where it, or any other, had got to.
@@ -150,6 +153,11 @@ final class CatalogSnapshot {
       items.raw(memory.asSlice(address, length).toArray(JAVA_BYTE));
     } else {
       items.i32(~same);
+    }
+    if (horizon.traced() && revisions.number(revision) > 1) {
+      int previous = revisions.previous(revision);
+      boolean isFirst = previous == Revisions.NONE || !survivors.keeps(previous);
+      (isFirst ? Traces.before(revisions, revision) : Traces.none(revisions)).writeTo(items);
     }
   }
 

@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
 /// Where each generation lies. The first is in the catalog's folder itself, and each later one in a
 /// folder there that is named after its horizon.
 record GenerationFolders(Path root) {
-  private static final Pattern NAME = Pattern.compile("generation-(\\d+)_(\\d+)_(-?\\d+)_(-?\\d+)");
+  private static final Pattern NAME =
+      Pattern.compile("generation-(\\d+)_(\\d+)_(-?\\d+)_(-?\\d+)(_traced)?");
 
   Path of(Horizon horizon) {
     return horizon.generation() == 0
@@ -28,7 +29,8 @@ record GenerationFolders(Path root) {
                 + "_"
                 + horizon.timeMillis()
                 + "_"
-                + horizon.forgottenMillis());
+                + horizon.forgottenMillis()
+                + (horizon.traced() ? "_traced" : ""));
   }
 
   /// In no order.
@@ -45,7 +47,8 @@ record GenerationFolders(Path root) {
                 Integer.parseInt(name.group(1)),
                 Long.parseLong(name.group(2)),
                 Long.parseLong(name.group(3)),
-                Long.parseLong(name.group(4))));
+                Long.parseLong(name.group(4)),
+                name.group(5) != null));
       }
     }
     return found;

@@ -174,7 +174,7 @@ public final class Generations implements Closeable {
     Horizon own = store.horizon();
     long newest = store.version();
     long version = store.catalog().versionAt(timeMillis, newest);
-    var next = new Horizon(own.generation() + 1, version, timeMillis, forgottenMillis);
+    var next = new Horizon(own.generation() + 1, version, timeMillis, forgottenMillis).withTraces();
     if (!next.follows(own)) {
       return Optional.empty();
     }

@@ -59,7 +59,7 @@ final class RecordApplier {
 
   /// Skipping a record of a later format would make this node's catalog differ from the others'.
   static void checkKind(byte kind) {
-    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.SEAL) {
+    if (kind < CatalogRecords.STAGE || kind > CatalogRecords.COMMIT) {
       throw new IllegalArgumentException(
           "a catalog record of kind " + kind + " needs a newer node");
     }
@@ -71,9 +71,9 @@ final class RecordApplier {
     checkKind(kind);
     boolean fits =
         firstLogged > 0
-            ? kind < CatalogRecords.HEAD && successor == null
+            ? CatalogRecords.isLogged(kind) && successor == null
             : table.count() > 0
-                ? kind > CatalogRecords.HEAD
+                ? !CatalogRecords.isLogged(kind) && kind != CatalogRecords.HEAD
                 : kind == CatalogRecords.HEAD && CatalogRecords.horizon(record).equals(horizon);
     if (!fits) {
       throw new IllegalArgumentException(
@@ -108,6 +108,7 @@ final class RecordApplier {
   private EditOutcome edit(byte kind, long address, MemorySegment record) {
     return switch (kind) {
       case CatalogRecords.COMMIT -> commit(address, record, EditRules.SCHEDULE);
+      case CatalogRecords.LOOSE_COMMIT -> commit(address, record, EditRules.LOOSE_SCHEDULE);
       case CatalogRecords.KEEPING_COMMIT -> commit(address, record, EditRules.KEEP_PENDING);
       case CatalogRecords.OVERRIDING_COMMIT -> commit(address, record, EditRules.OVERRIDE_PENDING);
       case CatalogRecords.VERBATIM_COMMIT -> commit(address, record, EditRules.VERBATIM);

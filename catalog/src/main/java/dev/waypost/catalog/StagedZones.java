@@ -10,11 +10,14 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.EffectiveDates;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Timetable;
+import dev.waypost.geo.zone.Traces;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneUsage;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -94,6 +97,9 @@ public final class StagedZones {
   /// By handle, the zones that have revisions after the one in force.
   private final Int2ObjectMap<Scheduled> scheduled = new Int2ObjectOpenHashMap<>();
 
+  /// By handle, the date of a zone's last state so far, if that is before the horizon.
+  private final Int2LongMap backdated = new Int2LongLinkedOpenHashMap();
+
   private int count;
   private int lastSame = NONE;
   private boolean needsV4;
@@ -153,6 +159,11 @@ public final class StagedZones {
             ? current
             : sameAmong(likelyHistory(handle), zone, encoded);
     lastSame = same;
+    if (handle != NONE && mayBeDroppedHistory(handle, zone)) {
+      backdated.put(handle, date(zone));
+    } else {
+      backdated.remove(handle);
+    }
     if (same == NONE) {
       makeRoom(encoded.length);
       last.raw(encoded);
@@ -164,6 +175,25 @@ public final class StagedZones {
     Scheduled known = scheduled.get(handle);
     if (known != null) {
       tallyRemade(zone, known, current == NONE);
+    }
+  }
+
+  private boolean mayBeDroppedHistory(int zone, Zone state) {
+    int latest = revisions.latest(zone);
+    return state.effectiveAtMillis() != null
+        && !(revisions.deleted(latest) && (state.deleted() || !revisions.dated(latest)))
+        && date(state) < catalog.horizon().timeMillis();
+  }
+
+  /// @throws InvalidZoneException if a state may as well be old history as a correction, which
+  ///   would undo the zone's later edits
+  public void requireClearOfDroppedHistory() {
+    for (int zone : backdated.keySet()) {
+      if (backdated.get(zone) < Traces.of(revisions, zone).knownFromMillis(revisions, zone)) {
+        throw new InvalidZoneException(
+            "zone %s is dated before all that retention has kept of its history, so this may be an old state that would undo later edits; leave it out, or save it with no effective_at"
+                .formatted(revisions.id(zone)));
+      }
     }
   }
 

@@ -150,6 +150,44 @@ class GenerationsTest {
   }
 
   @Test
+  void anImportHasTheSameOutcomeWhetherOrNotItsHistoryWasDropped() throws IOException {
+    List<List<Zone>> files =
+        List.of(
+            List.of(A.withEffectiveAt(100)),
+            List.of(A.withEffectiveAt(200), B.withEffectiveAt(300)),
+            List.of(A, B),
+            List.of(B.withEffectiveAt(400).withEffectiveUntil(500L)));
+    long now = 1000;
+    for (List<Zone> file : files) {
+      node.save(++now, file.toArray(Zone[]::new));
+      for (Zone edit : List.of(C, A, C)) {
+        node.save(++now, edit);
+        node.compactAt(now);
+      }
+      node.reopen();
+      assertThat(numbers()).hasSize(1);
+      assertThat(node.save(++now, file.toArray(Zone[]::new)).changed()).as("%s", file).isZero();
+    }
+
+    Zone correction = B.withEffectiveAt(50);
+    node.stage(now, List.of(correction)).requireClearOfDroppedHistory();
+    assertThat(node.save(now, correction).changed()).isOne();
+  }
+
+  @Test
+  void historyThatLeftNoTraceIsRefusedIfItWouldUndoAnEdit() throws IOException {
+    List<Zone> table = List.of(A.withEffectiveAt(100), B.withEffectiveAt(200));
+    node.save(1000, table.toArray(Zone[]::new));
+    node.all.append(CatalogRecords.end(new Horizon(1, 1, 1500, 0)));
+    node.save(2000, C);
+
+    node.stage(3000, table).requireClearOfDroppedHistory();
+    assertThat(node.save(3000, table.toArray(Zone[]::new)).changed()).isZero();
+    assertThatThrownBy(node.stage(3000, table.subList(0, 1))::requireClearOfDroppedHistory)
+        .hasMessageContaining("zone dock is dated before");
+  }
+
+  @Test
   void operatorsOutliveTheirZones() throws IOException {
     node.save(1000, A);
     node.save(2000, GONE);

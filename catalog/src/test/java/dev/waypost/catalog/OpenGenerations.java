@@ -56,7 +56,8 @@ final class OpenGenerations implements Closeable {
 
   Horizon horizonAt(long timeMillis, long forgottenMillis) {
     long version = store().catalog().versionAt(timeMillis);
-    return new Horizon(store().horizon().generation() + 1, version, timeMillis, forgottenMillis);
+    return new Horizon(store().horizon().generation() + 1, version, timeMillis, forgottenMillis)
+        .withTraces();
   }
 
   void compactAt(long timeMillis) throws IOException {

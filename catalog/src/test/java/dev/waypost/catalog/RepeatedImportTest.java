@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
@@ -57,6 +59,31 @@ class RepeatedImportTest extends OpenStore {
     save(A.withEffectiveAt(JANUARY), june);
     assertThat(shapeAt("dock", JANUARY)).as("the first table again").isEqualTo(A.shape());
     assertThat(shapeAt("dock", NOW)).isEqualTo(B.shape());
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(longs = JANUARY)
+  void aJobThatHasEndedCanBeGivenAnyOtherEnd(Long start) throws IOException {
+    Zone job = start == null ? A : A.withEffectiveAt(start);
+    for (long end : new long[] {300, 700, 200, 500}) {
+      assertThat(save(job.withEffectiveUntil(end)).changed()).isOne();
+      assertThat(shapeAt("dock", end - 1)).isEqualTo(A.shape());
+      assertThat(shapeAt("dock", end)).isNull();
+      assertThat(save(job.withEffectiveUntil(end)).changed()).isZero();
+    }
+  }
+
+  @Test
+  void aLaterDateThatRelease040PassedOverKeepsItsResultUntilItIsSavedAgain() throws IOException {
+    rules = EditRules.LOOSE_SCHEDULE;
+    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(300));
+    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE));
+    assertThat(shapeAt("dock", 300)).isEqualTo(B.shape());
+
+    rules = EditRules.SCHEDULE;
+    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE));
+    assertThat(shapeAt("dock", 300)).isEqualTo(A.shape());
   }
 
   @Test

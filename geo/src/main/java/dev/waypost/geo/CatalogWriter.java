@@ -36,7 +36,7 @@ public final class CatalogWriter {
 
   /// Under [EditRules#KEEP_PENDING] each state can make all pending revisions again. An edit that
   /// would make this many more than it has states takes a node minutes and gigabytes, or more than
-  /// it has, so it goes by [EditRules#SCHEDULE].
+  /// it has, so it goes by [EditRules#LOOSE_SCHEDULE].
   private static final long MOST_REMADE = 1 << 24;
 
   private final OperatorZones[] operators = new OperatorZones[GROUP];
@@ -216,11 +216,12 @@ public final class CatalogWriter {
   private void reviseOld(IntArrayList zones, LongList states, EditRules rules, long timeMillis) {
     var old = new OldZones(zones, states);
     if (rules == EditRules.SCHEDULE
+        || rules == EditRules.LOOSE_SCHEDULE
         || (rules == EditRules.KEEP_PENDING && multiplies(old, timeMillis))) {
       for (int i = 0; i < zones.size(); i++) {
         if (old.isFirst(i)) {
           int zone = zones.getInt(i);
-          var edit = new ScheduleEdit(revisions, zone, timeMillis);
+          var edit = new ScheduleEdit(revisions, zone, rules, timeMillis);
           int[] zonesGiven = {0};
           old.give(i, record -> zonesGiven[0] += expiries.contains(record) ? 0 : 1);
           old.give(i, edit::give);

@@ -3,6 +3,7 @@ package dev.waypost.geo;
 import static dev.waypost.geo.zone.Revisions.NONE;
 
 import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Traces;
 import dev.waypost.geo.zone.ZoneCodec;
 import it.unimi.dsi.fastutil.longs.LongHash;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -10,6 +11,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenCustomHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.foreign.MemorySegment;
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /// Finds, among the states that an edit gives for one existing zone, those that its history has
 /// already, so that repeating a request or an import makes no revisions. It reads the history once
@@ -18,10 +22,12 @@ final class KnownHistory {
   private final Revisions revisions;
   private final MemorySegment records;
   private final int zone;
+  private final Traces traces;
   private final long pendingAfterMillis;
 
   /// @param pendingAfterMillis deletions dated later than this differ by their dates
-  KnownHistory(Revisions revisions, int zone, long pendingAfterMillis) {
+  KnownHistory(Revisions revisions, int zone, Traces traces, long pendingAfterMillis) {
+    this.traces = traces;
     this.revisions = revisions;
     this.records = revisions.records();
     this.zone = zone;
@@ -43,10 +49,16 @@ final class KnownHistory {
       fallback[i + 1] = extend(states, fallback, fallback[i], states.getLong(i));
     }
     int matched = 0;
-    for (int r = zone; r != NONE && matched < states.size(); r = revisions.next(r)) {
-      matched = extend(states, fallback, matched, revisions.record(r));
+    for (var past = history(); past.hasNext() && matched < states.size(); ) {
+      matched = extend(states, fallback, matched, past.nextLong());
     }
     return matched;
+  }
+
+  private PrimitiveIterator.OfLong history() {
+    LongStream kept =
+        IntStream.iterate(zone, r -> r != NONE, revisions::next).mapToLong(revisions::record);
+    return LongStream.concat(traces.states().longStream(), kept).iterator();
   }
 
   private int extend(LongList states, int[] fallback, int matched, long record) {
@@ -65,8 +77,8 @@ final class KnownHistory {
       return 0;
     }
     int matched = 1;
-    for (int r = zone; r != NONE && matched < states.size(); r = revisions.next(r)) {
-      if (!same(states.getLong(matched++), revisions.record(r))) {
+    for (var past = history(); past.hasNext() && matched < states.size(); ) {
+      if (!same(states.getLong(matched++), past.nextLong())) {
         return 0;
       }
     }
@@ -92,13 +104,11 @@ final class KnownHistory {
   }
 
   private boolean same(long record, long other) {
-    return (isPastDeletion(record) && isPastDeletion(other))
-        || ZoneCodec.sameBytes(records, record, other);
+    return (isPastDeletion(record) && isPastDeletion(other)) || traces.sameBytes(record, other);
   }
 
   private boolean isPastDeletion(long record) {
-    return ZoneCodec.deleted(records, record)
-        && ZoneCodec.effectiveMillis(records, record) <= pendingAfterMillis;
+    return traces.deleted(record) && traces.date(record) <= pendingAfterMillis;
   }
 
   /// The set asks about the address 0, which marks its empty slots and is no dated record's.

@@ -4,7 +4,7 @@ import static dev.waypost.geo.zone.Revisions.NONE;
 
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Timetable;
-import dev.waypost.geo.zone.ZoneCodec;
+import dev.waypost.geo.zone.Traces;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
@@ -14,7 +14,8 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
-/// What one edit does to one zone that existed before it, under [EditRules#SCHEDULE].
+/// What one edit does to one zone that existed before it, under [EditRules#SCHEDULE] or
+/// [EditRules#LOOSE_SCHEDULE].
 ///
 /// A state overrides those before it that are dated no earlier, and what is left is a schedule. The
 /// schedule of the given states is compared with the zone's, and only the difference makes
@@ -26,6 +27,8 @@ final class ScheduleEdit {
   private final Revisions revisions;
   private final MemorySegment records;
   private final int zone;
+  private final boolean isLoose;
+  private final Traces traces;
   private final long timeMillis;
   private final long inForce;
   private final LongList pending = new LongArrayList();
@@ -44,11 +47,13 @@ final class ScheduleEdit {
 
   private boolean cancelsPending;
 
-  ScheduleEdit(Revisions revisions, int zone, long timeMillis) {
+  ScheduleEdit(Revisions revisions, int zone, EditRules rules, long timeMillis) {
     this.revisions = revisions;
     this.records = revisions.records();
     this.zone = zone;
     this.timeMillis = timeMillis;
+    isLoose = rules != EditRules.SCHEDULE;
+    traces = isLoose ? Traces.none(revisions) : Traces.of(revisions, zone);
     Timetable timetable = Timetable.of(revisions, zone, Long.MAX_VALUE, timeMillis);
     inForce = timetable.inForce() == NONE ? NO_RECORD : revisions.record(timetable.inForce());
     for (int revision : timetable.pending()) {
@@ -120,15 +125,30 @@ final class ScheduleEdit {
       override(schedule, states.getLong(i));
       schedule.push(states.getLong(i));
     }
-    schedule.removeIf(record -> !dated(record));
+    long lastDate = date(last(schedule));
+    long knownFrom = Math.min(traces.knownFromMillis(revisions, zone), lastDate);
+    schedule.removeIf(record -> !dated(record) || date(record) < knownFrom);
     if (!schedule.isEmpty()) {
       var known = scheduleFrom(date(schedule.getLong(0)), false);
-      if (!schedule.longStream().allMatch(record -> isIn(known, record))) {
+      if (!schedule.longStream().allMatch(record -> isIn(known, record))
+          || (allDated && firstCutShort(known, schedule) != NO_RECORD)) {
         return false;
       }
     }
     return allDated
-        || new KnownHistory(revisions, zone, timeMillis).retold(states) == states.size();
+        || new KnownHistory(revisions, zone, traces, timeMillis).retold(states) == states.size();
+  }
+
+  /// The first state of a schedule that the known one would end before the next begins.
+  private long firstCutShort(NavigableMap<Long, Long> known, LongList schedule) {
+    for (int i = 1; !isLoose && i < schedule.size(); i++) {
+      long state = schedule.getLong(i - 1);
+      if (known.subMap(date(state), false, date(schedule.getLong(i)), false).values().stream()
+          .anyMatch(between -> !deleted(between) || !deleted(state))) {
+        return state;
+      }
+    }
+    return NO_RECORD;
   }
 
   /// How many of the first due states leave nothing that the zone's schedule lacks.
@@ -158,6 +178,10 @@ final class ScheduleEdit {
     if (schedule.size() == 1 && deleted(last) && (inForce == NO_RECORD || repeats(inForce, last))) {
       return due.size();
     }
+    int cutShort = due.lastIndexOf(firstCutShort(known, schedule));
+    if (cutShort >= 0 && cutShort < hold) {
+      return cutShort;
+    }
     return hold < due.size() || same(last, inForce) || (gone(last) && gone(inForce))
         ? hold
         : hold - 1;
@@ -167,13 +191,15 @@ final class ScheduleEdit {
   private NavigableMap<Long, Long> scheduleFrom(long fromMillis, boolean withUndated) {
     NavigableMap<Long, Long> schedule = new TreeMap<>();
     long until = Long.MAX_VALUE;
-    for (int r = revisions.latest(zone);
-        r != NONE && until > fromMillis;
-        r = revisions.previous(r)) {
-      long millis = revisions.effectiveMillis(r);
+    LongList dropped = traces.states();
+    for (int r = revisions.latest(zone), left = dropped.size();
+        (r != NONE || left > 0) && until > fromMillis;
+        r = r == NONE ? NONE : revisions.previous(r)) {
+      long state = r == NONE ? dropped.getLong(--left) : revisions.record(r);
+      long millis = r == NONE ? date(state) : revisions.effectiveMillis(r);
       if (millis < until && (withUndated || millis != UNDATED)) {
         until = millis;
-        schedule.put(millis, revisions.record(r));
+        schedule.put(millis, state);
       }
     }
     return schedule;
@@ -276,7 +302,7 @@ final class ScheduleEdit {
     }
     return (deleted(record) && deleted(other))
         ? date(record) == date(other)
-        : ZoneCodec.sameBytes(records, record, other);
+        : traces.sameBytes(record, other);
   }
 
   private boolean repeats(long before, long record) {
@@ -288,7 +314,7 @@ final class ScheduleEdit {
   }
 
   private boolean deleted(long record) {
-    return ZoneCodec.deleted(records, record);
+    return traces.deleted(record);
   }
 
   private boolean dated(long record) {
@@ -296,7 +322,7 @@ final class ScheduleEdit {
   }
 
   private long date(long record) {
-    return ZoneCodec.effectiveMillis(records, record);
+    return traces.date(record);
   }
 
   private static long last(LongList list) {

@@ -4,6 +4,7 @@ import static dev.waypost.geo.zone.Revisions.NONE;
 
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Timetable;
+import dev.waypost.geo.zone.Traces;
 import dev.waypost.geo.zone.ZoneCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -94,7 +95,8 @@ final class ZoneEdit {
         dated.add(record);
       }
     }
-    KnownHistory history = new KnownHistory(revisions, zone, pendingAfterMillis);
+    KnownHistory history =
+        new KnownHistory(revisions, zone, Traces.none(revisions), pendingAfterMillis);
     // An export lists what is pending after the present state. That makes it no retelling.
     while (states.size() > 1 && isStanding(states.getLong(states.size() - 1))) {
       states.removeLong(states.size() - 1);

@@ -8,6 +8,12 @@ public enum Provision {
 
   // The zone catalog, its compaction, and repairs.
 
+  /// A compaction keeps traces of what it drops, by which an edit knows old history.
+  ZONE_TRACES(Rules.V5),
+
+  /// An edit saves a state again if the zone's schedule cuts it short, and reads those traces.
+  WHOLE_SCHEDULES(Rules.V5),
+
   // Reviews, recomputations and imports.
 
   // Erasure.

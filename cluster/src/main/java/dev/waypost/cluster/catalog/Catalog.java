@@ -33,6 +33,7 @@ import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.Tuning;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.model.MalformedException;
+import dev.waypost.model.Provision;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -397,6 +398,9 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       throw new MalformedException(
           "silent_after_s, speeding_above_mps, only_devices and effective_until can be saved once every node is upgraded");
     }
+    if (rules == EditRules.SCHEDULE) {
+      zones.requireClearOfDroppedHistory();
+    }
     EditOutcome outcome = tryEdit(asker, asker.id(), zones, ifMatch, rules);
     while (outcome.status() == EditOutcome.Status.INCOMPLETE) {
       // A compaction came between. Every copy of the request goes on under the same next id.
@@ -422,7 +426,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
             () -> {
               requireCapacity(zones);
               byte[] record =
-                  CatalogRecords.commit(nowMillis(), staged, zones.lastStage(), ifMatch, rules);
+                  CatalogRecords.commit(
+                      nowMillis(), staged, zones.lastStage(), ifMatch, knownToAll(rules));
               Optional<Editor> editor =
                   Level.isBeforeV4(control.view()) ? Optional.empty() : asker.editor();
               return editor.map(by -> CatalogRecords.signed(by, record)).orElse(record);
@@ -434,6 +439,13 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
               .formatted(version));
     }
     return store.outcome(version);
+  }
+
+  private EditRules knownToAll(EditRules rules) {
+    return rules == EditRules.SCHEDULE
+            && !Level.rules(control.view()).has(Provision.WHOLE_SCHEDULES)
+        ? EditRules.LOOSE_SCHEDULE
+        : rules;
   }
 
   private void requireCapacity(StagedZones zones) {

@@ -8,9 +8,19 @@ package dev.waypost.geo.zone;
 /// @param forgottenMillis zones that were deleted by this time leave no trace. Of those deleted
 ///   since, the deletion stays for its number: a backlog can raise alerts under a zone for as long
 ///   as its shapes are kept, so alerts name it for much longer
-public record Horizon(int generation, long version, long timeMillis, long forgottenMillis) {
+/// @param traced whether it keeps [Traces] of what was dropped, which release 0.4.0 cannot read
+public record Horizon(
+    int generation, long version, long timeMillis, long forgottenMillis, boolean traced) {
   /// Of a catalog that has all its history.
   public static final Horizon NONE = new Horizon(0, 0, Long.MIN_VALUE, Long.MIN_VALUE);
+
+  public Horizon(int generation, long version, long timeMillis, long forgottenMillis) {
+    this(generation, version, timeMillis, forgottenMillis, false);
+  }
+
+  public Horizon withTraces() {
+    return new Horizon(generation, version, timeMillis, forgottenMillis, true);
+  }
 
   /// The earliest view.
   public ZoneView view() {

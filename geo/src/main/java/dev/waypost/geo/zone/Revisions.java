@@ -65,6 +65,10 @@ public final class Revisions {
     idHasher = Hashing.komihash5_0(zonesById.seed());
   }
 
+  Horizon horizon() {
+    return horizon;
+  }
+
   /// The zone's handle, or [#NONE] if this node has never heard of it.
   public int find(String operator, String id) {
     HashSlots.Matcher same =

@@ -213,8 +213,12 @@ public final class ZoneCodec {
   }
 
   public static int hash(MemorySegment memory, long record) {
-    return Long.hashCode(
-        Hashing.xxh3_64().hashBytesToLong(bytes(memory, record, record + length(memory, record))));
+    return Long.hashCode(longHash(memory, record));
+  }
+
+  static long longHash(MemorySegment memory, long record) {
+    return Hashing.xxh3_64()
+        .hashBytesToLong(bytes(memory, record, record + length(memory, record)));
   }
 
   static long idAddress(MemorySegment memory, long record) {
