@@ -5,7 +5,9 @@ import dev.waypost.catalog.Generations;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.geo.zone.Horizon;
+import dev.waypost.model.Provision;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +74,7 @@ final class CompactionLead {
       later = afterMoves(plan, store);
     } else if (plan.next() != null) {
       later = afterCopies(plan, plan.next(), store);
-    } else {
+    } else if (Level.rules(view).has(Provision.ZONE_TRACES)) {
       later = plan.copying(choose(plan, store).orElse(null));
     }
     if (!later.equals(plan)) {
