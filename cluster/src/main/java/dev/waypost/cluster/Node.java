@@ -85,7 +85,7 @@ public final class Node implements AutoCloseable {
         parts.add(new Recomputations(shards, control(), shares.turns(), stateFolder()));
     imports = new HistoryImports(shards, shares.turns());
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
-    Rescue rescue = new Rescue(shards, raft(), registry());
+    Rescue rescue = new Rescue(shards, imports, raft(), control(), registry());
     parts.add(new Compactor(catalog, shards, peers(), control(), registry()));
     String clusterId = Founding.of(control().view()).clusterId();
     archive =

@@ -1,10 +1,16 @@
 package dev.waypost.cluster.rescue;
 
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.recompute.HistoryImports;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedHistory;
 import dev.waypost.cluster.shard.DroppedRows;
+import dev.waypost.cluster.shard.DroppedRows.Lot;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Origin;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
@@ -35,11 +41,20 @@ public final class Rescue {
   private static final int QUESTION_BYTES = 64 << 10;
 
   private final Shards shards;
+  private final HistoryImports imports;
+  private final Control control;
   private final DroppedRows dropped;
   private final Counter rescued;
   private final Map<Path, Long> dueNanos = new HashMap<>();
 
-  public Rescue(Shards shards, RaftHost raft, MeterRegistry registry) {
+  public Rescue(
+      Shards shards,
+      HistoryImports imports,
+      RaftHost raft,
+      Control control,
+      MeterRegistry registry) {
+    this.imports = imports;
+    this.control = control;
     this.shards = shards;
     dropped = new DroppedRows(raft);
     rescued =
@@ -47,6 +62,8 @@ public final class Rescue {
             .description("Positions that were saved from the dropped end of a replica's log")
             .register(registry);
     shards.serve(Unsaved.QUESTION, Shards.Freshness.CURRENT, Unsaved::answer);
+    shards.serve(Unsaved.UNMARKED_QUESTION, Shards.Freshness.CURRENT, Unsaved::answer);
+    shards.serve(LostRetirement.ORDER, Shards.Freshness.CURRENT, LostRetirement::obey);
   }
 
   /// To be called every second or so. It blocks.
@@ -56,65 +73,108 @@ public final class Rescue {
     for (Path file : files) {
       if (nowNanos - dueNanos.computeIfAbsent(file, _ -> nowNanos + WAIT.toNanos()) >= 0) {
         dueNanos.remove(file);
-        if (Files.isDirectory(file)
-            ? save(DroppedHistory.read(file))
-            : save(DroppedRows.read(file))) {
-          dropped.delete(file);
-        }
+        rescue(file);
       }
     }
   }
 
-  private boolean save(DroppedHistory history) throws IOException {
-    return history.offerBeyond(
-        shards.lineageAt(history.slots().from()), shards.archiveReads(), this::save);
+  /// Afterwards the disk has only the rows that must wait, so that they hold up no erasure of
+  /// others.
+  private void rescue(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      DroppedHistory history = DroppedHistory.read(file);
+      history.forEachBeyond(
+          shards.lineageAt(history.slots().from()),
+          shards.archiveReads(),
+          (number, lot) -> {
+            Lot left = save(lot);
+            if (!left.isEmpty()) {
+              DroppedRows.writePart(file, number, left);
+            }
+          });
+      dropped.delete(file);
+      return;
+    }
+    Lot lot = DroppedRows.read(file);
+    Lot left = save(lot);
+    if (left.isEmpty()) {
+      dropped.delete(file);
+    } else if (left.rows().length < lot.rows().length) {
+      DroppedRows.write(file, left);
+    }
   }
 
-  /// Operator by operator, so that one at a limit holds up no other.
-  private boolean save(DroppedRows.Lot lot) {
+  /// Returns what could not be saved. It goes operator by operator, so that one at a limit holds up
+  /// no other.
+  private Lot save(Lot lot) {
+    var erased = new ErasedRows(control.refresh().list(ErasureOrders.ALL).values());
+    List<SlotRange> ranges = shards.ranges();
+    if (ranges.isEmpty()) {
+      return lot;
+    }
     Map<String, PositionWriter> byOperator = new LinkedHashMap<>();
     for (PositionCursor row = PositionCursor.over(lot.rows()); row.next(); ) {
-      byOperator.computeIfAbsent(row.operator(), _ -> new PositionWriter(256)).add(row);
-    }
-    boolean all = true;
-    for (Map.Entry<String, PositionWriter> own : byOperator.entrySet()) {
-      try {
-        for (SlotRange slots : shards.ranges()) {
-          save(lot.sinceMicros(), slots, own.getValue().cursor());
-        }
-      } catch (RuntimeException e) {
-        LOG.info("Dropped positions of {} wait to be saved: {}", own.getKey(), Peers.messageOf(e));
-        all = false;
+      if (!erased.has(row)) {
+        byOperator.computeIfAbsent(row.operator(), _ -> new PositionWriter(256)).add(row);
       }
     }
-    return all && !shards.ranges().isEmpty();
+    var left = new ByteWriter();
+    for (Map.Entry<String, PositionWriter> own : byOperator.entrySet()) {
+      Lot all = new Lot(lot.sinceMicros(), own.getValue().toByteArray());
+      for (SlotRange slots : ranges) {
+        Lot part = all.with(row -> slots.contains(row.slot()));
+        try {
+          save(part, slots);
+        } catch (RuntimeException e) {
+          LOG.info(
+              "Dropped positions of {} wait to be saved: {}", own.getKey(), Peers.messageOf(e));
+          left.raw(part.rows());
+        }
+      }
+    }
+    return new Lot(lot.sinceMicros(), left.toByteArray());
   }
 
-  private void save(long sinceMicros, SlotRange slots, PositionCursor row) {
+  private void save(Lot lot, SlotRange slots) {
     PositionWriter part = new PositionWriter(256);
-    for (boolean more = true; more; ) {
-      more = row.next();
-      if (more && slots.contains(row.slot())) {
+    for (PositionCursor row = PositionCursor.over(lot.rows()); row.next(); ) {
+      if (row.event() == ClusterEvent.RETIRED) {
+        saveLacking(lot.sinceMicros(), slots, part);
+        Peers.await(
+            shards.ask(row.slot(), LostRetirement.ORDER, LostRetirement.order(row), TIMEOUT));
+      } else {
         part.add(row);
       }
-      if (part.size() >= QUESTION_BYTES || (!more && part.size() > 0)) {
-        byte[] question = Unsaved.question(sinceMicros, part.toByteArray());
-        Peers.await(shards.askAll(slots, Unsaved.QUESTION, question, TIMEOUT))
-            .forEach(this::append);
-        part.clear();
+      if (part.size() >= QUESTION_BYTES) {
+        saveLacking(lot.sinceMicros(), slots, part);
       }
+    }
+    saveLacking(lot.sinceMicros(), slots, part);
+  }
+
+  /// Empties `rows`.
+  private void saveLacking(long sinceMicros, SlotRange slots, PositionWriter rows) {
+    if (rows.size() > 0) {
+      byte[] question = Unsaved.question(sinceMicros, rows.toByteArray());
+      Peers.await(shards.askAll(slots, Unsaved.QUESTION, question, TIMEOUT)).forEach(this::append);
+      rows.clear();
     }
   }
 
   private void append(Shards.Answer unsaved) {
-    int count = 0;
+    var live = new PositionWriter(256);
+    var history = new PositionWriter(256);
     for (PositionCursor row = PositionCursor.over(unsaved.bytes()); row.next(); ) {
-      count++;
+      (row.isImported() ? history : live).add(row.toPosition());
     }
-    if (count > 0) {
+    imports.save(history.toByteArray());
+    if (live.rows() > 0) {
       long stream = ThreadLocalRandom.current().nextLong();
       Origin backlog = Origin.anonymous(0).asBacklog(true);
-      Peers.await(shards.append(unsaved.slots(), stream, 0, backlog, unsaved.bytes()));
+      Peers.await(shards.append(unsaved.slots(), stream, 0, backlog, live.toByteArray()));
+    }
+    int count = live.rows() + history.rows();
+    if (count > 0) {
       rescued.increment(count);
       LOG.info("Saved {} position(s) that shard {} had dropped from a log", count, unsaved.slots());
     }

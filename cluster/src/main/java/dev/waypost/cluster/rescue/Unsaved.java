@@ -1,13 +1,14 @@
 package dev.waypost.cluster.rescue;
 
+import dev.waypost.cluster.shard.DroppedHistory;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.store.PositionArchive;
 import dev.waypost.store.PositionArchive.Place;
-import dev.waypost.store.SegmentId;
 import dev.waypost.store.Selection;
 import java.io.IOException;
 import java.util.HashMap;
@@ -15,9 +16,13 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/// A shard's answer to which of some rows its archive lacks.
+/// A shard's answer to which of some rows its archive lacks, although retention would have kept
+/// them.
 final class Unsaved {
-  static final String QUESTION = "unsaved/1";
+  static final String QUESTION = "unsaved/2";
+
+  /// As release 0.4.0 asks it, with live rows that have no mark.
+  static final String UNMARKED_QUESTION = "unsaved/1";
 
   /// Allows for the clocks of two owners. Too little would only have a row saved twice.
   private static final long SLACK_MICROS = 60_000_000;
@@ -25,9 +30,11 @@ final class Unsaved {
   private static final int PAGE_ROWS = 1_000;
 
   /// A row that is sent again is received again, so that time is no part of it.
-  private record Fix(long epoch, long seq, long timeMillis, int latE7, int lonE7) {
+  private record Fix(
+      long epoch, long seq, long timeMillis, int latE7, int lonE7, boolean imported) {
     static Fix of(PositionCursor row) {
-      return new Fix(row.epoch(), row.seq(), row.timeMillis(), row.latE7(), row.lonE7());
+      return new Fix(
+          row.epoch(), row.seq(), row.timeMillis(), row.latE7(), row.lonE7(), row.isImported());
     }
   }
 
@@ -41,11 +48,15 @@ final class Unsaved {
   /// Those in the shard's slots, in the same order.
   static byte[] answer(Shard shard, byte[] question) throws IOException {
     ByteReader in = new ByteReader(question);
-    Place from = placeOf(shard, in.varint() - SLACK_MICROS);
+    long sinceMicros = in.varint();
+    Place from = DroppedHistory.placeOf(shard.history(), sinceMicros - SLACK_MICROS);
+    long expiredMillis = shard.history().positions().oldestStamp() / 1000;
     byte[] rows = in.blob();
     Map<Selection, Set<Fix>> lacking = new HashMap<>();
     for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
-      if (shard.slots().contains(row.slot())) {
+      boolean hasExpired =
+          row.loggedAtMillis() != Position.ABSENT && row.loggedAtMillis() < expiredMillis;
+      if (shard.slots().contains(row.slot()) && !hasExpired) {
         lacking.computeIfAbsent(deviceOf(row), _ -> new HashSet<>()).add(Fix.of(row));
       }
     }
@@ -54,9 +65,7 @@ final class Unsaved {
         PositionArchive.Page page =
             shard.history().positions().read(device.getKey(), shard.slots(), next, PAGE_ROWS);
         for (PositionCursor saved = PositionCursor.over(page.rows()); saved.next(); ) {
-          if (!saved.isImported()) {
-            device.getValue().remove(Fix.of(saved));
-          }
+          device.getValue().remove(Fix.of(saved));
         }
         next = page.next();
       }
@@ -72,16 +81,5 @@ final class Unsaved {
 
   private static Selection deviceOf(PositionCursor row) {
     return Selection.of(row.operator()).withDevice(row.device());
-  }
-
-  /// The start of the segment that has this stamp.
-  private static Place placeOf(Shard shard, long stamp) {
-    long before =
-        shard.history().segments().stream()
-            .filter(id -> id.kind() == SegmentId.Kind.POSITIONS && id.lastStamp() < stamp)
-            .mapToLong(SegmentId::lastStamp)
-            .max()
-            .orElse(0);
-    return new Place(before, "", 0, 0, false);
   }
 }

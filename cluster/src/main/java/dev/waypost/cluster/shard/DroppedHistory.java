@@ -1,18 +1,18 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DurableFiles;
-import dev.waypost.model.PositionCursor;
-import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.PositionArchive;
+import dev.waypost.store.PositionArchive.Place;
+import dev.waypost.store.SegmentId;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Predicate;
 
 /// The segments of a checkpoint that a replica gave up although its shard may lack some of their
 /// positions. They are linked, not copied, beside the [DroppedRows].
@@ -52,34 +52,46 @@ public final class DroppedHistory {
     return preamble.ledger().slots();
   }
 
-  /// Offers `save` the positions that were logged after this history parted from the shard's, and
-  /// returns whether it took them all.
-  public boolean offerBeyond(Lineage shards, ArchiveReads objects, Predicate<DroppedRows.Lot> save)
-      throws IOException {
+  /// Takes one page of rows.
+  @FunctionalInterface
+  public interface Taker {
+    void take(long number, DroppedRows.Lot lot) throws IOException;
+  }
+
+  /// Passes on the positions, imported history and retirements that were logged after this history
+  /// parted from the shard's.
+  public void forEachBeyond(Lineage shards, ArchiveReads objects, Taker taker) throws IOException {
     long stamp = Lineage.of(preamble.ledger(), preamble.notes()).sharedThrough(shards);
-    PositionArchive archive =
+    ShardHistory history =
         ShardHistory.open(
-                ShardState.segments(folder, objects), slots(), preamble.manifest(), Runnable::run)
-            .positions();
-    Selection all = Selection.of(Selection.ALL_OPERATORS);
-    boolean saved = true;
-    for (var page = archive.readSince(all, stamp, PAGE_ROWS); ; ) {
-      saved &= save.test(new DroppedRows.Lot(stamp, loggedSince(stamp / 1000, page.rows())));
-      if (page.next() == null) {
-        return saved;
+            ShardState.segments(folder, objects), slots(), preamble.manifest(), Runnable::run);
+    long number = 0;
+    // No one read gives both events and imported rows.
+    for (boolean imported : new boolean[] {false, true}) {
+      Selection all = Selection.of(Selection.ALL_OPERATORS).withEvents(!imported);
+      for (Place next = placeOf(history, stamp); next != null; ) {
+        PositionArchive.Page page = history.positions().read(all, slots(), next, PAGE_ROWS);
+        taker.take(
+            number++,
+            new DroppedRows.Lot(stamp, page.rows())
+                .with(
+                    row ->
+                        row.isImported() == imported
+                            && row.event() != ClusterEvent.RECLASSIFIED
+                            && row.loggedAtMillis() >= stamp / 1000));
+        next = page.next();
       }
-      page = archive.read(all, SlotRange.ALL, page.next(), PAGE_ROWS);
     }
   }
 
-  /// Earlier ones may have expired on the shard, and must not come back.
-  private byte[] loggedSince(long millis, byte[] rows) {
-    PositionWriter later = new PositionWriter();
-    for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
-      if (row.loggedAtMillis() >= millis && slots().contains(row.slot())) {
-        later.add(row.toPosition());
-      }
-    }
-    return later.toByteArray();
+  /// The start of the segment of positions that has this stamp.
+  public static Place placeOf(ShardHistory history, long stamp) {
+    long before =
+        history.segments().stream()
+            .filter(id -> id.kind() == SegmentId.Kind.POSITIONS && id.lastStamp() < stamp)
+            .mapToLong(SegmentId::lastStamp)
+            .max()
+            .orElse(0);
+    return new Place(before, "", 0, 0, false);
   }
 }

@@ -8,7 +8,12 @@ import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
+import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.model.UnknownFormatException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,22 +21,47 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/// The position rows of entries that this node's replicas have dropped from their logs. They lie
-/// outside any replica's folder, so they outlast a move or a rebuild. Safe for any thread.
+/// The positions, imported history and retirements in the entries that this node's replicas have
+/// dropped from their logs. They lie outside any replica's folder, so they outlast a move or a
+/// rebuild. Safe for any thread.
 ///
 /// ```
 /// u8 FORMAT | varint the first entry's clock in microseconds | blob rows | checksum
 /// ```
+///
+/// Each row is marked as in a shard's history, with its kind and the time at which it was logged.
+/// In format 1 all are live positions, with no mark.
 public final class DroppedRows {
-  private static final int FORMAT = 1;
+  private static final Logger LOG = LoggerFactory.getLogger(DroppedRows.class);
+  private static final int FORMAT = 2;
+  private static final int UNMARKED_FORMAT = 1;
   private static final int FILE_BYTES = 4 << 20;
   private static final String SUFFIX = ".rows";
 
-  /// Rows in the order in which they were logged, from that time on.
-  public record Lot(long sinceMicros, byte[] rows) {}
+  /// Marked rows that were logged from that time on, each device's in their order.
+  public record Lot(long sinceMicros, byte[] rows) {
+    public Lot with(Predicate<PositionCursor> wanted) {
+      var some = new PositionWriter(256);
+      for (var row = PositionCursor.over(rows); row.next(); ) {
+        if (wanted.test(row)) {
+          some.add(row);
+        }
+      }
+      return new Lot(sinceMicros, some.toByteArray());
+    }
+
+    public boolean isEmpty() {
+      return rows.length == 0;
+    }
+  }
 
   private final RaftHost raft;
   private final Path folder;
@@ -87,14 +117,43 @@ public final class DroppedRows {
       throw new IOException(file + " fails its checksum");
     }
     ByteReader in = new ByteReader(bytes);
-    UnknownFormatException.unlessEqual(file, in.u8(), FORMAT);
-    return new Lot(in.varint(), in.blob());
+    int format = in.u8();
+    if (format != UNMARKED_FORMAT) {
+      UnknownFormatException.unlessEqual(file, format, FORMAT);
+      return new Lot(in.varint(), in.blob());
+    }
+    long sinceMicros = in.varint();
+    var rows = new PositionWriter();
+    addLive(rows, PositionCursor.over(in.blob()), sinceMicros / 1000);
+    return new Lot(sinceMicros, rows.toByteArray());
+  }
+
+  /// Puts a lot in place of a file of rows.
+  public static void write(Path file, Lot lot) throws IOException {
+    ByteWriter bytes = new ByteWriter().u8(FORMAT).varint(lot.sinceMicros).blob(lot.rows);
+    Checksums.seal(bytes);
+    DurableFiles.write(file, out -> out.write(bytes.array(), 0, bytes.size()));
+  }
+
+  /// Keeps a part of one of the [#files] in a new one, which comes after its lower parts.
+  public static void writePart(Path whole, long number, Lot lot) throws IOException {
+    String name =
+        "%s-%019d-%s".formatted(whole.getFileName(), number, UUID.nameUUIDFromBytes(lot.rows));
+    write(whole.resolveSibling(name + SUFFIX), lot);
+  }
+
+  private static void addLive(PositionWriter rows, PositionCursor row, long loggedMillis) {
+    while (row.next()) {
+      boolean isDated = row.receivedAtMillis() != Position.ABSENT;
+      rows.add(isDated ? row.toPosition() : row.toPosition().withReceivedAt(loggedMillis));
+      rows.markLogged(loggedMillis, 0, ClusterEvent.NONE);
+    }
   }
 
   private final class Keeper implements LogViewer {
     private final String group;
     private final Lineage others;
-    private final ByteWriter rows = new ByteWriter();
+    private final PositionWriter rows = new PositionWriter();
     private long sinceMicros;
     private String name = "";
 
@@ -126,17 +185,43 @@ public final class DroppedRows {
         sinceMicros = entry.wallMicros();
         name = nameOf(entry.wallMicros(), entry.session(), entry.number()) + SUFFIX;
       }
-      if (rows.raw(in.array(), in.position(), in.remaining()).size() >= FILE_BYTES) {
+      long millis = entry.wallMicros() / 1000;
+      addLive(rows, new PositionCursor().wrap(in.array(), in.position(), in.remaining()), millis);
+      entry.commands().forEach(command -> keep(command, millis));
+      if (rows.size() >= FILE_BYTES) {
         flush();
+      }
+    }
+
+    private void keep(Command command, long millis) {
+      switch (command) {
+        case Command.Import imported -> {
+          for (var row = PositionCursor.over(imported.rows()); row.next(); ) {
+            rows.addImported(row, millis, 0);
+          }
+        }
+        case Command.Retire retire ->
+            rows.addRetirement(DeviceKey.of(retire.operator(), retire.device()), millis, 0);
+        case Command.Apply _ ->
+            LOG.warn(
+                "Shard {} dropped a step of a recomputation at {}. If that job had ended by then, recompute its period",
+                group,
+                Instant.ofEpochMilli(millis));
+        // It only ends a wait that ends by itself.
+        case Command.Reclassify _ -> {}
+        // The owner works these out again, from the control tables or from the shard's own state.
+        case Command.Erase _, Command.EraseVisits _, Command.Retain _, Command.Split _ -> {}
+        case Command.Correct _, Command.Answer _, Command.RuleOut _, Command.Recompute _ -> {}
+        case Command.Note _, Command.Piece _, Command.Meter _, Command.Checkpoint _ -> {}
+        case Command.Nothing _ -> {}
       }
     }
 
     void flush() throws IOException {
       if (rows.size() > 0) {
-        ByteWriter file = new ByteWriter().u8(FORMAT).varint(sinceMicros);
-        byte[] bytes = Checksums.seal(file.blob(rows.toByteArray())).toByteArray();
-        DurableFiles.write(
-            DurableFiles.createDirectories(folder).resolve(name), out -> out.write(bytes));
+        write(
+            DurableFiles.createDirectories(folder).resolve(name),
+            new Lot(sinceMicros, rows.toByteArray()));
         rows.clear();
       }
     }

@@ -8,6 +8,8 @@ import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.Generations;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.CompactionLead.Standing;
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.grid.IndexOptions;
@@ -34,6 +36,9 @@ class CompactionLeadTest implements CompactionLead.Cluster {
 
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
+    Change founding = new Change();
+    Level.found(founding);
+    control.commit(founding);
     catalog = Generations.open(folder, 1 << 20, IndexOptions.DEFAULT);
     doJobs("first");
     neededFromMillis = nowMillis++;

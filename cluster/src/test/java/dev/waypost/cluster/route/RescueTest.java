@@ -6,19 +6,27 @@ import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.limit.LimitVerdict;
+import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.recompute.HistoryImports;
+import dev.waypost.cluster.rescue.ErasedRows;
 import dev.waypost.cluster.rescue.Rescue;
+import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.PositionArchive.Place;
+import dev.waypost.store.Retention;
 import dev.waypost.store.Selection;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +58,10 @@ class RescueTest {
   private NodeId b;
   private NodeId c;
   private int rowsPerBatch = 1;
+  private long firstMillis = 1_700_000_000_123L;
+  private long hours;
+  private HistoryImports imports;
+  private Runnable alsoAcknowledged = () -> {};
   private final Map<NodeId, Rescue> rescues = new HashMap<>();
 
   @BeforeEach
@@ -146,6 +158,95 @@ class RescueTest {
     assertThat(savedAfterRescue()).containsExactly(1L, 3L, 2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void importedHistoryAndARetirementComeBackAsWhatTheyWere(boolean checkpoint) throws IOException {
+    cluster
+        .nodes
+        .get(a)
+        .shards()
+        .append(SlotRange.ALL, 7, 0, Origin.anonymous(0), rowOf("sold", 0))
+        .join();
+    await().until(() -> IDS.stream().map(id -> group(id).syncedIndex()).distinct().count() == 1);
+    alsoAcknowledged =
+        () -> {
+          imports.save(rowOf("old", 9));
+          Stream.of("sold", "van").forEach(device -> owner().retire(OPERATOR, device).join());
+          await().until(() -> !knows("sold"));
+        };
+    acknowledgeAndRollBack(checkpoint);
+    goOnWithoutA(3);
+    await().ignoreExceptions().until(() -> knows("sold"));
+
+    assertThat(savedAfterRescue()).containsExactlyInAnyOrder(0L, 1L, 2L, 3L, -9L);
+    await().until(() -> !knows("sold"));
+    assertThat(knows("old")).isFalse();
+    assertThat(knows("van")).as("heard after its retirement").isTrue();
+  }
+
+  @Test
+  void anErasedPositionDoesNotComeBackThoughItsClockWasAhead() throws IOException {
+    firstMillis = System.currentTimeMillis() + 7_200_000;
+    acknowledgeAndRollBack(false);
+    goOnWithoutA(3);
+    cluster.control.put(ErasureOrders.ALL, "e", erasureOf("van"));
+
+    assertThat(savedAfterRescue()).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void anExpiredPositionDoesNotComeBack() throws IOException {
+    acknowledgeAndRollBack(false);
+    saveWithoutA(2);
+    owner().log(new Command.Checkpoint(true, false)).join();
+    owner().retain(new Retention(owner().ledger().stamp(), 0, 0, Map.of())).join();
+    returnA();
+
+    assertThat(savedAfterRescue()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rowsThatALimitRefusesWaitAndHoldUpNoErasureOfOthers(boolean checkpoint) throws IOException {
+    acknowledgeAndRollBack(checkpoint);
+    goOnWithoutA(3);
+    cluster.verdicts.set(
+        Map.of(
+            OPERATOR, new LimitVerdict(LimitVerdict.Action.REFUSE_POSITIONS, "devices", "a test")));
+    var dropped = new DroppedRows(cluster.nodes.get(a).raft());
+
+    await()
+        .until(
+            () -> {
+              rescues.get(a).runOnce(Duration.ofHours(hours++).toNanos());
+              return hours > 1 && !new ErasedRows(List.of(erasureOf("car"))).mayBeIn(dropped);
+            });
+
+    assertThat(new ErasedRows(List.of(erasureOf("van"))).mayBeIn(dropped)).isTrue();
+    cluster.verdicts.set(Map.of());
+    assertThat(savedAfterRescue()).containsExactly(1L, 3L, 2L);
+  }
+
+  private static Erasure erasureOf(String device) {
+    return new Erasure(
+        "e", OPERATOR, device, Long.MIN_VALUE, Long.MAX_VALUE, System.currentTimeMillis());
+  }
+
+  private static byte[] rowOf(String device, int seq) {
+    var rows = new PositionWriter();
+    rows.add(Position.of(OPERATOR, device, seq, 1_600_000_000_000L, 52.5, 21.5));
+    return rows.toByteArray();
+  }
+
+  private Shard owner() {
+    return cluster.replica(cluster.owner(FIRST), FIRST);
+  }
+
+  private boolean knows(String device) {
+    owner().tick().join();
+    return owner().withEngine(engine -> engine.queries().has(OPERATOR, device));
+  }
+
   private void acknowledgeAndRollBack(boolean checkpoint) throws IOException {
     IDS.forEach(cluster::stop);
     Path disk = folder.resolve(c.text());
@@ -157,6 +258,7 @@ class RescueTest {
     }
     start(a, c);
     save(2);
+    alsoAcknowledged.run();
     if (checkpoint) {
       await().ignoreExceptions().until(() -> group(a).barrier().join() == null);
       group(a).checkpoint().join();
@@ -188,17 +290,19 @@ class RescueTest {
   private void start(NodeId... ids) throws IOException {
     for (NodeId id : ids) {
       TestShards.Node node = cluster.start(id);
-      rescues.put(id, new Rescue(node.shards(), node.raft(), node.metrics()));
+      imports = new HistoryImports(node.shards(), new ReadTurns(1));
+      rescues.put(
+          id, new Rescue(node.shards(), imports, node.raft(), cluster.control, node.metrics()));
     }
   }
 
+  /// Imported positions have negative numbers.
   private List<Long> savedAfterRescue() throws IOException {
     var dropped = new DroppedRows(cluster.nodes.get(a).raft());
-    long[] hours = {0};
     await()
         .until(
             () -> {
-              rescues.get(a).runOnce(Duration.ofHours(hours[0]++).toNanos());
+              rescues.get(a).runOnce(Duration.ofHours(hours++).toNanos());
               return dropped.files().isEmpty();
             });
     byte[] rows =
@@ -210,7 +314,7 @@ class RescueTest {
             .rows();
     List<Long> seqs = new ArrayList<>();
     for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
-      seqs.add(row.seq());
+      seqs.add(row.isImported() ? -row.seq() : row.seq());
     }
     return seqs;
   }
@@ -222,7 +326,7 @@ class RescueTest {
   private CompletableFuture<Shards.Saved> send(NodeId through, int seq) {
     var rows = new PositionWriter();
     for (int next = seq; next < seq + rowsPerBatch; next++) {
-      rows.add(Position.of(OPERATOR, "van", next, 1_700_000_000_123L + next, 52.5, 21.5));
+      rows.add(Position.of(OPERATOR, "van", next, firstMillis + next, 52.5, 21.5));
     }
     long stream = ThreadLocalRandom.current().nextLong();
     return cluster

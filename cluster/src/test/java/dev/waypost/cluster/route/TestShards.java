@@ -120,7 +120,7 @@ final class TestShards implements AutoCloseable {
   private final Path directory;
   private final Rest rest;
   private final TestPeers network = new TestPeers();
-  private final MemoryControl control = new MemoryControl();
+  final MemoryControl control = new MemoryControl();
   private final Map<NodeId, Zones> zones = new ConcurrentHashMap<>();
 
   TestShards(Path directory, Rest rest) throws IOException {

@@ -84,7 +84,7 @@ public final class Traces {
     for (Trace trace : all) {
       if (trace.dateMillis != UNDATED
           ? ++datedSeen > surplusDated
-          : ++undatedSeen <= UNDATED_AT_EACH_END || undatedSeen > undated - UNDATED_AT_EACH_END) {
+          : (++undatedSeen <= UNDATED_AT_EACH_END || undatedSeen > undated - UNDATED_AT_EACH_END)) {
         kept.add(trace);
       }
     }
@@ -127,8 +127,8 @@ public final class Traces {
   }
 
   public boolean sameBytes(long state, long other) {
-    return state < 0 || other < 0
-        ? date(state) == date(other) && traceOf(state).equals(traceOf(other))
+    return (state < 0 || other < 0)
+        ? (date(state) == date(other) && traceOf(state).equals(traceOf(other)))
         : ZoneCodec.sameBytes(records, state, other);
   }
 
