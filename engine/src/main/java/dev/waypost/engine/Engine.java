@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatalogChange;
 import dev.waypost.engine.pipeline.CatchUp;
+import dev.waypost.engine.pipeline.Erasing;
 import dev.waypost.engine.pipeline.ExitRecalls;
 import dev.waypost.engine.pipeline.Forgetting;
 import dev.waypost.engine.pipeline.Pipeline;
@@ -202,6 +203,10 @@ public final class Engine implements ShardEngine {
       known.arrears.add(new Arrears.Retire(DeviceKey.of(operator, device)));
       world.meter.queue(known);
     }
+  }
+
+  public Erasing erasing() {
+    return new Erasing(pipeline);
   }
 
   /// See [Forgetting#run].

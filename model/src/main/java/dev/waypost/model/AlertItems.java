@@ -211,6 +211,12 @@ public final class AlertItems {
     return timeMillis - insideMillis;
   }
 
+  /// When the stay or the silence began that the alert tells of. A silence shows where the device
+  /// was then.
+  public long sinceMillis() {
+    return notice instanceof Notice.Silence silence ? silence.sinceMillis() : enteredAtMillis();
+  }
+
   /// See [Alert#rank].
   public int rank() {
     return Alert.rank(type(), flags());

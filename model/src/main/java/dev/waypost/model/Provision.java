@@ -17,6 +17,9 @@ public enum Provision {
   // Reviews, recomputations and imports.
 
   // Erasure.
+  /// An erasure leaves a device all that lies outside its period, drops what is later decided about
+  /// the period, and announces its visits a page at a time.
+  EXACT_ERASURE(Rules.V5),
 
   // Order, clocks, silence and speeding.
 

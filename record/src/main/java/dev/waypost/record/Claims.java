@@ -46,6 +46,12 @@ public final class Claims {
     this.notes = notes;
   }
 
+  /// Ends the claim if it is an operator's.
+  void dropOf(String operator) {
+    notes.computeIfPresent(
+        NOTE, (_, note) -> Claim.fromBytes(note).operator.equals(operator) ? null : note);
+  }
+
   /// Takes one of an entry's offers, before [#follow].
   public void offer(Offer offer) {
     offers.add(offer);

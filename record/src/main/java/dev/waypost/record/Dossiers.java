@@ -1,7 +1,10 @@
 package dev.waypost.record;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.pipeline.Erasing;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
@@ -11,6 +14,7 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.CloseCall;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
@@ -25,8 +29,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -217,19 +225,85 @@ public final class Dossiers {
     return get(DeviceKey.operator(key, 0), DeviceKey.device(key, 0));
   }
 
-  /// Has the engine and the dossiers forget what an erasure covers. Returns the episodes of the
-  /// device's open stays that overlap it.
-  public List<String> erase(long stamp, Erasure order, Engine engine) {
+  /// The open stays that an erasure has ended, by their episodes.
+  ///
+  /// @param closedInRecord those of the engine that late positions had shown to be over
+  /// @param judgedMillis see [Erasing.Outcome]
+  public record Ended(List<String> visits, List<String> closedInRecord, long judgedMillis) {}
+
+  /// Takes what an erasure covers out of the engine and the dossiers. What is to be reviewed stays.
+  public Ended erase(long stamp, Erasure order, Engine engine) {
+    String operator = order.operator();
+    String device = order.device();
+    ErasedPeriod period = ErasedPeriod.loggedAt(order, stamp / 1000);
+    Unjudged.erase(notes, order);
+    new Claims(notes).dropOf(operator);
+    if (device == null) {
+      engine.erasing().erase(period, Set.of());
+      dropAll(operator, name -> !engine.queries().has(operator, name));
+      return new Ended(List.of(), List.of(), Position.ABSENT);
+    }
+    Dossier dossier = get(operator, device);
+    List<Visit> judged = OpenVisits.of(engine.queries().device(operator, device).orElse(null));
+    Map<String, OpenStay> stays = dossier.staysByEpisode();
+    Set<String> ended =
+        dossier.openVisits(judged, visit -> visit).stream()
+            .filter(visit -> stays.containsKey(visit.episode()))
+            .filter(
+                visit -> period.covers(visit.enteredAtMillis(), visit.endMillis(), Long.MAX_VALUE))
+            .map(Visit::episode)
+            .collect(Collectors.toCollection(TreeSet::new));
+    Erasing.Outcome outcome = engine.erasing().erase(period, ended);
+    ended.addAll(outcome.ended());
+    if (outcome.isGone()) {
+      put(Dossier.empty(operator, device));
+      doubts.drop(operator, device);
+    } else {
+      putErased(stamp, order, ended);
+    }
+    Predicate<String> isClosed = episode -> stays.get(episode) instanceof OpenStay.Hidden;
+    return new Ended(
+        ended.stream().filter(isClosed.negate()).toList(),
+        ended.stream().filter(isClosed).toList(),
+        outcome.judgedMillis());
+  }
+
+  /// See [Erasing#endStays].
+  public Erasing.Outcome endErasedStays(long stamp, Erasure order, Erasing erasing) {
+    Erasing.Outcome outcome = erasing.endStays(order);
+    if (!outcome.ended().isEmpty()) {
+      putErased(stamp, order, Set.copyOf(outcome.ended()));
+    }
+    return outcome;
+  }
+
+  private void putErased(long stamp, Erasure order, Set<String> ended) {
+    Dossier dossier = get(order.operator(), requireNonNull(order.device())).erased(stamp, order);
+    put(
+        dossier.withStays(
+            stamp,
+            dossier.stays().stream().filter(stay -> !ended.contains(stay.episode())).toList()));
+  }
+
+  private void dropAll(String operator, Predicate<String> devices) {
+    List.copyOf(of(operator).values()).stream()
+        .map(note -> Dossier.fromBytes(note).device())
+        .filter(devices)
+        .forEach(device -> put(Dossier.empty(operator, device)));
+    doubts.dropAll(operator);
+    new Recomputed(notes).dropAll(operator);
+  }
+
+  /// [#erase] for the entries that release 0.4.0 logged. Returns the episodes of the device's open
+  /// stays that overlap the period.
+  public List<String> forget(long stamp, Erasure order, Engine engine) {
     String operator = order.operator();
     String device = order.device();
     Unjudged.erase(notes, order);
     notes.remove(Claims.NOTE);
     if (device == null) {
       engine.forget(order, true);
-      List.copyOf(of(operator).values())
-          .forEach(note -> put(Dossier.empty(operator, Dossier.fromBytes(note).device())));
-      doubts.dropAll(operator);
-      new Recomputed(notes).dropAll(operator);
+      dropAll(operator, _ -> true);
       return List.of();
     }
     Dossier dossier = get(operator, device);

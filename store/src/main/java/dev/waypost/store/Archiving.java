@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -97,9 +98,10 @@ public final class Archiving {
             .map(id -> new Segment<Head>(id, null))
             .toList();
     long[] bytes = {0};
-    var sieve = new Sieve(reads, pending);
+    SlotRange slots = history.slots();
+    var sieve = new Sieve(reads, pending, slots);
     for (SegmentId.Kind kind : SegmentId.Kind.values()) {
-      new SegmentReadAhead(folder, part -> new Sieve(reads, pending).isClean(kind, part))
+      new SegmentReadAhead(folder, part -> new Sieve(reads, pending, slots).isClean(kind, part))
           .forEach(
               unknown.stream().filter(each -> each.id().kind() == kind).toList(),
               segment -> {
@@ -118,11 +120,11 @@ public final class Archiving {
   private SegmentId sendRest(SegmentId old, Sieve sieve, ShardHistory history, long upload)
       throws IOException {
     SegmentId copy =
-        old.rewritten(history.slots(), Math.max(history.lastStamp(), old.madeStamp()) + 1);
+        old.rewritten(sieve.slots(), Math.max(history.lastStamp(), old.madeStamp()) + 1);
     Path draft = folder.newDraft(copy);
     try {
       try (OutputStream out = Files.newOutputStream(draft)) {
-        sieve.writeRest(old, copy.slots(), out);
+        sieve.writeRest(old, out);
       }
       try (PageReader file = PageReader.of(draft, null)) {
         SegmentId object = SegmentUpload.describe(copy, file, old.object().place(), upload);

@@ -1,6 +1,7 @@
 package dev.waypost.store;
 
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -19,27 +20,38 @@ import org.jspecify.annotations.Nullable;
 public final class Erased {
   public static final Erased NOTHING = new Erased(List.of());
 
-  /// The node that dated an order may have had a slower clock than the shard's owner.
-  private static final long CLOCK_SLACK_MILLIS = 5_000;
-
   /// One erasure in one shard.
   ///
   /// @param stamp the entry that logged it, from which its positions are hidden
   /// @param hiddenStamp the entry from which its alerts are hidden too, or 0 until then
   /// @param episodes those of its visits. An enter does not show how long its visit lasted
-  public record Logged(Erasure order, long stamp, long hiddenStamp, Set<String> episodes) {
+  /// @param ended the stays that have ended with no alert, or that reached the period only later:
+  ///   by episode, the entry that ended each. Their earlier alerts are hidden, and nothing else is
+  /// @param judgedMillis the time of the last position that the device had been judged by when its
+  ///   open stays were ended, or absent. Its next position inside such a zone began a new stay
+  public record Logged(
+      Erasure order,
+      long stamp,
+      long hiddenStamp,
+      Set<String> episodes,
+      Map<String, Long> ended,
+      long judgedMillis) {
+    /// For one that has ended no stay.
+    public Logged(Erasure order, long stamp, long hiddenStamp, Set<String> episodes) {
+      this(order, stamp, hiddenStamp, episodes, Map.of(), Position.ABSENT);
+    }
+
     public boolean isHidden() {
       return hiddenStamp > 0;
     }
 
-    /// What was logged before this was there when the order was given.
-    long knownMillis() {
-      return Math.min(stamp / 1000, order.orderedMillis() + CLOCK_SLACK_MILLIS);
+    public ErasedPeriod period() {
+      return ErasedPeriod.loggedAt(order, stamp / 1000);
     }
 
-    boolean covers(long firstMillis, long lastMillis, long loggedMillis) {
-      return order.overlaps(firstMillis, lastMillis)
-          && (firstMillis < order.endMillis() || loggedMillis < knownMillis());
+    /// See [ErasedPeriod#covers].
+    public boolean covers(long firstMillis, long lastMillis, long loggedMillis) {
+      return period().covers(firstMillis, lastMillis, loggedMillis);
     }
   }
 

@@ -1,52 +1,106 @@
 package dev.waypost.store;
 
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Erasure;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/// Finds the closed visits that an erasure takes, while they can still be read.
+/// Finds the closed visits that an erasure takes, while they can still be read. A device may have
+/// millions, so they come a page at a time.
 public final class ErasedVisits {
   /// @param version that of its removal in the feed of changes, or 0 if it has had one already
   public record Removal(String episode, int version) {}
 
-  private ErasedVisits() {}
+  /// The visits that were first closed between two places in the log.
+  ///
+  /// @param next null if no more follow
+  /// @param episodes those whose alerts are not all known by their times
+  public record Page(
+      AlertPlace from, @Nullable AlertPlace next, List<Removal> visits, List<String> episodes) {
+    public void writeTo(ByteWriter out) {
+      from.writeTo(out);
+      out.bool(next != null);
+      if (next != null) {
+        next.writeTo(out);
+      }
+      out.varint(visits.size());
+      visits.forEach(visit -> out.text(visit.episode).varint(visit.version));
+      out.varint(episodes.size());
+      episodes.forEach(out::text);
+    }
 
-  /// Every visit of which any version overlaps the period, in order of episode.
-  public static List<Removal> of(Erased.Logged erasure, VisitLog visits) throws IOException {
-    Erasure order = erasure.order();
-    Selection device = Selection.of(order.operator()).withDevice(order.device());
-    Map<String, Removal> found = new TreeMap<>();
-    find(
-        visits,
-        device.between(order.fromMillis(), order.toMillis()),
-        0,
-        erasure.knownMillis() * 1000 - 1,
-        found);
-    find(
-        visits,
-        device.between(order.fromMillis(), order.endMillis()),
-        erasure.knownMillis() * 1000,
-        erasure.stamp() - 1,
-        found);
-    return List.copyOf(found.values());
+    public static Page readFrom(ByteReader in) {
+      return new Page(
+          AlertPlace.readFrom(in),
+          in.bool() ? AlertPlace.readFrom(in) : null,
+          Stream.generate(() -> new Removal(in.text(), in.count())).limit(in.count()).toList(),
+          Stream.generate(in::text).limit(in.count()).toList());
+    }
   }
 
-  private static void find(
-      VisitLog visits,
-      Selection period,
-      long fromStamp,
-      long throughStamp,
-      Map<String, Removal> found)
+  private record Found(AlertPlace place, Removal removal, boolean needsEpisode) {}
+
+  private ErasedVisits() {}
+
+  /// One or more pages of the visits of which any version overlaps the period.
+  ///
+  /// The first call names every visit's episode, since a clock that was set during a stay can leave
+  /// its enter anywhere. Later ones spare those of plain visits within the period.
+  public static List<Page> of(
+      Erased.Logged erasure, VisitLog log, AlertPlace from, int pageSize, int mostPages)
       throws IOException {
-    for (Correction newest :
-        visits.newestVersions(period, fromStamp, throughStamp, Integer.MAX_VALUE)) {
-      if (period.overlaps(newest.firstMillis(), newest.lastMillis())) {
-        Visit visit = newest.visit();
-        int version = newest.kind() == Correction.Kind.STANDS ? visit.version() + 1 : 0;
-        found.put(visit.episode(), new Removal(visit.episode(), version));
-      }
+    Erasure order = erasure.order();
+    int most = pageSize * mostPages;
+    List<Found> found = new ArrayList<>();
+    log.scanAsOf(
+        Selection.of(order.operator())
+            .withDevice(order.device())
+            .between(order.fromMillis(), order.toMillis()),
+        from,
+        erasure.stamp() - 1,
+        (newest, place) -> {
+          if (erasure.covers(newest.firstMillis(), newest.lastMillis(), place.stamp() / 1000)) {
+            found.add(
+                new Found(
+                    place,
+                    removalOf(newest),
+                    from.equals(AlertPlace.START) || !isPlainlyWithin(newest, order)));
+          }
+          return found.size() <= most;
+        });
+    List<Page> pages = new ArrayList<>();
+    for (AlertPlace at = from;
+        at != null && pages.size() < mostPages;
+        at = pages.getLast().next()) {
+      int end = Math.min((pages.size() + 1) * pageSize, found.size());
+      List<Found> some = found.subList(pages.size() * pageSize, end);
+      pages.add(
+          new Page(
+              at,
+              end < found.size() ? found.get(end).place : null,
+              some.stream().map(Found::removal).toList(),
+              some.stream()
+                  .filter(Found::needsEpisode)
+                  .map(each -> each.removal.episode)
+                  .toList()));
     }
+    return pages;
+  }
+
+  private static Removal removalOf(Correction newest) {
+    Visit visit = newest.visit();
+    return new Removal(
+        visit.episode(), newest.kind() == Correction.Kind.STANDS ? visit.version() + 1 : 0);
+  }
+
+  private static boolean isPlainlyWithin(Correction newest, Erasure order) {
+    return !newest.visit().amended()
+        && newest.visit().version() == 1
+        && newest.firstMillis() >= order.fromMillis()
+        && newest.lastMillis() < order.toMillis();
   }
 }

@@ -57,7 +57,7 @@ public final class Purge {
       return Optional.empty();
     }
     copiedBytes = 0;
-    var sieve = new Sieve(reads, pending);
+    var sieve = new Sieve(reads, pending, manifest.slots());
     Manifest.Series positions = purge(manifest.positions(), manifest, sieve);
     Manifest.Series alerts = purge(manifest.alerts(), manifest, sieve);
     boolean isOver =
@@ -83,7 +83,7 @@ public final class Purge {
       } else if (!segment.isArchived()
           && segment.madeStamp() < manifest.stamp()) { // Otherwise both would have one name.
         SegmentId copy = segment.rewritten(manifest.slots(), manifest.stamp());
-        reads.folder().write(copy, out -> sieve.writeRest(segment, copy.slots(), out));
+        reads.folder().write(copy, out -> sieve.writeRest(segment, out));
         copiedBytes += reads.folder().sizeBytes(segment);
         segments.set(i, copy);
         clean.add(copy);

@@ -13,11 +13,18 @@ final class Sieve {
 
   private final SegmentReads reads;
   private final Erased pending;
+  private final SlotRange slots;
   private long spentBytes;
 
-  Sieve(SegmentReads reads, Erased pending) {
+  /// @param slots the shard's own
+  Sieve(SegmentReads reads, Erased pending, SlotRange slots) {
+    this.slots = slots;
     this.reads = reads;
     this.pending = pending;
+  }
+
+  SlotRange slots() {
+    return slots;
   }
 
   /// About how much it has read to tell whether segments are clean.
@@ -44,7 +51,7 @@ final class Sieve {
       } else if (operators.add(operator)) {
         UnerasedRecords records = alertsOf(part);
         spentBytes += LOOK_UP_BYTES + records.weight(operator);
-        if (!records.leavesAlone(operator)) {
+        if (!records.leavesAlone(operator, slots)) {
           return false;
         }
       }
@@ -53,7 +60,7 @@ final class Sieve {
   }
 
   /// The copy has only the shard's own slots, as the other half of a split makes one too.
-  void writeRest(SegmentId old, SlotRange slots, OutputStream out) throws IOException {
+  void writeRest(SegmentId old, OutputStream out) throws IOException {
     boolean isPack = !reads.forEachPart(old, part -> part.lastStamp() == old.lastStamp());
     var pack = new Pack(out);
     reads.forEachPart(

@@ -8,13 +8,14 @@ import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
-import dev.waypost.model.Notice;
+import dev.waypost.model.SlotRange;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Records as erasure leaves them. Only the two `forEach` methods differ from the source's.
@@ -33,12 +34,26 @@ record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecor
     return source.forEach(from, sifting(visitor));
   }
 
-  /// Whether the source has none of this operator's records that erasure would change.
-  boolean leavesAlone(String operator) throws IOException {
-    Visitor unchanged = record -> record.equals(restOf(record));
+  /// Whether the source has none of this operator's records that erasure would change. Only a
+  /// device's own shard knows which of its visits go, so the other half of a split keeps none.
+  boolean leavesAlone(String operator, SlotRange slots) throws IOException {
+    Visitor unchanged = record -> !isStray(keyOf(record), slots) && record.equals(restOf(record));
     return source.forEach(list(operator, null), AlertPlace.START, unchanged)
         && source.forEach(
             list(AlertRecords.amendmentsOf(operator), null), AlertPlace.START, unchanged);
+  }
+
+  private boolean isStray(byte[] key, SlotRange slots) {
+    return !erased.of(key, 0).isEmpty() && !slots.contains(DeviceKey.slot(DeviceKey.hash(key, 0)));
+  }
+
+  /// It lies at offset 0.
+  private static byte[] keyOf(Stored record) {
+    if (record.group() != 0) {
+      return record.bytes();
+    }
+    Amendment amendment = Amendment.readFrom(new ByteReader(record.bytes()));
+    return DeviceKey.of(amendment.operator(), amendment.device());
   }
 
   private Visitor sifting(Visitor visitor) {
@@ -66,20 +81,20 @@ record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecor
       return restOfGroup(own, record, group);
     }
     Correction version = Correction.at(group);
-    // A reader of changes may have yet to hear of an earlier erasure.
+    if (version.kind() == Correction.Kind.ERASED) {
+      // A reader of changes may have yet to hear of it, for as long as the operator is there.
+      return hiding(own, record).anyMatch(each -> each.order().device() == null) ? null : record;
+    }
     boolean goes =
-        version.kind() != Correction.Kind.ERASED
-            && covers(
-                own,
-                record,
-                version.visit().episode(),
-                version.firstMillis(),
-                version.lastMillis());
+        covers(own, record, version.visit().episode(), version.firstMillis(), version.lastMillis());
     return goes ? null : record;
   }
 
   private static @Nullable Stored restOfGroup(
       List<Erased.Logged> own, Stored record, AlertCursor group) {
+    if (hiding(own, record).anyMatch(each -> coversAll(each, record, group.items()))) {
+      return null;
+    }
     List<Alert> all = new ArrayList<>();
     Set<Alert> lost = new HashSet<>();
     var kept = new AlertWriter();
@@ -88,12 +103,9 @@ record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecor
     while (item.next()) {
       Alert alert = item.toAlert();
       all.add(alert);
-      // A silence shows where the device was when it began.
-      long since =
-          alert.notice() instanceof Notice.Silence silence
-              ? silence.sinceMillis()
-              : item.enteredAtMillis();
-      if (covers(own, record, alert.episode(), since, item.timeMillis())) {
+      if (covers(own, record, alert.episode(), item.sinceMillis(), item.timeMillis())
+          || own.stream()
+              .anyMatch(each -> record.stamp() < each.ended().getOrDefault(alert.episode(), 0L))) {
         lost.add(alert);
       } else {
         item.copyTo(kept, item.flags());
@@ -108,10 +120,24 @@ record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecor
     return new Stored(record.stamp(), record.group(), rest.toByteArray(), record.next());
   }
 
+  /// It hashes no episode, of which a device may have millions.
+  private static boolean coversAll(Erased.Logged erasure, Stored record, AlertItems item) {
+    while (item.next()) {
+      if (!erasure.covers(item.sinceMillis(), item.timeMillis(), record.stamp() / 1000)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// What is decided after an erasure is sifted before it is logged.
+  private static Stream<Erased.Logged> hiding(List<Erased.Logged> own, Stored record) {
+    return own.stream().filter(each -> each.isHidden() && record.stamp() < each.stamp());
+  }
+
   private static boolean covers(
       List<Erased.Logged> own, Stored record, String episode, long firstMillis, long lastMillis) {
-    return own.stream()
-        .filter(each -> each.isHidden() && record.stamp() < each.stamp())
+    return hiding(own, record)
         .anyMatch(
             each ->
                 each.episodes().contains(episode)

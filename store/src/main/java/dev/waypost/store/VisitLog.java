@@ -156,6 +156,19 @@ public final class VisitLog {
     return versions;
   }
 
+  /// Hands over the visits that were first closed from a place on, as they stood after the entry at
+  /// `throughStamp`.
+  void scanAsOf(Selection selection, AlertPlace from, long throughStamp, VisitScan.Taker taker)
+      throws IOException {
+    scan(
+        selection,
+        SlotRange.ALL,
+        from,
+        throughStamp,
+        overlay(selection, from.stamp(), throughStamp),
+        taker);
+  }
+
   private void scan(
       Selection selection,
       SlotRange slots,
@@ -163,7 +176,23 @@ public final class VisitLog {
       long throughStamp,
       VisitScan.Taker taker)
       throws IOException {
-    Overlay overlay = overlay(selection, from.stamp(), Long.MAX_VALUE);
+    scan(
+        selection,
+        slots,
+        from,
+        throughStamp,
+        overlay(selection, from.stamp(), Long.MAX_VALUE),
+        taker);
+  }
+
+  private void scan(
+      Selection selection,
+      SlotRange slots,
+      AlertPlace from,
+      long throughStamp,
+      Overlay overlay,
+      VisitScan.Taker taker)
+      throws IOException {
     Selection logged = overlay.widen(selection);
     var scan = new VisitScan(logged, slots, from, throughStamp, overlay, taker);
     log.forEachPart(

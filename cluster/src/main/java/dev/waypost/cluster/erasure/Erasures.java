@@ -38,6 +38,9 @@ public final class Erasures {
       new Method<>("erasure.holdings/1", Question.class, Holdings.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  /// An ordinary erasure takes two.
+  private static final int TURNS_PER_ROUND = 2;
+
   /// A node that may still hold something of an erasure.
   public record Awaited(String node, String address, String reason) {}
 
@@ -116,21 +119,37 @@ public final class Erasures {
   }
 
   private void hideRestored(Predicate<String> isInCatalog, Consumer<String> removeOperator) {
-    for (Erasure order : ErasureOrders.open(control.view())) {
-      if (isRestored(control.view(), order) && isRestored(control.refresh(), order)) {
-        if (order.device() == null
-            && (isInCatalog.test(order.operator())
-                || control
-                    .view()
-                    .get(ErasureOrders.OPEN, order.id())
-                    .equals(Optional.of(ErasureOrders.Stage.AFTER_BACKUP)))) {
-          removeOperator.accept(order.operator());
-        }
+    if (restoredIn(control.view()).isEmpty()) {
+      return;
+    }
+    for (Erasure order : restoredIn(control.refresh())) {
+      if (order.device() == null
+          && isRestored(control.refresh(), order)
+          && (isInCatalog.test(order.operator())
+              || control
+                  .view()
+                  .get(ErasureOrders.OPEN, order.id())
+                  .equals(Optional.of(ErasureOrders.Stage.AFTER_BACKUP)))) {
+        removeOperator.accept(order.operator());
+      }
+      if (isRestored(control.view(), order)) {
         hiding.hide(order);
-        control.update(
-            ErasureOrders.OPEN, order.id(), stage -> stage.map(_ -> ErasureOrders.Stage.ERASING));
       }
     }
+    control.commitOrRefuse(
+        view -> {
+          var change = new Change();
+          for (Erasure order : restoredIn(view)) {
+            change
+                .ifUnchanged(view, ErasureOrders.OPEN, order.id())
+                .put(ErasureOrders.OPEN, order.id(), ErasureOrders.Stage.ERASING);
+          }
+          return change;
+        });
+  }
+
+  private static List<Erasure> restoredIn(ControlView view) {
+    return ErasureOrders.open(view).stream().filter(order -> isRestored(view, order)).toList();
   }
 
   /// Empty once the erasure is done.
@@ -158,11 +177,35 @@ public final class Erasures {
         .isPresent();
   }
 
-  private void attend(Shard shard, List<Erasure> open) {
-    try {
-      for (Erasure order : open) {
-        hiding.hideHere(shard, order);
+  /// Gives each order one turn in a shard. They share its entries, and one that fails holds up no
+  /// other.
+  private void advanceAll(Shard shard, List<Erasure> open) {
+    List<CompletableFuture<?>> steps = new ArrayList<>();
+    for (Erasure order : open) {
+      try {
+        if (!hiding.isOver(shard, order)) {
+          steps.add(hiding.advance(shard, order));
+        }
+      } catch (IOException | RuntimeException e) {
+        steps.add(CompletableFuture.failedFuture(e));
       }
+    }
+    try {
+      Peers.await(CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new)));
+    } catch (RuntimeException e) {
+      putOff(shard, e);
+    }
+  }
+
+  private static void putOff(Shard shard, Exception cause) {
+    LOG.info("Erasure in shard {} is put off: {}", shard.slots(), Peers.messageOf(cause));
+  }
+
+  private void attend(Shard shard, List<Erasure> open) {
+    for (int turn = 0; turn < TURNS_PER_ROUND; turn++) {
+      advanceAll(shard, open);
+    }
+    try {
       for (Erased.Logged erasure : shard.history().erased().hiddenAfter(0).all()) {
         if (!isDone(erasure.order().id())) {
           shard.putNotes(KeptAmendments.erasedBy(shard, erasure));
@@ -170,8 +213,8 @@ public final class Erasures {
           shard.putNotes(ErasureNotes.leftovers(shard, erasure.order().id()));
         }
       }
-    } catch (IOException | RuntimeException e) {
-      LOG.info("Erasure in shard {} is put off: {}", shard.slots(), Peers.messageOf(e));
+    } catch (RuntimeException e) {
+      putOff(shard, e);
     }
   }
 
@@ -228,8 +271,9 @@ public final class Erasures {
     List<String> ids = question.orders.stream().map(Erasure::id).toList();
     Map<String, String> reasons = shedding.held(ids);
     reasons.replaceAll((_, group) -> "its replica of " + group + " has yet to be rewritten");
-    if (leftovers.archive().isSendingStale()) {
-      return all(question, "it is still sending an old segment to the archive");
+    Optional<String> copy = leftovers.awaited();
+    if (copy.isPresent()) {
+      return all(question, copy.get());
     }
     if (!question.sweep) {
       return new Holdings(reasons);
@@ -240,7 +284,13 @@ public final class Erasures {
     for (Holder holder : others) {
       holder.erase(question.orders);
     }
-    return leftovers.sweep(ids).map(reason -> all(question, reason)).orElse(new Holdings(Map.of()));
+    Optional<String> setAside = leftovers.sweep();
+    for (String id : ids) {
+      setAside
+          .or(() -> leftovers.archive().sweepFor(List.of(id)))
+          .ifPresent(reason -> reasons.put(id, reason));
+    }
+    return new Holdings(reasons);
   }
 
   private static Holdings all(Question question, String reason) {

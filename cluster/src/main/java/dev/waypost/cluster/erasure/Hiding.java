@@ -1,5 +1,7 @@
 package dev.waypost.cluster.erasure;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Method;
@@ -7,20 +9,28 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Command;
+import dev.waypost.cluster.shard.ErasureNotes;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Provision;
+import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Erased;
 import dev.waypost.store.ErasedVisits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /// Logs erasures in the shards that this node owns. Every shard logs each one, since its files may
 /// hold any device from before a split. Safe for any thread.
@@ -28,12 +38,16 @@ final class Hiding {
   private static final Method<Erasure, Boolean> HIDE =
       new Method<>("erasure.hide/1", Erasure.class, Boolean.class);
   private static final int VISITS_PER_ENTRY = 2_000;
+  private static final int ENTRIES_PER_TURN = 25;
 
   private final Control control;
   private final Scatter scatter;
 
-  /// Two erasures of one device must not both announce a visit.
-  private final Map<String, ReentrantLock> turns = new ConcurrentHashMap<>();
+  /// Requests that are sent again take turns at a shard's visits, and do not all hold them at once.
+  private final Map<List<String>, ReentrantLock> turns = new ConcurrentHashMap<>();
+
+  /// The shards and erasures whose last step may have been logged, of which nobody has been told.
+  private final Set<List<String>> untold = ConcurrentHashMap.newKeySet();
 
   private volatile Consumer<Erasure> onHidden = _ -> {};
 
@@ -57,48 +71,100 @@ final class Hiding {
     }
   }
 
-  /// On the owner. Returns whether there was anything to do.
-  boolean hideHere(Shard shard, Erasure order) throws IOException {
-    ReentrantLock turn = turns.computeIfAbsent(shard.group(), _ -> new ReentrantLock());
+  private boolean hideHere(Shard shard, Erasure order) throws IOException {
+    while (!isOver(shard, order)) {
+      Peers.await(advance(shard, order));
+    }
+    return true;
+  }
+
+  /// Whether the order is hidden in a shard. The listener has then heard of it.
+  boolean isOver(Shard shard, Erasure order) {
+    Erased.Logged logged = shard.history().erased().withId(order.id());
+    if (logged == null || !logged.isHidden()) {
+      return false;
+    }
+    List<String> news = List.of(shard.group(), order.id());
+    if (untold.contains(news)) {
+      onHidden.accept(order);
+      untold.remove(news);
+    }
+    return true;
+  }
+
+  /// On the owner, takes an order one turn further. The answer says when that has been logged.
+  CompletableFuture<?> advance(Shard shard, Erasure order) throws IOException {
+    if (Level.isBeforeV4(control.view())) {
+      throw new IllegalStateException("this node has yet to hear that the upgrade is over");
+    }
+    if (shard.history().erased().withId(order.id()) == null) {
+      return shard.log(new Command.Erase(order));
+    }
+    ReentrantLock turn =
+        turns.computeIfAbsent(
+            List.of(shard.group(), order.operator()), _ -> new ReentrantLock(true));
     turn.lock();
     try {
-      if (loggedIn(shard, order.id()).filter(Erased.Logged::isHidden).isPresent()) {
-        return false;
+      Erased.Logged next = nextInTurn(shard.history().erased(), order);
+      if (next.isHidden()) {
+        return CompletableFuture.completedFuture(null);
       }
-      if (Level.isBeforeV4(control.view())) {
-        throw new IllegalStateException("this node has yet to hear that the upgrade is over");
+      if (order.hasDeviceIn(shard.slots())) {
+        untold.add(List.of(shard.group(), next.order().id()));
       }
-      Peers.await(shard.log(new Command.Erase(order)));
-      try {
-        announceVisits(shard, loggedIn(shard, order.id()).orElseThrow());
-      } finally {
-        if (order.hasDeviceIn(shard.slots())) {
-          onHidden.accept(order);
-        }
+      List<Command> commands = announcementsOf(shard, next);
+      if (commands.size() == 1) {
+        return shard.log(commands.getFirst());
       }
-      return true;
+      commands.forEach(command -> Peers.await(shard.log(command)));
+      return CompletableFuture.completedFuture(null);
     } finally {
       turn.unlock();
     }
   }
 
-  static Optional<Erased.Logged> loggedIn(Shard shard, String id) {
-    return Optional.ofNullable(shard.history().erased().withId(id));
+  /// Two erasures of one device must not both announce a visit, so the earlier is hidden first.
+  private static Erased.Logged nextInTurn(Erased erased, Erasure order) {
+    Erased.Logged own = requireNonNull(erased.withId(order.id()));
+    String device = order.device();
+    return device == null || own.isHidden()
+        ? own
+        : erased.of(DeviceKey.of(order.operator(), device), 0).stream()
+            .filter(each -> !each.isHidden() && each.order().device() != null)
+            .min(
+                Comparator.comparingLong(Erased.Logged::stamp)
+                    .thenComparing(each -> each.order().id()))
+            .orElse(own);
   }
 
-  /// A whole operator's visits are too many to list, and every alert of theirs goes anyway.
-  private static void announceVisits(Shard shard, Erased.Logged erasure) throws IOException {
-    String id = erasure.order().id();
-    List<ErasedVisits.Removal> visits =
-        erasure.order().device() == null
-            ? List.of()
-            : ErasedVisits.of(erasure, KeptAmendments.visitsOf(shard));
-    int from = 0;
-    do {
-      int to = Math.min(from + VISITS_PER_ENTRY, visits.size());
-      Peers.await(
-          shard.log(new Command.EraseVisits(id, visits.subList(from, to), to == visits.size())));
-      from = to;
-    } while (from < visits.size());
+  /// A whole operator's visits are too many to list, and every alert of theirs goes anyway. So does
+  /// all that a shard has of a device which is not its own.
+  private List<Command> announcementsOf(Shard shard, Erased.Logged erasure) throws IOException {
+    Erasure order = erasure.order();
+    AlertPlace from = ErasureNotes.unannounced(shard.notes(), order.id());
+    List<ErasedVisits.Page> pages =
+        order.device() == null || !order.hasDeviceIn(shard.slots())
+            ? List.of(new ErasedVisits.Page(from, null, List.of(), List.of()))
+            : ErasedVisits.of(
+                erasure, KeptAmendments.visitsOf(shard), from, VISITS_PER_ENTRY, ENTRIES_PER_TURN);
+    return Level.rules(control.view()).has(Provision.EXACT_ERASURE)
+        ? pages.stream().<Command>map(page -> new Command.RemoveVisits(order.id(), page)).toList()
+        : inOrderOfEpisode(order.id(), pages);
+  }
+
+  /// What nodes of 0.4.0 can read. It needs all the visits at once.
+  private static List<Command> inOrderOfEpisode(String id, List<ErasedVisits.Page> pages) {
+    if (pages.getLast().next() != null || !pages.getFirst().from().equals(AlertPlace.START)) {
+      throw new IllegalStateException(
+          "an erasure of so many visits goes on once every node runs 0.5.0 or later");
+    }
+    Map<String, ErasedVisits.Removal> visits = new TreeMap<>();
+    pages.forEach(page -> page.visits().forEach(visit -> visits.put(visit.episode(), visit)));
+    return Stream.concat(
+            visits.values().stream()
+                .gather(Gatherers.windowFixed(VISITS_PER_ENTRY))
+                .<Command>map(some -> new Command.EraseVisits(id, some, false)),
+            Stream.of(new Command.EraseVisits(id, List.of(), true)))
+        .toList();
   }
 }

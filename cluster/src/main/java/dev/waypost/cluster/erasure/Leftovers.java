@@ -30,9 +30,24 @@ public record Leftovers(
     Control control,
     BucketArchive archive) {
 
+  /// Says which copy has yet to go by itself, if any has. Such a copy keeps its objects in the
+  /// archive, so no node may have one when that is swept.
+  Optional<String> awaited() throws IOException {
+    if (archive.isSendingStale()) {
+      return Optional.of("it is still sending an old segment to the archive");
+    }
+    if (!new DroppedRows(raft).files().isEmpty()) {
+      return Optional.of("it has yet to save positions that it dropped from a log");
+    }
+    if (!shards.missedHalves().isEmpty()) {
+      return Optional.of("it keeps a copy of a shard whose split it missed");
+    }
+    return exports.holdsAny() ? Optional.of("a backup is reading from it") : Optional.empty();
+  }
+
   /// Deletes what was set aside as damaged or stale, and says what is left, if anything is. Call it
   /// only while every replica in the cluster runs, so that no such copy can be needed.
-  Optional<String> sweep(List<String> erasures) throws IOException {
+  Optional<String> sweep() throws IOException {
     List<Path> unique = new ArrayList<>();
     for (Map.Entry<Path, String> copy : raft.setAsideCopies(GroupPlacement::isShard).entrySet()) {
       discard(copy.getKey(), copy.getValue().equals(RaftHost.OVERRIDDEN), unique);
@@ -50,15 +65,7 @@ public record Leftovers(
       return Optional.of(
           shown + " may hold what an override gave up, so an administrator must delete it");
     }
-    if (!new DroppedRows(raft).files().isEmpty()) {
-      return Optional.of("it has yet to save positions that it dropped from a log");
-    }
-    if (!shards.missedHalves().isEmpty()) {
-      return Optional.of("it keeps a copy of a shard whose split it missed");
-    }
-    return exports.holdsAny()
-        ? Optional.of("a backup is reading from it")
-        : archive.sweepFor(erasures);
+    return Optional.empty();
   }
 
   private static void discard(Path copy, boolean mayBeUnique, List<Path> unique)

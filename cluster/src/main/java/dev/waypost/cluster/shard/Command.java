@@ -60,6 +60,9 @@ public sealed interface Command {
   record EraseVisits(String id, List<ErasedVisits.Removal> visits, boolean last)
       implements Command {}
 
+  /// The second step, a page of the log at a time. It takes the place of [EraseVisits].
+  record RemoveVisits(String id, ErasedVisits.Page page) implements Command {}
+
   /// One of the [Pieces] of a large command, numbered from 0. Only rules 4 and later have it.
   record Piece(String id, int number, int count, byte[] bytes) implements Command {}
 
@@ -75,7 +78,7 @@ public sealed interface Command {
   /// Whether all that it does to the history can be done with no engine, given a [Finding].
   default boolean canBeCopied() {
     return switch (this) {
-      case Import _, Erase _, EraseVisits _, Piece _, Split _ -> false;
+      case Import _, Erase _, EraseVisits _, RemoveVisits _, Piece _, Split _ -> false;
       case Nothing _, Note _, Reclassify _, Retire _, Correct _, Answer _, RuleOut _ -> true;
       case Meter _, Recompute _, Apply _, Retain _, Checkpoint _ -> true;
     };
@@ -106,6 +109,7 @@ public sealed interface Command {
         erase.visits.forEach(visit -> out.text(visit.episode()).varint(visit.version()));
         out.bool(erase.last);
       }
+      case RemoveVisits remove -> remove.page.writeTo(out.u8(32).text(remove.id));
       case Meter meter -> meter.allowance.writeTo(out.u8(8));
       case Correct correct -> {
         out.u8(9).varint(correct.verdicts.size());
@@ -146,6 +150,7 @@ public sealed interface Command {
                   .limit(in.count())
                   .toList(),
               in.bool());
+      case 32 -> new RemoveVisits(in.text(), ErasedVisits.Page.readFrom(in));
       case 40 -> new Piece(in.text(), in.count(), in.count(), in.blob());
       case 50 -> new Import(in.blob());
       case 51 -> new Recompute(new Claims.Offer(in.i64(), ReviewVerdict.readFrom(in)));

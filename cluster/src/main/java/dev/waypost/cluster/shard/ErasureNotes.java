@@ -1,65 +1,54 @@
 package dev.waypost.cluster.shard;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.cluster.shard.ErasureBook.Step;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.pipeline.Erasing;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Provision;
 import dev.waypost.record.Dossiers;
+import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Erased;
 import dev.waypost.store.ErasedVisits;
 import dev.waypost.store.ShardHistory;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
-import java.util.SortedMap;
 
-/// A shard's erasures, which lie among its notes. Each is logged in two steps, and either may be
-/// repeated. [Command.Erase] clears the device's state and hides its positions. The owner then
-/// looks for its visits, off the live path. [Command.EraseVisits] announces those, and the last
-/// hides their alerts.
-///
-/// ```
-/// erasure/ID           the order | varint stamp | varint hidden stamp | text last episode announced
-/// erased-visits/ID/... text episode*, until they have left the files
-/// ```
+/// Carries out a shard's erasures, and keeps them in its [ErasureBook]. Each is logged in two
+/// steps, and either may be repeated. [Command.Erase] takes the period out of the device's state
+/// and hides its positions. The owner then looks for its visits, off the live path.
+/// [Command.RemoveVisits] announces those, and the last hides their alerts.
 public final class ErasureNotes {
-  private static final String ERASURES = "erasure/";
-  private static final String EPISODES = "erased-visits/";
-
-  private record Step(Erasure order, long stamp, long hiddenStamp, String announced) {
-    static Step fromBytes(byte[] note) {
-      var in = new ByteReader(note);
-      return new Step(Erasure.readFrom(in), in.varint(), in.varint(), in.text());
-    }
-
-    byte[] toBytes() {
-      var out = new ByteWriter();
-      order.writeTo(out);
-      return out.varint(stamp).varint(hiddenStamp).text(announced).toByteArray();
-    }
-  }
-
-  private final NavigableMap<String, byte[]> notes;
+  private final ErasureBook book;
   private final ShardHistory history;
   private volatile ErasedArrivals arrivals;
   private boolean isBetweenSteps;
 
   ErasureNotes(NavigableMap<String, byte[]> notes, ShardHistory history) {
-    this.notes = notes;
+    book = new ErasureBook(notes);
     this.history = history;
     publish();
   }
 
   /// The deletions of the notes that an erasure needs only until it has left the files.
   public static List<Command.Note> leftovers(Shard shard, String id) {
-    return under(shard.notes(), episodesOf(id)).keySet().stream()
+    return ErasureBook.leftovers(shard.notes(), id).stream()
         .map(key -> new Command.Note(key, null))
         .toList();
+  }
+
+  /// From where the visits of an erasure that has been logged are yet to be announced.
+  public static AlertPlace unannounced(Map<String, byte[]> notes, String id) {
+    return requireNonNull(Step.in(notes, id)).place();
   }
 
   /// For any thread.
@@ -82,87 +71,122 @@ public final class ErasureNotes {
       Dossiers dossiers,
       AlertWriter alerts) {
     for (Command command : entry.commands()) {
-      if (command instanceof Command.Erase(Erasure order)
-          && !notes.containsKey(ERASURES + order.id())) {
-        history.cut();
-        noteEpisodes(order.id(), "open", dossiers.erase(stamp, order, (Engine) engine));
-        put(new Step(order, stamp, 0, ""));
-      } else if (command instanceof Command.EraseVisits visits) {
-        announce(stamp, visits, alerts);
+      switch (command) {
+        case Command.Erase(Erasure order) when book.get(order.id()) == null ->
+            begin(Step.first(order, stamp), (Engine) engine, dossiers);
+        case Command.EraseVisits visits -> announce(stamp, visits, alerts);
+        case Command.RemoveVisits(String id, ErasedVisits.Page page) ->
+            announce(stamp, id, page, alerts);
+        case Command.Note note when note.value() == null -> book.dropping(note.key());
+        default -> {}
       }
     }
+    publishChanges();
     var all = new ErasedArrivals.Rows(entry, rows);
     return isBetweenSteps ? arrivals.sift(all) : all;
   }
 
-  private void announce(long stamp, Command.EraseVisits command, AlertWriter alerts) {
-    byte[] note = notes.get(ERASURES + command.id());
-    Step step = note == null ? null : Step.fromBytes(note);
-    if (step == null || step.hiddenStamp > 0) {
+  /// Takes out of an entry's alerts and corrections all that an earlier erasure covers.
+  void sift(long stamp, ShardEngine engine, Dossiers dossiers, AlertWriter alerts) {
+    if (history.erased().all().isEmpty() || !engine.rules().has(Provision.EXACT_ERASURE)) {
       return;
     }
-    String device = step.order.device();
-    String last = step.announced;
+    var decided = new ErasedDecisions(history.erased(), stamp, alerts);
+    decided.approached().forEach(id -> book.setAhead(id, true));
+    for (String id : book.ahead()) {
+      Step step = requireNonNull(book.get(id));
+      Erasing erasing = ((Engine) engine).erasing();
+      Erasing.Outcome outcome = dossiers.endErasedStays(stamp, step.order(), erasing);
+      if (!outcome.ended().isEmpty()) {
+        decided.end(id, outcome.ended());
+        book.put(step.judgedUpTo(outcome.judgedMillis()));
+      }
+      book.setAhead(id, erasing.hasStayBeforeEndOf(step.order()));
+    }
+    decided.takeOut().forEach((id, episodes) -> book.addStays(id, stamp, episodes));
+    publishChanges();
+  }
+
+  private void begin(Step step, Engine engine, Dossiers dossiers) {
+    Erasure order = step.order();
+    history.cut();
+    if (!engine.rules().has(Provision.EXACT_ERASURE)) {
+      book.addVisits(order.id(), "open", dossiers.forget(step.stamp(), order, engine));
+      book.put(step);
+      return;
+    }
+    Dossiers.Ended ended = dossiers.erase(step.stamp(), order, engine);
+    book.addVisits(order.id(), "open", ended.visits());
+    book.addStays(order.id(), step.stamp(), ended.closedInRecord());
+    book.setAhead(order.id(), order.device() != null);
+    book.put(step.judgedUpTo(ended.judgedMillis()));
+  }
+
+  private void announce(long stamp, Command.EraseVisits command, AlertWriter alerts) {
+    Step step = book.get(command.id());
+    if (step == null || step.hiddenStamp() > 0) {
+      return;
+    }
+    List<String> episodes = announce(step, command.visits(), alerts);
+    String last = episodes.isEmpty() ? step.announced() : episodes.getLast();
+    book.addVisits(command.id(), last, episodes);
+    book.put(step.announcedUpTo(last, step.place(), command.last() ? stamp : 0));
+  }
+
+  private void announce(long stamp, String id, ErasedVisits.Page page, AlertWriter alerts) {
+    Step step = book.get(id);
+    if (step == null || step.hiddenStamp() > 0 || !step.place().equals(page.from())) {
+      return;
+    }
+    if (!hasLostItsOperator(step)) {
+      announce(step, page.visits(), alerts);
+    }
+    book.addVisits(id, "@" + stamp, page.episodes());
+    AlertPlace next = page.next();
+    book.put(
+        next == null
+            ? step.announcedUpTo("", AlertPlace.START, stamp)
+            : step.announcedUpTo(step.announced(), next, 0));
+  }
+
+  /// Logs the removals that no [Command.EraseVisits] has, and returns their episodes.
+  private List<String> announce(Step step, List<ErasedVisits.Removal> visits, AlertWriter alerts) {
+    Erasure order = step.order();
+    // After a split between the steps, the device's half announces them.
+    String device = order.hasDeviceIn(history.slots()) ? order.device() : null;
     List<String> episodes = new ArrayList<>();
     var removals = new ByteWriter();
-    for (ErasedVisits.Removal visit : command.visits()) {
-      if (visit.episode().compareTo(last) > 0) {
-        last = visit.episode();
-        episodes.add(last);
-        // After a split between the steps, the device's half announces them.
-        if (visit.version() > 0 && device != null && step.order.hasDeviceIn(history.slots())) {
-          Correction.erased(step.order.operator(), device, last, visit.version()).writeTo(removals);
+    for (ErasedVisits.Removal visit : visits) {
+      if (visit.episode().compareTo(step.announced()) > 0) {
+        episodes.add(visit.episode());
+        if (visit.version() > 0 && device != null) {
+          Correction.erased(order.operator(), device, visit.episode(), visit.version())
+              .writeTo(removals);
         }
       }
     }
     alerts.append(removals.toByteArray(), 0);
-    noteEpisodes(command.id(), last, episodes);
-    put(new Step(step.order, step.stamp, command.last() ? stamp : 0, last));
-  }
-
-  private void noteEpisodes(String id, String name, List<String> episodes) {
-    if (!episodes.isEmpty()) {
-      var note = new ByteWriter();
-      episodes.forEach(note::text);
-      notes.put(episodesOf(id) + name, note.toByteArray());
-    }
-  }
-
-  private void put(Step step) {
-    notes.put(ERASURES + step.order.id(), step.toBytes());
-    publish();
-  }
-
-  private void publish() {
-    var erased =
-        new Erased(
-            under(notes, ERASURES).values().stream()
-                .map(Step::fromBytes)
-                .map(
-                    step ->
-                        new Erased.Logged(
-                            step.order, step.stamp, step.hiddenStamp, episodes(step.order.id())))
-                .toList());
-    history.setErased(erased);
-    arrivals = new ErasedArrivals(erased, history.slots());
-    isBetweenSteps = !erased.all().stream().allMatch(Erased.Logged::isHidden);
-  }
-
-  private Set<String> episodes(String id) {
-    Set<String> episodes = new HashSet<>();
-    for (byte[] note : under(notes, episodesOf(id)).values()) {
-      for (var in = new ByteReader(note); in.hasMore(); ) {
-        episodes.add(in.text());
-      }
-    }
     return episodes;
   }
 
-  private static String episodesOf(String id) {
-    return EPISODES + id + "/";
+  /// Whether the whole operator has been erased since, so that its feed may be another's.
+  private boolean hasLostItsOperator(Step step) {
+    String device = step.order().device();
+    return device == null
+        || history.erased().of(DeviceKey.of(step.order().operator(), device), 0).stream()
+            .anyMatch(each -> each.order().device() == null && each.stamp() >= step.stamp());
   }
 
-  private static SortedMap<String, byte[]> under(SortedMap<String, byte[]> notes, String prefix) {
-    return notes.subMap(prefix, prefix + Character.MAX_VALUE);
+  private void publishChanges() {
+    if (book.hasChanged()) {
+      publish();
+    }
+  }
+
+  private void publish() {
+    Erased erased = book.read();
+    history.setErased(erased);
+    arrivals = new ErasedArrivals(erased, history.slots());
+    isBetweenSteps = !erased.all().stream().allMatch(Erased.Logged::isHidden);
   }
 }

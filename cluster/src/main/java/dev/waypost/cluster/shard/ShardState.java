@@ -282,6 +282,7 @@ public final class ShardState {
     }
     dossiers.follow(
         stamp, engine(), alerts, claims.follow(alerts, verdicts, ledger.slots()), history);
+    erasures.sift(stamp, engine(), dossiers, alerts);
     history.append(stamp, positions, alerts.array(), alerts.size(), context);
   }
 

@@ -61,6 +61,7 @@ public final class KeptAmendments {
         .filter(
             kept ->
                 erasure.order().device() == null
+                    || !isHere(shard, kept.amendment())
                     || erasure.episodes().contains(kept.amendment().episode()))
         .map(kept -> new Note(kept.key(), null))
         .toList();

@@ -2,6 +2,7 @@ package dev.waypost.cluster.shard;
 
 import static dev.waypost.cluster.shard.VanShard.OPERATOR;
 import static dev.waypost.cluster.shard.VanShard.timeOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
@@ -18,12 +19,14 @@ import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ErasureNotesTest {
   @TempDir Path folder;
@@ -40,23 +43,16 @@ class ErasureNotesTest {
     shard.log(List.of(), IntStream.rangeClosed(1, 42));
     Erasure order = order(17, 27);
     shard.log(List.of(new Command.Erase(order)), IntStream.of(20));
-    List<ErasedVisits.Removal> visits = visitsOf(order);
+    List<ErasedVisits.Removal> visits =
+        shard.nextRemovals(order, 9).page().visits().stream()
+            .sorted(Comparator.comparing(ErasedVisits.Removal::episode))
+            .toList();
     shard.log(List.of(new Command.EraseVisits("1", visits.subList(0, 1), false)), IntStream.of(21));
     shard.reopen();
     erase(order);
     erase(order);
 
-    List<Correction.Kind> kinds = new ArrayList<>();
-    byte[] changes =
-        shard
-            .history()
-            .visits()
-            .changes(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 99)
-            .groups();
-    for (var group = AlertCursor.over(changes); group.next(); ) {
-      kinds.add(Correction.at(group).kind());
-    }
-    assertThat(kinds).map(Enum::name).containsExactly("STANDS", "STANDS", "ERASED", "ERASED");
+    assertThat(changes()).containsExactly("STANDS", "STANDS", "ERASED", "ERASED");
     assertThat(alertSeqs()).containsExactly(5L, 10L, 35L, 40L);
     assertThat(shard.history().openPositions()).as("saved between the steps").isZero();
   }
@@ -98,29 +94,171 @@ class ErasureNotesTest {
     assertThat(shard.history().openPositions()).isEqualTo(2);
   }
 
+  @Test
+  void positionsThatWaitBehindAGapAreStillJudged() throws IOException {
+    send(1, 7);
+    send(21, 32);
+
+    erase(order(1, 7));
+    send(8, 20);
+
+    assertThat(alertSeqs()).containsExactly(8L, 10L, 15L, 20L, 25L, 30L);
+  }
+
+  @Test
+  void anOrderThatIsLoggedLateSparesAStayThatBeganAfterIt() throws IOException {
+    shard.nowMillis = timeOf(12);
+    send(1, 12);
+    var order = new Erasure("1", OPERATOR, "van", Long.MIN_VALUE, Long.MAX_VALUE, timeOf(13));
+    shard.nowMillis = timeOf(17);
+    send(13, 17);
+
+    erase(order);
+    send(18, 20);
+
+    assertThat(alertSeqs()).containsExactly(15L, 20L);
+  }
+
+  @Test
+  void anOrderThatIsLoggedLateTakesWhatAFastClockHadDatedAfterIt() throws IOException {
+    shard.nowMillis = timeOf(-360);
+    send(1, 17);
+    var order = new Erasure("1", OPERATOR, "van", Long.MIN_VALUE, Long.MAX_VALUE, timeOf(-359));
+    shard.nowMillis = timeOf(-300);
+    shard.log(List.of(), IntStream.empty());
+
+    erase(order);
+
+    assertThat(alertSeqs()).isEmpty();
+    assertThat(shard.engine().queries().has(OPERATOR, "van")).isFalse();
+  }
+
+  @Test
+  void manyVisitsAreAnnouncedAPageAtATimeAndFewAreKept() throws IOException {
+    send(1, 402);
+    Erasure order = order(17, 387);
+
+    shard.log(List.of(new Command.Erase(order)), IntStream.empty());
+    while (!shard.logged(order).isHidden()) {
+      Command.RemoveVisits some = shard.nextRemovals(order, 3);
+      assertThat(some.page().visits()).hasSizeBetween(1, 3);
+      shard.log(List.of(some, some), IntStream.empty());
+      shard.reopen();
+    }
+
+    assertThat(changes()).filteredOn("ERASED"::equals).hasSize(38);
+    assertThat(alertSeqs()).containsExactly(5L, 10L, 395L, 400L);
+    assertThat(shard.logged(order).episodes()).hasSize(4);
+  }
+
+  @Test
+  void anErasedOperatorLeavesNeitherRemovalsNorDeviceIds() throws IOException {
+    send(1, 22);
+    shard.send(
+        List.of(
+            Position.of(OPERATOR, "phone-of-anna", 1, timeOf(1), 1, 1),
+            Position.of(OPERATOR, "phone-of-ben", 1, timeOf(1), 1, 1)));
+    shard.log(List.of(new Command.Retire(OPERATOR, "phone-of-ben")), IntStream.empty());
+    erase(order(1, 30));
+
+    erase(new Erasure("2", OPERATOR, null, Long.MIN_VALUE, Long.MAX_VALUE, shard.nowMillis));
+
+    assertThat(changes()).isEmpty();
+    assertThat(new String(shard.checkpoint(), UTF_8)).doesNotContain("phone-of");
+  }
+
+  @Test
+  void historyThatIsSentAgainRaisesNoAlertTwice() throws IOException {
+    send(1, 22);
+
+    erase(order(12, 30));
+    send(1, 22);
+    shard.settle();
+
+    assertThat(alertSeqs()).containsExactly(5L, 10L);
+  }
+
+  @Test
+  void aRetiredDeviceAlsoRemembersWhatItHasHad() throws IOException {
+    send(1, 22);
+    shard.log(List.of(new Command.Retire(OPERATOR, "van")), IntStream.empty());
+    shard.settle();
+
+    erase(order(12, 30));
+    send(1, 22);
+    shard.settle();
+
+    assertThat(alertSeqs()).containsExactly(5L, 10L);
+    assertThat(shard.engine().queries().has(OPERATOR, "van")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBacklogCorrectsItsVisitThoughTheLastPositionIsErased(boolean comesFirst)
+      throws IOException {
+    shard.log(List.of(), IntStream.rangeClosed(1, 34).filter(seq -> seq < 8 || seq > 13));
+
+    if (comesFirst) {
+      send(8, 12);
+    }
+    erase(order(33, 35));
+    send(8, 12);
+    shard.settle();
+
+    assertThat(shard.closedVisits())
+        .map(Visit::exitedAtMillis)
+        .containsExactly(timeOf(10), timeOf(20), timeOf(30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {14, 16, 18})
+  void aStayThatABacklogCarriesOverThePeriodIsNotShown(int endOfFirstRequest) throws IOException {
+    send(1, 12);
+    erase(order(17, 18));
+
+    send(13, endOfFirstRequest);
+    shard.settle();
+    shard.reopen();
+    send(endOfFirstRequest + 1, 22);
+    shard.settle();
+
+    assertThat(alertSeqs())
+        .isEqualTo(endOfFirstRequest == 18 ? List.of(5L, 10L, 19L, 20L) : List.of(5L, 10L));
+  }
+
   private Erasure order(int fromSeq, int toSeq) {
     return new Erasure("1", OPERATOR, "van", timeOf(fromSeq), timeOf(toSeq), shard.nowMillis);
   }
 
   private void erase(Erasure order) throws IOException {
-    shard.log(List.of(new Command.Erase(order)), IntStream.empty());
-    shard.log(
-        List.of(new Command.EraseVisits(order.id(), visitsOf(order), true)), IntStream.empty());
+    shard.erase(order);
   }
 
-  private List<ErasedVisits.Removal> visitsOf(Erasure order) throws IOException {
-    return ErasedVisits.of(
-        Objects.requireNonNull(shard.history().erased().withId(order.id())),
-        shard.history().visits());
+  private List<String> changes() throws IOException {
+    List<String> kinds = new ArrayList<>();
+    byte[] changes =
+        shard
+            .history()
+            .visits()
+            .changes(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 99)
+            .groups();
+    for (var group = AlertCursor.over(changes); group.next(); ) {
+      kinds.add(Correction.at(group).kind().name());
+    }
+    return kinds;
+  }
+
+  /// With no `floor`, so that gaps are waited for.
+  private void send(int first, int last) throws IOException {
+    shard.send(
+        IntStream.rangeClosed(first, last)
+            .mapToObj(
+                seq ->
+                    Position.of(OPERATOR, "van", seq, timeOf(seq), seq % 10 >= 5 ? 52 : 52.01, 21))
+            .toList());
   }
 
   private List<Long> alertSeqs() throws IOException {
-    byte[] groups =
-        shard
-            .history()
-            .alerts()
-            .read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 99)
-            .groups();
-    return AlertCursor.over(groups).drain().stream().map(Alert::seq).toList();
+    return shard.alerts().stream().map(Alert::seq).toList();
   }
 }

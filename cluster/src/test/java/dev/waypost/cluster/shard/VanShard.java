@@ -1,15 +1,21 @@
 package dev.waypost.cluster.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.engine.EditIndex;
+import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Rules;
@@ -19,8 +25,13 @@ import dev.waypost.record.Dossiers;
 import dev.waypost.record.Recomputed;
 import dev.waypost.record.ReviewVerdict;
 import dev.waypost.record.Reviewer;
+import dev.waypost.store.AlertPlace;
+import dev.waypost.store.Erased;
+import dev.waypost.store.ErasedVisits;
 import dev.waypost.store.SegmentFolder;
+import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.store.Visit;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,6 +40,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -53,13 +65,18 @@ final class VanShard {
   private ShardState shard;
 
   VanShard(Path folder, int depots) throws IOException {
-    this.folder = folder;
-    zones.configure(new OperatorSettings(OPERATOR, true));
-    zones.edit(
-        1_000,
+    this(
+        folder,
+        true,
         IntStream.range(0, depots)
             .mapToObj(i -> Zone.of(OPERATOR, "depot-" + i, Shape.circle(21, 52, 200)))
             .toList());
+  }
+
+  VanShard(Path folder, boolean strict, List<Zone> all) throws IOException {
+    this.folder = folder;
+    zones.configure(new OperatorSettings(OPERATOR, strict));
+    zones.edit(1_000, all);
     open(ShardState.empty(SlotRange.ALL, zones.catalog()));
   }
 
@@ -103,7 +120,58 @@ final class VanShard {
     standby.session = session;
   }
 
+  ShardEngine engine() {
+    return shard.engine();
+  }
+
+  /// Both steps, as an owner takes them.
+  void erase(Erasure order) throws IOException {
+    log(List.of(new Command.Erase(order)), IntStream.empty());
+    while (!logged(order).isHidden()) {
+      log(List.of(nextRemovals(order, 2_000)), IntStream.empty());
+    }
+  }
+
+  Command.RemoveVisits nextRemovals(Erasure order, int most) throws IOException {
+    AlertPlace from = ErasureNotes.unannounced(shard.notes(), order.id());
+    return new Command.RemoveVisits(
+        order.id(), ErasedVisits.of(logged(order), history().visits(), from, most, 1).getFirst());
+  }
+
+  Erased.Logged logged(Erasure order) {
+    return requireNonNull(history().erased().withId(order.id()));
+  }
+
+  List<Alert> alerts() throws IOException {
+    return AlertCursor.over(
+            history()
+                .alerts()
+                .read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 9_999)
+                .groups())
+        .drain();
+  }
+
+  List<Visit> closedVisits() throws IOException {
+    return history()
+        .visits()
+        .read(Selection.of(OPERATOR), SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 9_999)
+        .visits();
+  }
+
+  /// Lets every wait end, and logs the reviews that are due.
+  void settle() throws IOException {
+    for (int round = 0; round < 3; round++) {
+      nowMillis += 1_000_000;
+      log(List.of(), IntStream.empty());
+      log(List.of(new Command.Correct(reviewIfDue().stream().toList())), IntStream.empty());
+    }
+  }
+
   ReviewVerdict review() throws IOException {
+    return reviewIfDue().orElseThrow();
+  }
+
+  private Optional<ReviewVerdict> reviewIfDue() throws IOException {
     var host =
         new Reviewer.Host() {
           @Override
@@ -133,13 +201,19 @@ final class VanShard {
         };
     return new Reviewer(host)
         .review(new Reviewer.Case(OPERATOR, "van"), 0, false)
-        .orElseThrow()
-        .verdict();
+        .map(Reviewer.Result::verdict);
   }
 
   /// Each row has a `floor`, so that no gap is waited for.
   void log(List<Command> commands, IntStream seqs) throws IOException {
     apply(entryOf(commands, seqs));
+  }
+
+  /// As an owner logs them.
+  void send(List<Position> positions) throws IOException {
+    var rows = new PositionWriter();
+    positions.forEach(rows::add);
+    apply(shard.erasures().arrivals().sift(entryOf(List.of(), rows)));
   }
 
   /// An owner sifts what it logs.
@@ -164,6 +238,10 @@ final class VanShard {
                 Position.UNKNOWN,
                 seq,
                 Position.ABSENT));
+    return entryOf(commands, rows);
+  }
+
+  private byte[] entryOf(List<Command> commands, PositionWriter rows) {
     nowMillis += 1000;
     var waits =
         new WaitTime(

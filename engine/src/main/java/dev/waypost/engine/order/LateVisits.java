@@ -346,6 +346,11 @@ public final class LateVisits implements Timeline.OutageListener {
         .renumber(survivors::zone, world.spill, outage -> outset.renumber(outage, survivors));
   }
 
+  /// A reading of an outage's backlog from its start.
+  public static Reading beginAgain(Device device, Outage outage, long version, Spill spill) {
+    return LateOrder.begin(outage, Habits.rhythm(device), version, spill);
+  }
+
   /// Whether the reading of one of the device's backlogs has stopped short.
   public static boolean isInterrupted(Device device) {
     return device.has(Device.OUTAGES) && device.outages().beingRead() != null;

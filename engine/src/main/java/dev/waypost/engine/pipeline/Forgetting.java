@@ -17,7 +17,8 @@ import dev.waypost.model.PositionCursor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Takes what an [Erasure] covers out of the engine's state, between two ticks. It raises no alert.
+/// Takes an [Erasure] out of the engine's state as release 0.4.0 did, for the entries that it
+/// logged. [Erasing] does so for later ones.
 public final class Forgetting {
   private final Pipeline pipeline;
   private final Erasure order;
@@ -49,7 +50,7 @@ public final class Forgetting {
       return true;
     }
     if (afresh || isAtThePeriod()) {
-      remove();
+      remove(pipeline, device);
       return true;
     }
     forgetOldPlaces();
@@ -65,7 +66,7 @@ public final class Forgetting {
     operator.retired.forget(_ -> true);
     for (int index = 0; index < pipeline.table.size(); index++) {
       if (!device.moveTo(index).has(Device.VACANT) && device.operatorIndex() == operator.index) {
-        remove();
+        remove(pipeline, device);
       }
     }
   }
@@ -127,7 +128,7 @@ public final class Forgetting {
   }
 
   /// The reverse of [Pipeline#adopt].
-  private void remove() {
+  static void remove(Pipeline pipeline, Device device) {
     Operator operator = device.operator();
     operator.arrears.overdue.clear(device.index());
     pipeline.world.askers.remove(new Askers.Asker(operator.name, device.name()));

@@ -16,7 +16,7 @@ public final class Outage {
   public final Mark after;
 
   /// The last position believed before it, with the view that it was judged by.
-  public final @Nullable Fix previous;
+  public @Nullable Fix previous;
 
   public final long viewTimeMillis;
 

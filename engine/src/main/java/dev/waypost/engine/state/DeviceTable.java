@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /// Numbers a shard's devices in the order first heard, and finds them by key. A new device takes
 /// the lowest number that a retired one has left.
@@ -88,7 +89,7 @@ public final class DeviceTable {
     for (int i = 0; i < count; i++) {
       int offset = batch.offset(first + i);
       if (devices[i] == NONE || !found.moveTo(devices[i]).hasKey(keys, offset)) {
-        devices[i] = findOrAdd(batch, first + i);
+        devices[i] = findOrAdd(keys, offset, batch.tableHash(first + i));
       }
     }
   }
@@ -118,13 +119,20 @@ public final class DeviceTable {
     }
   }
 
-  private int findOrAdd(PositionBatch batch, int row) {
-    byte[] key = batch.array();
-    int offset = batch.offset(row);
-    if (!find(key, offset, batch.tableHash(row), found)) {
+  /// As [#find], but a retired device gets a row too. [#retireUnheard] must then follow.
+  public boolean findOrResume(byte[] key, Device device) {
+    Operator operator = world.operators.find(DeviceKey.operator(key, 0));
+    if (operator != null && operator.retired.has(key)) {
+      findOrAdd(key, 0, DeviceKey.tableHash(key, 0));
+    }
+    return find(key, device);
+  }
+
+  private int findOrAdd(byte[] key, int offset, long tableHash) {
+    if (!find(key, offset, tableHash, found)) {
       Operator operator = world.operators.named(DeviceKey.operator(key, offset));
 
-      found.moveTo(occupy(batch.tableHash(row))).create(key, offset, operator);
+      found.moveTo(occupy(tableHash)).create(key, offset, operator);
       onAdded.accept(found);
       if (operator.retired.resume(found)) {
         long nowMillis = Math.max(found.timeMillis(), world.wallMillis);
@@ -222,6 +230,32 @@ public final class DeviceTable {
     device.create(key, 0, operator);
     device.set(Device.VACANT, true);
     vacate(index);
+  }
+
+  /// Replaces certain keys of one operator's vacant rows with one that tells nothing of their
+  /// devices.
+  public void renameVacant(Predicate<byte[]> unwanted) {
+    byte[] standIn = null;
+    for (int index : vacant.stream().toArray()) {
+      byte[] key = found.moveTo(index).key();
+      if (unwanted.test(key)) {
+        Operator operator = found.operator();
+        standIn =
+            standIn == null ? anyKeyIn(DeviceKey.slot(DeviceKey.hash(key, 0)), operator) : standIn;
+        rows.clear(index);
+        found.create(standIn, 0, operator);
+        found.set(Device.VACANT, true);
+      }
+    }
+  }
+
+  private static byte[] anyKeyIn(int slot, Operator operator) {
+    for (int number = 0; ; number++) {
+      byte[] key = DeviceKey.of(operator.name, "~" + number);
+      if (DeviceKey.slot(DeviceKey.hash(key, 0)) == slot) {
+        return key;
+      }
+    }
   }
 
   /// Gives the next row to no device, and returns its number.

@@ -87,6 +87,10 @@ public final class Retired {
     }
   }
 
+  boolean has(byte[] key) {
+    return ends.containsKey(DeviceKey.hash(key, 0));
+  }
+
   /// Has a new row go on from the retired device of its name, and returns whether there is one.
   boolean resume(Device device) {
     End end = ends.isEmpty() ? null : ends.remove(DeviceKey.hash(device.key(), 0));

@@ -31,7 +31,7 @@ record MessageFault(
     /// The operator that may see it. What the admin key sends may hold anyone's rows, whichever
     /// operator it acts for.
     @Nullable String reader() {
-      return BY_KEY.contains(way) && sender.equals(Caller.ADMIN.keyId()) ? null : operator;
+      return BY_KEY.contains(way) && sender.startsWith(Caller.ADMIN.keyId()) ? null : operator;
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.model.Erasure;
+import dev.waypost.server.auth.AdminKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -112,7 +113,8 @@ class MalformedListTest {
   @ParameterizedTest
   @ValueSource(strings = {"http", "traccar", "osmand"})
   void whatTheAdminKeySentForAnOperatorIsNotListedForIt(String way) {
-    list.causesOf("acme", way, "admin", "rival,van,52.2".getBytes(UTF_8)).accept("bad lat");
+    list.causesOf("acme", way, AdminKey.FIRST.holder().keyId(), "rival,van,52.2".getBytes(UTF_8))
+        .accept("bad lat");
     list.causesOf("acme", "mqtt", "admin", new byte[0]).accept("its own topic");
 
     assertThat(causes("acme")).containsExactly("its own topic");

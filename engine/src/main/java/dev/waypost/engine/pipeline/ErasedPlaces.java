@@ -1,0 +1,237 @@
+package dev.waypost.engine.pipeline;
+
+import dev.waypost.engine.order.LateVisits;
+import dev.waypost.engine.order.Ledgers;
+import dev.waypost.engine.sequence.Backlog;
+import dev.waypost.engine.sequence.Doubted;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Outage;
+import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.sequence.Recent;
+import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.sequence.Runs;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Pulse;
+import dev.waypost.engine.state.World;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.ErasedPeriod;
+import dev.waypost.model.Notice;
+import dev.waypost.model.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Takes the places of an erased period out of all that one device holds. A position that has yet
+/// to be judged becomes one with no fix, which still fills its place in the sequence.
+final class ErasedPlaces {
+  /// No transition stays tentative, and no average of a standstill reaches back, for longer.
+  private static final long MEMORY_MILLIS = 20 * Limits.MINUTE;
+
+  private final World world;
+  private final Device device;
+  private final ErasedPeriod period;
+
+  ErasedPlaces(World world, Device device, ErasedPeriod period) {
+    this.world = world;
+    this.device = device;
+    this.period = period;
+  }
+
+  boolean covers(long millis) {
+    return covers(millis, millis);
+  }
+
+  /// For what has been judged. Only the lag of the device's clock tells when that came.
+  boolean covers(long firstMillis, long lastMillis) {
+    long lagMillis =
+        device.pace() == Pace.UNKNOWN
+            ? 0
+            : Pace.lagMillis(device.pace(), world.wallMillis - device.timeMillis());
+    return period.covers(
+        firstMillis, lastMillis, Math.min(firstMillis + lagMillis, world.wallMillis - 1));
+  }
+
+  private boolean covers(Fix fix) {
+    return period.covers(
+        fix.timeMillis, fix.timeMillis, Math.min(device.wallAt(fix), world.wallMillis - 1));
+  }
+
+  /// Whether the device has had no position from outside the period. It opens the ledger.
+  boolean coversAll() {
+    Ledger ledger = Ledgers.open(device);
+    List<Run> runs = new ArrayList<>(ledger.judged);
+    runs.addAll(ledger.spent);
+    runs.addAll(ledger.held.all());
+    runs.addAll(Stream.ofNullable(ledger.interrupted).toList());
+    if (device.has(Device.OUTAGES)) {
+      device.outages().active.forEach(outage -> runs.addAll(outage.late.all()));
+    }
+    return runs.stream().allMatch(run -> covers(startOf(run)) && covers(endOf(run)))
+        && (ledger.doubted == null
+            || ledger.doubted.entries().allMatch(entry -> covers(entry.fix())));
+  }
+
+  private static long startOf(Run run) {
+    return run.isTimed() ? run.fromMillis : run.firstDatedMillis;
+  }
+
+  private static long endOf(Run run) {
+    return run.isTimed() ? run.toMillis : run.datedMillis;
+  }
+
+  /// It opens the ledger.
+  void erase() {
+    erase(Ledgers.open(device));
+    if (device.has(Device.OUTAGES)) {
+      device.outages().retrace = null; // A review sees to its stragglers instead.
+      device.outages().renumber(zone -> zone, world.spill, this::erase);
+    }
+    if (device.has(Device.LEAP)) {
+      blank(device.leap().fix());
+    }
+    Fix pinnedAt = device.pinnedAt();
+    if (pinnedAt != null && covers(pinnedAt)) {
+      device.extras(Device.PINS).pinnedAt = null;
+    }
+    eraseSuspects();
+    if (covers(device.believedTimeMillis())) {
+      device.unplace();
+      device.setBelieved(withoutPlace(), 0, 0, 0);
+    }
+    device.operator().tally.countWatches(device, -1);
+    erasePulse();
+    device.operator().tally.countWatches(device, 1);
+  }
+
+  private void erase(Ledger ledger) {
+    if (!ledger.judged.isEmpty() && covers(startOf(ledger.judged.getFirst()))) {
+      device.setFirst(device.firstSeq(), 0);
+    }
+    ledger.judged.forEach(this::erase);
+    ledger.spent.forEach(this::erase);
+    erase(ledger.held);
+    erase(ledger.interrupted);
+    erase(ledger.replayed);
+    ledger.unheard.fixes.forEach(this::blank);
+    ledger.dismissed.removeIf(entry -> covers(entry.fix()));
+    ledger.ties.removeIf(this::covers);
+    ledger.recent.clear(); // A place can be found from its hash.
+    Doubted doubted = ledger.doubted;
+    if (doubted != null) {
+      var rest = new Doubted();
+      doubted.entries().forEach(entry -> rest.add(blanked(entry), world.spill));
+      rest.verdicts.addAll(doubted.verdicts);
+      rest.gone = doubted.gone;
+      ledger.doubted = rest;
+    }
+  }
+
+  private Doubted.Entry blanked(Doubted.Entry entry) {
+    Fix fix = entry.fix();
+    blank(fix);
+    return covers(fix) ? new Doubted.Entry(fix, entry.floor(), Recent.hash(fix)) : entry;
+  }
+
+  private void erase(Outage outage) {
+    Fix previous = outage.previous;
+    long fromMillis =
+        (previous == null ? outage.after.timeMillis() : previous.timeMillis) - MEMORY_MILLIS;
+    if (covers(fromMillis, outage.after.timeMillis())) {
+      outage.outset = null;
+    }
+    if (previous != null && covers(previous.timeMillis)) {
+      outage.previous = null;
+      outage.outset = null;
+    }
+    blank(outage.next);
+    outage.following.forEach(this::blank);
+    erase(outage.late);
+    erase(outage.from);
+    erase(outage.to);
+    if (outage.reading != null) { // To begin it again repeats no visit.
+      outage.reading = LateVisits.beginAgain(device, outage, outage.reading.version, world.spill);
+    }
+  }
+
+  private void erase(Runs runs) {
+    for (Run run : runs.all()) {
+      runs.remove(run);
+      erase(run);
+      runs.add(run);
+    }
+  }
+
+  private void erase(@Nullable Run run) {
+    if (run == null) {
+      return;
+    }
+    run.fromPlace = covers(startOf(run)) ? Run.NOWHERE : run.fromPlace;
+    run.toPlace = covers(endOf(run)) ? Run.NOWHERE : run.toPlace;
+    run.follows = Run.NOWHERE; // It has no time, and a search finds it again.
+    if (run.rows != null) {
+      var rest = new Backlog();
+      run.rows.release(
+          () -> false,
+          fix -> {
+            blank(fix);
+            rest.add(fix, fix.serial, world.spill);
+          },
+          world.spill);
+      run.rows = rest;
+    }
+  }
+
+  private void blank(Fix fix) {
+    if (covers(fix)) {
+      fix.latE7 = 0;
+      fix.lonE7 = 0;
+      fix.accuracyDm = Position.UNKNOWN;
+      fix.speedDmps = Position.UNKNOWN;
+    }
+  }
+
+  private void eraseSuspects() {
+    List<Fix> suspects =
+        IntStream.range(0, device.suspectCount())
+            .mapToObj(i -> device.suspect(i, new Fix()))
+            .toList();
+    if (suspects.stream().anyMatch(this::covers)) {
+      device.dropSuspects();
+      suspects.stream().filter(fix -> !covers(fix)).forEach(device::addSuspect);
+    }
+  }
+
+  private Fix withoutPlace() {
+    var believed = new Fix();
+    believed.epoch = device.believedEpoch();
+    believed.seq = device.believedSeq();
+    believed.timeMillis = device.believedTimeMillis();
+    believed.unobservedDs = device.believedUnobservedDs();
+    return believed;
+  }
+
+  /// A `silent` gives the believed place if that is the later one, so the pulse can then stay.
+  private void erasePulse() {
+    Pulse pulse = world.watches.pulses.get(device.index());
+    if (pulse == null) {
+      return;
+    }
+    Pulse.Alarm alarm = pulse.alarm;
+    if (alarm != null && covers(alarm.silence().sinceMillis(), Long.MAX_VALUE)) {
+      var bare = new Notice.Silence(false, alarm.silence().sinceMillis(), false, List.of());
+      pulse.alarm = new Pulse.Alarm(alarm.episode(), alarm.timeMillis(), bare);
+    }
+    if (covers(pulse.timeMillis)) {
+      pulse.latE7 = 0;
+      pulse.lonE7 = 0;
+      if (!pulse.ownTime
+          || !device.has(Device.PLACED)
+          || device.believedTimeMillis() <= pulse.timeMillis) {
+        world.watches.pulses.set(device.index(), null);
+      }
+    }
+  }
+}
