@@ -12,7 +12,7 @@ import dev.waypost.cluster.peer.JoinSecret;
 public record AdminKey(long serial) {
   public static final Table<AdminKey> TABLE = new Table<>("admin-key", AdminKey.class);
   static final String ROW = "current";
-  static final AdminKey FIRST = new AdminKey(0);
+  public static final AdminKey FIRST = new AdminKey(0);
 
   public static AdminKey in(ControlView view) {
     return view.get(TABLE, ROW).orElse(FIRST);
@@ -26,7 +26,7 @@ public record AdminKey(long serial) {
     return new AdminKey(serial + 1 + Math.floorMod(chance, 1L << 40));
   }
 
-  Caller holder() {
+  public Caller holder() {
     return new Caller("admin-" + Long.toHexString(serial), null, Caller.ADMIN.scopes());
   }
 }
