@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -105,6 +106,7 @@ class ErasureIT {
       assertThat(before.alerts).anyMatch(ErasureIT::isErased);
       assertThat(before.devices).containsAnyElementsOf(GONE);
       damageACheckpoint(cluster.node(0));
+      List<Path> unfinishedSplits = leaveUnfinishedSplits(cluster.node(0));
 
       GONE.forEach(
           van -> http.post("/v1/erasures?operator=vans", "{\"device\": \"%s\"}".formatted(van)));
@@ -137,6 +139,7 @@ class ErasureIT {
       cluster.start(1);
       awaitAllDone(http);
 
+      assertThat(unfinishedSplits).isNotEmpty().noneMatch(Files::exists);
       send(http, "vans", GONE, 1, POSITIONS);
       send(http, "vans", List.of(SHARED), 17, 26);
       assertHistoryIs(kept, http);
@@ -323,6 +326,18 @@ class ErasureIT {
 
   private NodeFiles filesOf(LocalNode node, String operator) throws IOException {
     return new NodeFiles(node.dataFolder(), operator, FLEET, folder);
+  }
+
+  /// As a crash does that comes while a replica's copy for the other half is being made.
+  private static List<Path> leaveUnfinishedSplits(LocalNode node) throws IOException {
+    List<Path> copies = new ArrayList<>();
+    for (Path replica : DurableFiles.list(node.dataFolder().resolve("state/raft/groups"))) {
+      if (Files.exists(replica.resolve("history")) && Files.exists(replica.resolve("checkpoint"))) {
+        Path split = Files.createDirectories(replica.resolve("split"));
+        copies.add(Files.copy(replica.resolve("checkpoint"), split.resolve("old-state")));
+      }
+    }
+    return copies;
   }
 
   /// So that the node sets that replica aside when it is back.

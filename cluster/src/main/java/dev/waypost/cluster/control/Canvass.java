@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /// Asks every member for its news of the control tables, for when the group itself does not answer.
 /// Any two majorities of a group share a node, so [#run] finds whatever has been [#spread].
@@ -23,6 +24,14 @@ final class Canvass {
   private static final Method<Keep, Boolean> KEEP =
       new Method<>("control.keep", Keep.class, Boolean.class);
 
+  private static final Method<Relay, Boolean> RELAY =
+      new Method<>("control.relay", Relay.class, Boolean.class);
+  private static final Method<Hint, Boolean> HINT =
+      new Method<>("control.hint", Hint.class, Boolean.class);
+
+  /// Those that have not answered by then are tried by way of the others.
+  private static final Duration BEFORE_RELAY = Duration.ofMillis(500);
+
   private static final Duration ASK_AGAIN = Duration.ofMillis(100);
 
   /// A node that is silent for longer is cut off, or will notice that it was paused.
@@ -30,6 +39,12 @@ final class Canvass {
 
   /// Asks a node to have this version on its disk, or a later one.
   private record Keep(long version, long patienceMillis) {}
+
+  /// Asks a node to pass its view on to some that the asker cannot reach.
+  private record Relay(List<NodeId> silent) {}
+
+  /// Tells a node where to get news.
+  private record Hint(NodeId source) {}
 
   private final Peers peers;
   private final Mirror mirror;
@@ -39,6 +54,13 @@ final class Canvass {
     this.mirror = mirror;
     peers.register(NEWS, knownVersion -> mirror.view().since(knownVersion));
     peers.register(KEEP, this::keep);
+    peers.register(
+        RELAY,
+        relay ->
+            callEach(relay.silent(), HINT, new Hint(peers.self().id()))
+                .thenApply(_ -> true)
+                .join());
+    peers.register(HINT, hint -> askEach(Set.of(hint.source()), STRAGGLERS).isEmpty());
   }
 
   /// Brings the mirror up to the newest view that is offered in time. Returns false if this node is
@@ -126,9 +148,29 @@ final class Canvass {
                             }))
             .toArray(CompletableFuture[]::new);
     CompletableFuture<Void> all = CompletableFuture.allOf(answers).exceptionally(_ -> null);
-    within(STRAGGLERS, all).join();
+    within(BEFORE_RELAY, all).join();
+    List<NodeId> silent =
+        known.members().stream().map(Member::id).filter(node -> !keepers.contains(node)).toList();
+    List<NodeId> relays =
+        silent.isEmpty()
+            ? List.of()
+            : Stream.concat(keepers.stream(), Stream.of(peers.self().id())).distinct().toList();
+    within(
+            STRAGGLERS.minus(BEFORE_RELAY),
+            CompletableFuture.allOf(all, callEach(relays, RELAY, new Relay(silent))))
+        .join();
     CompletableFuture.anyOf(enough, all).join();
     return unaware(known, keepers);
+  }
+
+  /// Completes once all have answered or failed.
+  private <Q> CompletableFuture<Void> callEach(
+      List<NodeId> nodes, Method<Q, Boolean> method, Q request) {
+    return CompletableFuture.allOf(
+            nodes.stream()
+                .map(node -> peers.call(node, method, request, STRAGGLERS))
+                .toArray(CompletableFuture[]::new))
+        .exceptionally(_ -> null);
   }
 
   private boolean keep(Keep request) throws IOException {

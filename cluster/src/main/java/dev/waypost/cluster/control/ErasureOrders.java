@@ -22,6 +22,11 @@ public final class ErasureOrders {
 
   private ErasureOrders() {}
 
+  /// Whether a restored cluster has yet to bring it into force.
+  public static boolean isRestored(ControlView view, Erasure order) {
+    return view.get(OPEN, order.id()).filter(stage -> stage != Stage.ERASING).isPresent();
+  }
+
   /// The oldest first.
   public static List<Erasure> open(ControlView view) {
     return view.list(OPEN).keySet().stream()

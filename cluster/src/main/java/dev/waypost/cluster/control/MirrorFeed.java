@@ -7,6 +7,8 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -26,6 +28,8 @@ public final class MirrorFeed implements AutoCloseable {
 
   private static final Duration PAUSE = Duration.ofMillis(100);
 
+  private static final int ASKED_AT_ONCE = 8;
+
   private record Poll(String clusterId, long knownVersion) {}
 
   /// @param current whether the source is a control replica that hears its leader
@@ -37,6 +41,11 @@ public final class MirrorFeed implements AutoCloseable {
   private final List<Address> joinAddresses;
   private final BooleanSupplier hasCurrentReplica;
   private final Chore chore;
+  private final Chore askingAround;
+
+  /// The last poll found no current source.
+  private volatile boolean isAdrift;
+
   private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
   private int misses;
 
@@ -53,11 +62,14 @@ public final class MirrorFeed implements AutoCloseable {
     this.hasCurrentReplica = hasCurrentReplica;
     peers.register(POLL, this::answer);
     chore = new Chore("follow the control group", PAUSE, this::poll);
+    askingAround =
+        new Chore("ask other nodes for the control tables", WAIT.dividedBy(LOOKS), this::askAround);
   }
 
   @Override
   public void close() {
     chore.close();
+    askingAround.close();
   }
 
   private News answer(Poll poll) {
@@ -77,6 +89,7 @@ public final class MirrorFeed implements AutoCloseable {
 
   private void poll() throws InterruptedException {
     if (hasCurrentReplica.getAsBoolean()) {
+      isAdrift = false;
       return;
     }
     ControlView known = mirror.view();
@@ -90,7 +103,9 @@ public final class MirrorFeed implements AutoCloseable {
                 .flatMap(id -> known.member(id).stream())
                 .map(Member::address)
                 .toList();
-    if (!sources.isEmpty() && pull(sources.get(anyNode ? anyOf(sources) : turn % sources.size()))) {
+    isAdrift =
+        sources.isEmpty() || !pull(sources.get(anyNode ? anyOf(sources) : turn % sources.size()));
+    if (!isAdrift) {
       misses = 0;
       // Changes come faster in a larger cluster. This holds all polls to about 1,000 a second.
       Thread.sleep(known.members().size());
@@ -100,6 +115,18 @@ public final class MirrorFeed implements AutoCloseable {
     } else {
       misses++;
       turn++;
+    }
+  }
+
+  /// Polls over dead links take long to fail, and meanwhile a node that can still reach some shards
+  /// would serve revoked keys.
+  private void askAround() {
+    if (isAdrift) {
+      List<Member> members = new ArrayList<>(mirror.view().members());
+      Collections.shuffle(members);
+      members.stream()
+          .limit(ASKED_AT_ONCE)
+          .forEach(member -> Thread.startVirtualThread(() -> pull(member.address())));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.erasure;
 
+import static dev.waypost.cluster.control.ErasureOrders.isRestored;
+
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
@@ -105,7 +107,7 @@ public final class Erasures {
   ///
   /// @param isInCatalog whether the backup copied the catalog before an operator was erased
   /// @param removeOperator removes all but the history of one that was erased since the backup
-  public void awaitRestored(Predicate<String> isInCatalog, Consumer<String> removeOperator)
+  public void awaitRestored(Predicate<String> isInCatalog, Consumer<Erasure> removeOperator)
       throws InterruptedException {
     while (true) {
       try {
@@ -118,7 +120,7 @@ public final class Erasures {
     }
   }
 
-  private void hideRestored(Predicate<String> isInCatalog, Consumer<String> removeOperator) {
+  private void hideRestored(Predicate<String> isInCatalog, Consumer<Erasure> removeOperator) {
     if (restoredIn(control.view()).isEmpty()) {
       return;
     }
@@ -130,7 +132,7 @@ public final class Erasures {
                   .view()
                   .get(ErasureOrders.OPEN, order.id())
                   .equals(Optional.of(ErasureOrders.Stage.AFTER_BACKUP)))) {
-        removeOperator.accept(order.operator());
+        removeOperator.accept(order);
       }
       if (isRestored(control.view(), order)) {
         hiding.hide(order);
@@ -169,12 +171,6 @@ public final class Erasures {
     if (!open.isEmpty() && owned.stream().anyMatch(shard -> shard.slots().from() == 0)) {
       settle(open.stream().filter(order -> !isRestored(view, order)).toList());
     }
-  }
-
-  private static boolean isRestored(ControlView view, Erasure order) {
-    return view.get(ErasureOrders.OPEN, order.id())
-        .filter(stage -> stage != ErasureOrders.Stage.ERASING)
-        .isPresent();
   }
 
   /// Gives each order one turn in a shard. They share its entries, and one that fails holds up no

@@ -210,7 +210,11 @@ public final class DroppedRows {
         // It only ends a wait that ends by itself.
         case Command.Reclassify _ -> {}
         // The owner works these out again, from the control tables or from the shard's own state.
-        case Command.Erase _, Command.EraseVisits _, Command.Retain _, Command.Split _ -> {}
+        case Command.Erase _,
+            Command.EraseVisits _,
+            Command.RemoveVisits _,
+            Command.Retain _,
+            Command.Split _ -> {}
         case Command.Correct _, Command.Answer _, Command.RuleOut _, Command.Recompute _ -> {}
         case Command.Note _, Command.Piece _, Command.Meter _, Command.Checkpoint _ -> {}
         case Command.Nothing _ -> {}

@@ -196,6 +196,8 @@ public final class ShardMachine implements Machine {
     stopping = new CompletableFuture<>();
     forgetEngine();
     mark = RoleOrders.NO_ENTRY;
+    // A replica that crashed in a split may catch up by a checkpoint, and never split again.
+    DurableFiles.deleteTree(splitFolder());
     if (checkpoint == null) {
       checkpoints.onBlank();
       return;
@@ -549,7 +551,7 @@ public final class ShardMachine implements Machine {
   /// follows.
   private void split(ShardState state, Command.Split split) throws IOException {
     SlotRange whole = state.ledger().slots();
-    Path passing = folder().resolve("split");
+    Path passing = splitFolder();
     DurableFiles.deleteTree(passing);
     ShardCopy copy = ShardCopy.write(passing, state.capture(), state.history().folder());
     Voter self = node.raft().storedVoter(name);
@@ -565,6 +567,10 @@ public final class ShardMachine implements Machine {
     checkpoints.onSplit(state.ledger().stamp());
     LOG.info("Shard {} has split at slot {}", whole, split.at());
     node.onChange().run();
+  }
+
+  private Path splitFolder() {
+    return folder().resolve("split");
   }
 
   private boolean standsBy(Shard current) {

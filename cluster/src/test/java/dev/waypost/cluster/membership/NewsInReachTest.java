@@ -136,4 +136,31 @@ class NewsInReachTest {
     }
     return null;
   }
+
+  @Test
+  void aChangeSpreadsToANodeThatCannotAskTheControlGroup(@TempDir Path root) throws IOException {
+    try (var cluster = new ToyCluster(root)) {
+      cluster.start(0, 1, 2, 3).awaitHealthy();
+      int[] pair = awaitPairWithoutControl(cluster);
+      boolean firstHolds =
+          cluster
+              .control(0)
+              .view()
+              .placement(GroupPlacement.CONTROL)
+              .holders()
+              .contains(cluster.id(pair[0]));
+      int outside = pair[firstHolds ? 1 : 0];
+      int behind = pair[firstHolds ? 0 : 1];
+      // So that it hears nothing unless it is told.
+      cluster.node(behind).membership().close();
+      cluster.stop(IntStream.range(0, 4).filter(i -> i != outside && i != behind).toArray());
+      Mirror knowing = cluster.node(outside).foothold().mirror();
+      knowing.advance(
+          knowing.view().leap().with(new Change().put(REVOKED, "key", true)).orElseThrow());
+
+      cluster.control(outside).spread();
+
+      assertThat(cluster.control(behind).view().get(REVOKED, "key")).contains(true);
+    }
+  }
 }

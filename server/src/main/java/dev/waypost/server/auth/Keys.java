@@ -54,7 +54,11 @@ public final class Keys implements Authenticator {
       long createdMillis,
       boolean revoked,
       byte[] sha256,
-      boolean ignoresOperator) {}
+      boolean ignoresOperator) {
+    public Stored asRevoked() {
+      return new Stored(id, operator, scopes, label, createdMillis, true, sha256, ignoresOperator);
+    }
+  }
 
   /// A new key. This is the only time that its text is known.
   public record Issued(Stored stored, String key) {}
@@ -149,17 +153,7 @@ public final class Keys implements Authenticator {
               found
                   .filter(stored -> belongs(stored, operator))
                   .orElseThrow(() -> Problem.notFound("there is no key with id '" + id + "'"));
-          return found.map(
-              _ ->
-                  new Stored(
-                      id,
-                      key.operator(),
-                      key.scopes(),
-                      key.label(),
-                      key.createdMillis(),
-                      true,
-                      key.sha256(),
-                      key.ignoresOperator()));
+          return Optional.of(key.asRevoked());
         });
   }
 

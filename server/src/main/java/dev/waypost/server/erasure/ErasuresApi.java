@@ -109,7 +109,7 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
       if (!operators.isKnown(name)) {
         throw Problem.notFound("there is no operator '%s'".formatted(name));
       }
-      operators.remove(name);
+      operators.remove(order);
     }
     // Dated anew, so that no position which is kept can be from a time when its zones stood.
     carryOut(call, orderOf(call, name, null, Long.MIN_VALUE, Long.MAX_VALUE));

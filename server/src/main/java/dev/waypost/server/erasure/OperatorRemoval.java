@@ -1,20 +1,17 @@
 package dev.waypost.server.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.catalog.ErasedZones;
-import dev.waypost.cluster.control.Change;
-import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.limit.OperatorLimits;
-import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Tuning;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Erasure;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.problem.Problem;
-import dev.waypost.server.sink.Sinks;
-import dev.waypost.server.source.SourcesApi;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Gatherers;
@@ -24,15 +21,23 @@ import java.util.stream.Gatherers;
 public record OperatorRemoval(Node node, Keys keys) {
   private static final int ZONES_PER_EDIT = 50_000;
 
-  private record Once(UUID id) implements Catalog.Asker {
+  /// All copies of a request give the same step the same id, so the catalog takes it once.
+  private record Step(OperatorRows rows, String name) implements Catalog.Asker {
     @Override
-    public void confirm() {}
+    public UUID id() {
+      return UUID.nameUUIDFromBytes((rows.order().id() + "/" + name).getBytes(UTF_8));
+    }
+
+    @Override
+    public void confirm() {
+      rows.requireDue(rows.control().view());
+    }
   }
 
   boolean isKnown(String operator) {
     return node.catalog().current().saved().operator(operator).isPresent()
         || !node.control().view().ofOperator(Keys.TABLE, operator).isEmpty()
-        || !removalIn(node.control().view(), operator).isEmpty()
+        || !OperatorRows.removalIn(node.control().view(), operator).isEmpty()
         || node.queries().operators().contains(operator);
   }
 
@@ -42,42 +47,35 @@ public record OperatorRemoval(Node node, Keys keys) {
         > node.catalog().current().saved().version();
   }
 
-  public void remove(String operator) {
-    keys.list(operator).forEach(key -> keys.revoke(operator, key.id()));
-    node.control().commit(removalIn(node.control().refresh(), operator));
-    var _ = keys.awaitRevoked();
-    node.catalog()
-        .current()
-        .saved()
-        .export(operator)
-        .map(zone -> Zone.deletion(operator, zone.shown().zone().id()))
-        .gather(Gatherers.windowFixed(ZONES_PER_EDIT))
-        .forEach(this::save);
-    Tuning usual = Tuning.to(new OperatorSettings(operator, false));
-    long version = node.catalog().tune(new Once(UUID.randomUUID()), operator, usual);
-    node.control().commit(new Change().put(ErasedZones.TABLE, operator, new ErasedZones(version)));
-  }
+  public void remove(Erasure order) {
+    var rows = new OperatorRows(node.control(), order);
+    String operator = order.operator();
+    try {
+      rows.removeAll();
+      var _ = keys.awaitRevoked();
 
-  private static Change removalIn(ControlView view, String operator) {
-    var removal = new Change();
-    Recomputations.removeAllOf(operator, view, removal);
-    Sinks.removeAllOf(operator, view, removal);
-    SourcesApi.removeAllOf(operator, view, removal);
-    if (view.get(OperatorLimits.TABLE, operator).isPresent()) {
-      removal.delete(OperatorLimits.TABLE, operator);
+      node.catalog()
+          .tune(
+              new Step(rows, "settings"),
+              operator,
+              Tuning.to(new OperatorSettings(operator, false)));
+      var saved = node.catalog().current().saved();
+      saved
+          .export(operator)
+          .map(zone -> Zone.deletion(operator, zone.shown().zone().id()))
+          .gather(Gatherers.windowFixed(ZONES_PER_EDIT))
+          .forEach(
+              some -> save(new Step(rows, saved.version() + "/" + some.getFirst().id()), some));
+      rows.hideZonesThrough(node.catalog().current().saved().version());
+    } catch (OperatorRows.OvertakenException _) {
+      // That copy has removed it all.
     }
-    return removal;
   }
 
-  private void save(List<Zone> deletions) {
-
+  private void save(Step step, List<Zone> deletions) {
     Catalog catalog = node.catalog();
     if (!catalog
-        .edit(
-            new Once(UUID.randomUUID()),
-            catalog.stage().addAll(deletions),
-            null,
-            EditRules.VERBATIM)
+        .edit(step, catalog.stage().addAll(deletions), null, EditRules.VERBATIM)
         .applied()) {
       throw Problem.unavailable("deleting the operator's zones was interrupted; ask again");
     }
