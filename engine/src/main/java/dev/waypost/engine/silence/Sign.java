@@ -59,7 +59,7 @@ enum Sign {
     boolean ties =
         fix.timeMillis == device.timeMillis()
             && device.follows(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
-    return fix.ownTime && !ties ? fix.timeMillis > device.timeMillis() : fix.seq > device.seq();
+    return (fix.ownTime && !ties) ? fix.timeMillis > device.timeMillis() : fix.seq > device.seq();
   }
 
   /// A position is live if it shows our time, or if its clock has gone on about as far as that of
