@@ -23,8 +23,6 @@ import org.junit.jupiter.api.Test;
 /// Scores seeded [Workday] runs against the truth. Each place lies in a zone of its own, so the
 /// enters show what was judged, and in what order. For a long run, add `-Dseeds=20000`.
 class WorkdayTest {
-  private static final String EVERYWHERE = "everywhere";
-
   enum Outcome {
     RIGHT,
     /// A place has its alerts, but they are marked `late`.

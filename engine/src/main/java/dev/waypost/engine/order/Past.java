@@ -128,7 +128,8 @@ final class Past {
         Placement early = place(device, ledger, runs, ahead);
         // The rest of a short batch may show that it has two counts or clocks.
         boolean tangles =
-            (arriving.byTime || runs.size() >= DISORDER) && ledger.held.positions() < Recent.MOST;
+            (requireNonNull(arriving).byTime || runs.size() >= DISORDER)
+                && ledger.held.positions() < Recent.MOST;
         if (tangles || !takeIfPlainlyLate(device, ledger, early)) {
           return ahead.runs;
         }
