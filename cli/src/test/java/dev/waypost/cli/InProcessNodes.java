@@ -140,8 +140,11 @@ final class InProcessNodes implements AutoCloseable {
 
   /// With the admin key, and little patience.
   WaypostClient impatientClient() {
-    return WaypostClient.connect(
-        ClientOptions.of(url, secret.adminKey()).withPatience(Duration.ofMillis(100)));
+    return client(Duration.ofMillis(100));
+  }
+
+  WaypostClient client(Duration patience) {
+    return WaypostClient.connect(ClientOptions.of(url, secret.adminKey()).withPatience(patience));
   }
 
   /// A request of the operator `acme`. The body may have single quotes for double ones.

@@ -53,7 +53,8 @@ public final class PositionSender implements AutoCloseable {
 
   /// Sends rows made by a [PositionWriter], copying them. Blocks while the window is full.
   ///
-  /// @return completes once every row is durable; its callbacks must not block or send
+  /// @return completes once every row is durable; its callbacks must not block or send. To cancel
+  ///   it or time it out does not take the rows back
   /// @throws WaypostException if the sender has failed
   public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
     return send(rows, offset, length, null);
@@ -73,14 +74,19 @@ public final class PositionSender implements AutoCloseable {
     long nowNanos = System.nanoTime();
     long guessedNanos = lag.onSend(calledNanos, nowNanos);
     long sinceNanos = waited == null ? nowNanos - guessedNanos : calledNanos - waited.toNanos();
-    CompletableFuture<Void> saved = sender.send(rows, offset, length, sinceNanos);
+    // The caller's own, since it may time it out, cancel it or complete it.
+    var told = new CompletableFuture<Void>();
     var _ =
-        saved.whenComplete(
-            (_, _) -> {
-              lag.onAnswered(System.nanoTime());
-              window.release(reserved);
-            });
-    return saved;
+        sender
+            .send(rows, offset, length, sinceNanos)
+            .whenComplete(
+                (_, failure) -> {
+                  lag.onAnswered(System.nanoTime());
+                  var _ =
+                      failure == null ? told.complete(null) : told.completeExceptionally(failure);
+                  window.release(reserved);
+                });
+    return told;
   }
 
   /// Waits until everything sent so far is durable.
