@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OPERATOR;
 import static dev.waypost.engine.Trip.OUT;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.pipeline.Pipeline;
@@ -209,5 +210,16 @@ class VigilTest {
     trip.zones.configure(new OperatorSettings(OPERATOR, true, 0, 0, seconds * 1_000L));
     trip.stay(OUT, 10).record(OUT, 20);
     trip.stay(IN, 1).seconds(seconds - 1).expect().seconds(1).expect("enter A 31");
+  }
+
+  @Test
+  void aSilenceNamesTheRevisionWhoseLimitRaisedIt() {
+    trip.edit(Trip.zone("A", Trip.A));
+    trip.stay(IN, 5);
+    limitInA("A", 8);
+    trip.seconds(9);
+
+    assertThat(((Notice.Silence) requireNonNull(trip.alerts().getLast().notice())).zones())
+        .containsExactly(new Notice.OpenZone("A", 2));
   }
 }

@@ -34,7 +34,14 @@ public enum Provision {
   /// A device that keeps pace with our clock is alive, however wrong or coarse its own is.
   ANY_STEADY_CLOCK_SHOWS_LIFE(Rules.V5),
 
-// Job zones, limits and sinks.
+  // Job zones, limits and sinks.
+
+  /// A device keeps only the dates at which a job zone begins or ends for it, and a snapshot lists
+  /// them by device. Before, it kept every later date of that zone.
+  JOB_DATES_BY_DEVICE(Rules.V5),
+
+  /// A `silent` names its zones' revisions that are in force, not those that its device last met.
+  SILENCE_NAMES_PRESENT_REVISIONS(Rules.V5),
 
 // Backups and the archive.
 ;

@@ -1,7 +1,6 @@
 package dev.waypost.engine.silence;
 
 import static dev.waypost.engine.tick.Limits.NEVER;
-import static dev.waypost.engine.tick.Limits.SECOND;
 import static dev.waypost.engine.tick.Limits.SWEEP_GRACE_MILLIS;
 
 import dev.waypost.engine.state.Device;
@@ -20,13 +19,6 @@ import java.util.TreeSet;
 /// The [Sweep] of zones with `only_devices`. It goes to the devices that an edit names or drops,
 /// one by one, and looks at no other row. It holds them by key, since a split renumbers devices.
 public final class JobSweep {
-  /// A device whose zone changes by a certain second.
-  @SuppressWarnings("ArrayRecordComponent") // Compared only by ORDER.
-  private record Date(long wallMillis, byte[] key) {
-    static final Comparator<Date> ORDER =
-        Comparator.comparingLong(Date::wallMillis).thenComparing(Date::key, Arrays::compare);
-  }
-
   /// A device whose zone changed `at` its operator's clock, and the view that follows.
   @SuppressWarnings("ArrayRecordComponent") // Compared only by ORDER.
   private record Call(long dueAt, byte[] key, long at, long version, long wallMillis) {
@@ -43,7 +35,7 @@ public final class JobSweep {
   private final DeviceTable table;
   private final Sweep sweep;
   private final Device found;
-  private final TreeSet<Date> dates = new TreeSet<>(Date.ORDER);
+  private final JobDates dates;
   private final TreeSet<Call> calls = new TreeSet<>(Call.ORDER);
 
   public JobSweep(World world, DeviceTable table, Sweep sweep) {
@@ -52,79 +44,63 @@ public final class JobSweep {
     this.table = table;
     this.sweep = sweep;
     found = new Device(world);
+    dates = new JobDates(world);
   }
 
   /// Takes up the zones that named a device before it was heard of.
   public void admit(Device device) {
     if (device.operator().zones.hasJobs()) {
-      world
-          .catalog
-          .jobs()
-          .concerning(device.key(), world.version)
-          .forEach(revision -> note(device, revision));
+      int[] named = world.catalog.jobs().between(device.key(), 0, world.version);
+      if (named.length > 0) {
+        world.jobs.noteNamed(device);
+        new JobEdits(world, table, dates).noteEarlier(keyOf(device), named);
+      }
     }
   }
 
   /// Notes the edits after `oldVersion`, which come into force now.
   public void noteEdits(long oldVersion) {
+    var edits = new JobEdits(world, table, dates);
     for (long version = world.edits.after(oldVersion);
         version <= world.version;
         version = world.edits.after(version)) {
       if (revisions.isSmallAndPrivate(version)
           || world.edits.at(version).stream().anyMatch(EditedOperator::jobs)) {
-        for (int each = revisions.firstOf(version); each < revisions.endOf(version); each++) {
-          if (revisions.isPrivate(each) || revisions.namesDevices(each)) {
-            noteRevision(each);
-          }
-        }
+        edits.note(version);
       }
     }
-  }
-
-  /// For its own devices, and those of the revisions that it may take over from.
-  private void noteRevision(int revision) {
-    long editMillis = world.catalog.editTimeMillis(revisions.version(revision));
-    long fromMillis = Math.min(revisions.fromMillis(revision), editMillis);
-    for (int each = revision; each != Revisions.NONE; each = revisions.previous(each)) {
-      for (byte[] key : revisions.deviceKeys(each)) {
-        if (table.find(key, found)) {
-          note(found, revision);
-          call(found, world.clock, world.wallMillis);
-        }
-      }
-      if (each != revision && revisions.effectiveMillis(each) <= fromMillis) {
-        break;
-      }
-    }
-  }
-
-  private void note(Device device, int revision) {
-    world.jobs.noteNamed(device);
-    long millis = revisions.effectiveMillis(revision);
-    if (millis > world.wallMillis) {
-      dates.add(new Date(Math.ceilDiv(millis, SECOND) * SECOND, keyOf(device)));
-    }
+    edits.forEachConcerned(
+        index -> {
+          world.jobs.noteNamed(found.moveTo(index));
+          call(found, keyOf(found), world.clock, world.wallMillis);
+        });
   }
 
   /// Notes the dated revisions that come into force in a tick, which ends at `clock`.
   public void noteDates(long wallMillis, long clock) {
-    while (!dates.isEmpty() && dates.first().wallMillis <= wallMillis) {
-      Date date = dates.removeFirst();
-      if (table.find(date.key, found)) {
-        call(found, Math.max(world.clock, clock - (wallMillis - date.wallMillis)), date.wallMillis);
+    for (long date = dates.firstMillis(); date <= wallMillis; date = dates.firstMillis()) {
+      byte[] key = dates.removeFirst();
+      if (table.find(key, found)) {
+        call(found, key, Math.max(world.clock, clock - (wallMillis - date)), date);
       }
     }
   }
 
-  private void call(Device device, long clock, long wallMillis) {
+  private void call(Device device, byte[] key, long clock, long wallMillis) {
     long lagged = clock + world.lagMillis(device.operator());
     long at = lagged - device.operator().pausedMillis;
-    calls.add(new Call(lagged + SWEEP_GRACE_MILLIS, keyOf(device), at, world.version, wallMillis));
+    calls.add(new Call(lagged + SWEEP_GRACE_MILLIS, key, at, world.version, wallMillis));
   }
 
-  private static byte[] keyOf(Device device) {
+  static byte[] keyOf(Device device) {
     byte[] key = device.key();
     return Arrays.copyOf(key, DeviceKey.length(key, 0));
+  }
+
+  /// For a `Rerun`, whose clock has skipped dates that the live engine passed before it heard the
+  /// device.
+  public void dropCalls() {
+    calls.clear();
   }
 
   /// When there is next something to do, by the engine's clock.
@@ -134,7 +110,7 @@ public final class JobSweep {
 
   /// When the next dated revision comes into force, by the wall clock.
   public long nextDateMillis() {
-    return dates.isEmpty() ? NEVER : dates.first().wallMillis;
+    return dates.firstMillis();
   }
 
   /// Moves `device` to the first that is due, and deals with it. `tickEnd` is where the engine's
@@ -154,7 +130,7 @@ public final class JobSweep {
   }
 
   public void writeTo(StateWriter out) {
-    out.each(dates, date -> out.bytes.signed(date.wallMillis).blob(date.key, 0, date.key.length));
+    dates.writeTo(out);
     out.each(
         calls,
         call -> {
@@ -165,7 +141,7 @@ public final class JobSweep {
 
   public void readFrom(StateReader in) {
     ByteReader bytes = in.bytes();
-    in.each(() -> dates.add(new Date(bytes.signed(), bytes.blob())));
+    dates.readFrom(in);
     in.each(
         () ->
             calls.add(

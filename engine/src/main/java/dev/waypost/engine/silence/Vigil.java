@@ -18,6 +18,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.Notice;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Provision;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -219,8 +220,7 @@ public final class Vigil {
       world.meter.chargeWork(device, open.size() / Meter.PAIRS_A_STEP);
       present.set(world.version, world.version, world.wallMillis);
       for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
-        int revision =
-            Math.max(open.revision(pair), world.revisions.governing(open.zone(pair), present));
+        int revision = newest(open, pair);
         long own = world.revisions.silentAfterMillis(revision);
         if (own >= 0 && world.jobs.appliesTo(device, revision)) {
           shortest = shortest < 0 ? orNever(own) : Math.min(shortest, orNever(own));
@@ -228,6 +228,11 @@ public final class Vigil {
       }
     }
     return shortest < 0 ? orNever(device.operator().silentAfterMillis) : shortest;
+  }
+
+  /// The revision of an open pair's zone that is in force in [#present].
+  private int newest(Episodes open, int pair) {
+    return Math.max(open.revision(pair), world.revisions.governing(open.zone(pair), present));
   }
 
   private static long orNever(long millis) {
@@ -277,12 +282,22 @@ public final class Vigil {
     }
     world.meter.chargeWork(device, open.size());
     Revisions revisions = world.revisions;
+    present.set(world.version, world.version, world.wallMillis);
     return Arrays.stream(open.zones())
-        .map(zone -> open.revision(open.find(zone)))
+        .map(zone -> describing(device, open, open.find(zone)))
         .mapToObj(each -> new Notice.OpenZone(revisions.id(each), revisions.number(each)))
         .sorted(Comparator.comparing(Notice.OpenZone::id))
         .limit(MOST_ZONES_LISTED)
         .toList();
+  }
+
+  /// The revision that its limit is taken from, unless that has ended the zone for the device.
+  private int describing(Device device, Episodes open, int pair) {
+    int newest = newest(open, pair);
+    return world.has(Provision.SILENCE_NAMES_PRESENT_REVISIONS)
+            && world.jobs.appliesTo(device, newest)
+        ? newest
+        : open.revision(pair);
   }
 
   private void log(Device device, Pulse at, String episode, long millis, Notice notice) {

@@ -37,7 +37,12 @@ public final class Tally {
     extraBytes += sign * device.watches().extraBytes(device.index());
   }
 
-  /// The same for the positions that it holds after a leap.
+  /// Counts a change in what is kept of its devices' job zones.
+  public void countJobs(long bytes) {
+    extraBytes += bytes;
+  }
+
+  /// As [#countDevice], for the positions that a device holds after a leap.
   void countOverflow(Device device, int sign) {
     long positions = (long) sign * device.rows.suspects.overflow(device.index());
     heldPositions += positions;

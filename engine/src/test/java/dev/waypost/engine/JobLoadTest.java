@@ -1,0 +1,104 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.A;
+import static dev.waypost.engine.Trip.ELSEWHERE;
+import static dev.waypost.engine.Trip.FAR;
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.OPERATOR;
+import static dev.waypost.engine.Trip.START_MILLIS;
+import static dev.waypost.engine.Trip.TRUCK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.Position;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// Very many job zones neither hold up a shard nor take memory that is not counted.
+class JobLoadTest {
+  /// Each step takes under a second, and far longer than this if its work grows with a square.
+  private static final Duration MOST_CPU = Duration.ofSeconds(5);
+
+  private static final long HOUR = 3_600_000;
+  private static final List<String> TRUCKS =
+      IntStream.range(0, 100).mapToObj(i -> "truck-" + i).toList();
+
+  private final Trip trip = new Trip();
+
+  @Test
+  void aLongScheduleIsNotedAtOnce() {
+    hearAllTrucks();
+    save(3_650, i -> job("A", i % 2 == 0 ? A : ELSEWHERE, TRUCKS).withEffectiveAt(hour(i + 1)));
+
+    assertThat(cpuOf(() -> trip.seconds(0))).isLessThan(MOST_CPU);
+  }
+
+  @Test
+  void aRotaGivesEachTruckOnlyTheDatesOfItsOwnTurn() {
+    hearAllTrucks();
+    long before = heapBytes();
+    save(2_000, i -> job("A", A, List.of("truck-" + i)).withEffectiveAt(hour(i + 1)));
+    trip.seconds(0);
+
+    assertThat(heapBytes() - before).isBetween(100L * TRUCKS.size(), 300L * TRUCKS.size());
+  }
+
+  @Test
+  void theEndsOfJobsTakeAFewBytesEachAndAreCounted() throws IOException {
+    hearAllTrucks();
+    long before = heapBytes();
+    save(500, i -> job("job-" + i, ELSEWHERE, TRUCKS).withEffectiveUntil(hour(1) + 1_000L * i));
+    trip.seconds(20).restart();
+
+    long ends = 500L * TRUCKS.size();
+    assertThat((long) Replica.bytes(trip.engine.capture()).length).isLessThan(4 * ends);
+    assertThat(heapBytes() - before).isBetween(8 * ends, 16 * ends);
+  }
+
+  @Test
+  void anImportForATruckThatHasAJobIsNotedAtOnce() {
+    trip.edit(job("A", A, List.of(TRUCK)));
+    trip.stay(FAR, 3);
+    save(100_000, i -> job("job-" + i, ELSEWHERE, List.of(TRUCK)));
+
+    assertThat(cpuOf(() -> trip.seconds(0))).isLessThan(MOST_CPU);
+    trip.sleep(Duration.ofMinutes(5)).stay(IN, 3).expect("enter A 4");
+  }
+
+  private void hearAllTrucks() {
+    trip.send(
+        TRUCKS.stream()
+            .map(truck -> Position.of(OPERATOR, truck, 1, START_MILLIS, 40, 5))
+            .toList());
+    trip.seconds(60);
+  }
+
+  private void save(int count, IntFunction<Zone> zone) {
+    trip.zones.edit(trip.wallMillis, IntStream.range(0, count).mapToObj(zone).toList());
+  }
+
+  private long heapBytes() {
+    return trip.engine.queries().usage(OPERATOR).values().iterator().next().heapBytes();
+  }
+
+  private static Zone job(String id, Shape shape, List<String> devices) {
+    return Trip.zone(id, shape).withRules(ZoneRules.DEFAULT.withOnlyDevices(devices));
+  }
+
+  private static long hour(int number) {
+    return START_MILLIS + HOUR * number;
+  }
+
+  private static Duration cpuOf(Runnable step) {
+    long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    step.run();
+    return Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before);
+  }
+}
