@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.waypost.server.sink.ZoneDetails;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ record DetailedVisit(@JsonUnwrapped ShownVisit visit, @JsonIgnore ZoneDetails de
   @JsonRawValue
   @JsonProperty(FIELD)
   @Nullable String zoneProperties() {
-    return details.of(visit.operator(), visit.zone(), visit.revision());
+    long insideMillis = Instant.parse(visit.lastInsideAt()).toEpochMilli();
+    return details.of(visit.operator(), visit.zone(), visit.revision(), insideMillis);
   }
 }

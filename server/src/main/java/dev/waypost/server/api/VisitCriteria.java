@@ -7,9 +7,7 @@ import dev.waypost.server.http.Call;
 import dev.waypost.server.sink.ZoneTags;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// What `/v1/visits` picks by, beyond the [Selection] that shards apply.
@@ -26,7 +24,8 @@ final class VisitCriteria {
     operator = call.operator();
     tags = Params.ids(call, "tag");
     SavedZones saved = tags.isEmpty() ? null : edits.saved();
-    zoneTags = saved == null ? null : new ZoneTags(saved::revisions);
+    zoneTags =
+        saved == null ? null : new ZoneTags((owner, zone, _) -> saved.revisions(owner, zone));
     nowMillis = saved == null ? 0 : saved.timeMillis();
     minDwellMillis = 1000L * call.intParam("min_dwell_s", 0, 0, Integer.MAX_VALUE);
     exitedFromMillis = Params.millis(call, "exited_from");
@@ -48,14 +47,16 @@ final class VisitCriteria {
   boolean accepts(Visit visit) {
     return visit.dwellMillis() >= minDwellMillis
         && hasWantedExit(visit.exitedAtMillis())
-        && (zoneTags == null || !Collections.disjoint(tags, tagsOf(visit, zoneTags)));
+        && (zoneTags == null || hasWantedTag(visit, zoneTags));
   }
 
   /// An open visit keeps an older revision for as long as its device is silent.
-  private Set<String> tagsOf(Visit visit, ZoneTags known) {
-    return visit.exitedAtMillis() == null
-        ? known.at(operator, visit.zone(), nowMillis, visit.revision())
-        : known.of(operator, visit.zone(), visit.revision());
+  private boolean hasWantedTag(Visit visit, ZoneTags known) {
+    int revision =
+        visit.exitedAtMillis() == null
+            ? known.revisionAt(operator, visit.zone(), nowMillis, visit.revision())
+            : visit.revision();
+    return known.hasAny(tags, operator, visit.zone(), revision, visit.lastInsideAtMillis());
   }
 
   private boolean hasWantedExit(@Nullable Long millis) {

@@ -3,10 +3,8 @@ package dev.waypost.server.sink;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertTypes;
 import dev.waypost.model.Notice;
-import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 
 /// Which alerts a sink wants: those that match one value of each set that has any. With no types it
 /// wants the usual ones.
@@ -21,14 +19,14 @@ record AlertFilter(
     devices = Objects.requireNonNullElse(devices, Set.of());
   }
 
-  boolean accepts(Alert alert, Function<Alert, Set<String>> tagsOfZone) {
+  boolean accepts(Alert alert, ZoneTags zoneTags) {
     return (types.isEmpty()
             ? AlertTypes.USUAL.has(alert.type())
             : types.contains(alert.type().label()))
         && (causes.isEmpty() || causes.contains(alert.cause()))
         && (zones.isEmpty() || hasZoneOf(alert))
         && (devices.isEmpty() || devices.contains(alert.device()))
-        && (tags.isEmpty() || !Collections.disjoint(tags, tagsOfZone.apply(alert)));
+        && (tags.isEmpty() || zoneTags.hasAny(tags, alert));
   }
 
   private boolean hasZoneOf(Alert alert) {

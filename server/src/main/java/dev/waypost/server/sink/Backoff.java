@@ -3,7 +3,7 @@ package dev.waypost.server.sink;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
-/// Tries one delivery until it succeeds, with pauses that double.
+/// The pauses between one lane's tries, which double for as long as they fail.
 final class Backoff {
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 60_000;
@@ -26,34 +26,32 @@ final class Backoff {
       this.gone = gone;
     }
 
+    /// Of two, the one that asks for the longer pause.
+    Failure orLonger(Failure other) {
+      return other.retryAfter.compareTo(retryAfter) > 0 ? other : this;
+    }
+
     /// Whether the receiver has asked for nothing more.
     boolean isGone() {
       return gone;
     }
   }
 
-  @FunctionalInterface
-  interface Attempt {
-    void run() throws Failure, InterruptedException;
+  /// The length of the last pause, or 0 if the last try succeeded.
+  private long pauseMillis;
+
+  boolean isFailing() {
+    return pauseMillis > 0;
   }
 
-  @FunctionalInterface
-  interface Listener {
-    void failed(Failure failure);
+  void reset() {
+    pauseMillis = 0;
   }
 
-  private Backoff() {}
-
-  static void untilDone(Attempt attempt, Listener listener) throws InterruptedException {
-    for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
-      try {
-        attempt.run();
-        return;
-      } catch (Failure failure) {
-        listener.failed(failure);
-        long requested = Math.min(failure.retryAfter.toMillis(), LONGEST_REQUESTED_MILLIS);
-        Thread.sleep(Math.max(requested, ThreadLocalRandom.current().nextLong(pause / 2, pause)));
-      }
-    }
+  void pauseAfter(Failure failure) throws InterruptedException {
+    pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+    long requested = Math.min(failure.retryAfter.toMillis(), LONGEST_REQUESTED_MILLIS);
+    long own = ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis);
+    Thread.sleep(Math.max(requested, own));
   }
 }

@@ -5,12 +5,27 @@ import java.util.List;
 
 /// A sink's receiver, shared by the sink's lanes on one node.
 interface Destination extends AutoCloseable {
-  /// How many alerts a lane hands over at a time. A failover repeats about this many per shard.
+  /// Hears how a try goes, on any thread.
+  @FunctionalInterface
+  interface Listener {
+    void failed(Backoff.Failure failure);
+
+    /// The receiver has these, whatever becomes of the rest.
+    default void taken(List<Alert> alerts) {}
+  }
+
+  /// The most alerts that a lane hands over at a time. A failover repeats about this many per
+  /// shard.
   int pageAlerts();
 
-  /// Returns once the receiver has every alert, however many tries that takes. No alert first
-  /// arrives before an earlier one of its device. Interrupting the thread gives up.
-  void deliver(List<Alert> alerts, Backoff.Listener listener) throws InterruptedException;
+  /// How many go in one request.
+  int requestAlerts();
+
+  /// Makes one try, and returns if the receiver has every alert. No alert first arrives before an
+  /// earlier one of its device. Interrupting the thread gives up.
+  ///
+  /// @throws Backoff.Failure one of those that the listener has heard of
+  void deliver(List<Alert> alerts, Listener listener) throws Backoff.Failure, InterruptedException;
 
   @Override
   void close();

@@ -15,7 +15,13 @@ record InPortions(Destination destination, ZoneDetails details) implements Desti
   }
 
   @Override
-  public void deliver(List<Alert> alerts, Backoff.Listener listener) throws InterruptedException {
+  public int requestAlerts() {
+    return destination.requestAlerts();
+  }
+
+  @Override
+  public void deliver(List<Alert> alerts, Listener listener)
+      throws Backoff.Failure, InterruptedException {
     int from = 0;
     int chars = 0;
     for (int i = 0; i < alerts.size(); i++) {

@@ -56,11 +56,23 @@ final class KafkaDestination implements Destination {
   }
 
   @Override
-  public void deliver(List<Alert> alerts, Backoff.Listener listener) throws InterruptedException {
-    Backoff.untilDone(() -> produce(alerts, listener), listener);
+  public int requestAlerts() {
+    return PAGE_ALERTS;
   }
 
-  private void produce(List<Alert> alerts, Backoff.Listener listener)
+  @Override
+  public void deliver(List<Alert> alerts, Listener listener)
+      throws Backoff.Failure, InterruptedException {
+    try {
+      produce(alerts, listener);
+    } catch (Backoff.Failure failure) {
+      listener.failed(failure);
+      throw failure;
+    }
+    listener.taken(alerts);
+  }
+
+  private void produce(List<Alert> alerts, Listener listener)
       throws Backoff.Failure, InterruptedException {
     try {
       Producer<byte[], byte[]> current = producer();
@@ -97,7 +109,7 @@ final class KafkaDestination implements Destination {
     }
   }
 
-  private static boolean await(Future<RecordMetadata> acknowledgement, Backoff.Listener listener)
+  private static boolean await(Future<RecordMetadata> acknowledgement, Listener listener)
       throws ExecutionException, InterruptedException {
     for (int waited = 0; waited < REPLACE_AFTER_SECONDS; waited += REPORT_SILENCE_SECONDS) {
       try {

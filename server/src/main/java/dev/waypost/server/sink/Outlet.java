@@ -2,10 +2,8 @@ package dev.waypost.server.sink;
 
 import dev.waypost.model.Alert;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// One sink on one node: its [Destination] and its counts, which its [SinkLane]s share.
@@ -21,16 +19,29 @@ final class Outlet implements AutoCloseable {
     }
   }
 
+  private static final long ALERT_BYTES = 1_000;
+  private static final long BYTES_PER_CHAR = 4;
+
   private final Sink sink;
+  private final ZoneDetails details;
+  private final PageRoom room;
   private final Destination destination;
-  private final Function<Alert, Set<String>> tags;
+  private final ZoneTags tags;
   private final Runnable onGone;
   private final AtomicBoolean pausing = new AtomicBoolean();
   private final AtomicLong delivered = new AtomicLong();
   private final AtomicLong failures = new AtomicLong();
 
   /// `onGone` pauses the sink, when its receiver asks for nothing more.
-  Outlet(Sink sink, Destination destination, Function<Alert, Set<String>> tags, Runnable onGone) {
+  Outlet(
+      Sink sink,
+      Destination destination,
+      ZoneTags tags,
+      ZoneDetails details,
+      PageRoom room,
+      Runnable onGone) {
+    this.details = details;
+    this.room = room;
     this.sink = sink;
     this.destination = destination;
     this.tags = tags;
@@ -53,21 +64,46 @@ final class Outlet implements AutoCloseable {
     return destination.pageAlerts();
   }
 
+  int requestAlerts() {
+    return destination.requestAlerts();
+  }
+
   boolean wants(Alert alert) {
     return sink.filter().accepts(alert, tags);
   }
 
-  void deliver(List<Alert> alerts, Backoff.Listener listener) throws InterruptedException {
+  /// About how much heap an alert takes while it is being sent, with its JSON and the copies of
+  /// that.
+  long heapBytes(Alert alert) {
+    String properties = details.of(alert);
+    return ALERT_BYTES + (properties == null ? 0 : BYTES_PER_CHAR * properties.length());
+  }
+
+  PageRoom.Lease newLease() {
+    return room.leaseFor(sink.operator());
+  }
+
+  /// See [Destination#deliver].
+  void deliver(List<Alert> alerts, Destination.Listener listener)
+      throws Backoff.Failure, InterruptedException {
     destination.deliver(
         alerts,
-        failure -> {
-          failures.incrementAndGet();
-          listener.failed(failure);
-          if (failure.isGone() && pausing.compareAndSet(false, true)) {
-            Thread.startVirtualThread(this::pause);
+        new Destination.Listener() {
+          @Override
+          public void failed(Backoff.Failure failure) {
+            failures.incrementAndGet();
+            listener.failed(failure);
+            if (failure.isGone() && pausing.compareAndSet(false, true)) {
+              Thread.startVirtualThread(Outlet.this::pause);
+            }
+          }
+
+          @Override
+          public void taken(List<Alert> some) {
+            delivered.addAndGet(some.size());
+            listener.taken(some);
           }
         });
-    delivered.addAndGet(alerts.size());
   }
 
   private void pause() {

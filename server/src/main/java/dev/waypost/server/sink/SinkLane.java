@@ -3,14 +3,11 @@ package dev.waypost.server.sink;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.Shard;
-import dev.waypost.model.Alert;
-import dev.waypost.model.AlertCursor;
 import dev.waypost.server.sink.SavedPlaces.Standing;
 import dev.waypost.store.AlertLog;
 import dev.waypost.store.AlertPlace;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,9 +125,9 @@ final class SinkLane {
   }
 
   private void run() {
-    try {
+    try (var pages = new PageDelivery(outlet, failure -> error = failure.getMessage())) {
       for (boolean more = true; more && !stopped; ) {
-        more = step() || staysBusy();
+        more = step(pages) || staysBusy();
       }
     } catch (InterruptedException _) {
       // The lane was stopped.
@@ -145,17 +142,12 @@ final class SinkLane {
   }
 
   /// Delivers a page, and returns whether to go on at once.
-  private boolean step() throws InterruptedException {
+  private boolean step(PageDelivery pages) throws InterruptedException {
     try {
       boolean more = false;
       for (FeedCursor.Run run : place.runs()) {
         // What has expired had been delivered, or is from before a redelivery was asked for.
-        AlertLog.Page page = read(shard, sink(), run, outlet.pageAlerts());
-        List<Alert> wanted =
-            AlertCursor.over(page.groups()).drain().stream().filter(outlet::wants).toList();
-        if (!wanted.isEmpty()) {
-          outlet.deliver(wanted, failure -> error = failure.getMessage());
-        }
+        AlertLog.Page page = pages.next(limit -> read(shard, sink(), run, limit));
         pass(run, page);
         if (page.alerts() > 0) {
           onMoved.accept(sink().id());

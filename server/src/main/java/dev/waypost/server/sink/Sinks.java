@@ -48,6 +48,7 @@ public final class Sinks implements AutoCloseable {
   private final Node node;
   private final WebhookClients clients;
   private final SinkNetworks networks;
+  private final PageRoom room = PageRoom.forHeap(Runtime.getRuntime().maxMemory());
   private final ZoneTags tags;
   private final ZoneDetails details;
   private final Map<String, Outlet> outlets = new HashMap<>();
@@ -60,8 +61,7 @@ public final class Sinks implements AutoCloseable {
     this.node = node;
     clients = new WebhookClients(vertx);
     this.networks = networks;
-    tags =
-        new ZoneTags((operator, zone) -> node.catalog().store().saved().revisions(operator, zone));
+    tags = new ZoneTags(ZoneHistories.in(node.catalog()));
     node.peers().register(STATUS, this::answer);
     node.control().watch(_ -> reconcile());
     node.shards().watch(this::reconcile);
@@ -233,6 +233,8 @@ public final class Sinks implements AutoCloseable {
         sink,
         sink.includesZone() ? new InPortions(destination, wanted) : destination,
         tags,
+        wanted,
+        room,
         () -> pauseGone(sink));
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,6 +45,7 @@ final class WebhookDestination implements Destination {
   private final ZoneDetails details;
   private final WebhookConnections connections;
   private final Semaphore places;
+  private final Semaphore ownSpares;
   private final SpareSenders spareSenders;
 
   /// @param clockMillis the cluster's time, since receivers refuse a request that is minutes out
@@ -57,32 +59,36 @@ final class WebhookDestination implements Destination {
     this.settings = settings;
     this.clockMillis = clockMillis;
     places = new Semaphore(settings.concurrency(), true);
+    ownSpares = new Semaphore(settings.concurrency() - 1);
     spareSenders = clients.spareSenders();
     connections = new WebhookConnections(settings.url(), networks, clients);
   }
 
   @Override
   public int pageAlerts() {
-    return Math.min(MAX_PAGE_ALERTS, REQUESTS_PER_PLACE * settings.concurrency() * perRequest());
+    return Math.min(MAX_PAGE_ALERTS, REQUESTS_PER_PLACE * settings.concurrency() * requestAlerts());
   }
 
-  private int perRequest() {
+  @Override
+  public int requestAlerts() {
     return Math.max(1, settings.batch());
   }
 
   @Override
-  public void deliver(List<Alert> alerts, Backoff.Listener listener) throws InterruptedException {
-    Queue<List<Alert>> strands = new LinkedBlockingQueue<>(strands(alerts, perRequest()));
+  public void deliver(List<Alert> alerts, Listener listener)
+      throws Backoff.Failure, InterruptedException {
+    Queue<List<Alert>> strands = new LinkedBlockingQueue<>(strands(alerts, requestAlerts()));
     String operator = alerts.getFirst().operator();
+    Queue<Backoff.Failure> failures = new ConcurrentLinkedQueue<>();
     List<Future<?>> others = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
-        for (List<Alert> strand = strands.poll(); strand != null; strand = strands.poll()) {
+        for (List<Alert> strand = strands.poll(); strand != null; ) {
           int wanted = Math.min(strands.size(), settings.concurrency() - 1);
-          while (others.size() < wanted && spareSenders.tryTake(operator)) {
-            others.add(threads.submit(() -> drainAsSpare(operator, strands, listener)));
+          while (others.size() < wanted && takeSpare(operator)) {
+            others.add(threads.submit(() -> drainAsSpare(operator, strands, listener, failures)));
           }
-          sendInOrder(strand, listener);
+          strand = sendInOrder(strand, listener, failures) ? strands.poll() : null;
         }
         for (Future<?> other : others) {
           other.get();
@@ -93,6 +99,21 @@ final class WebhookDestination implements Destination {
     } catch (ExecutionException e) {
       throw new IllegalStateException(e.getCause());
     }
+    if (!failures.isEmpty()) {
+      throw failures.stream().reduce(Backoff.Failure::orLonger).orElseThrow();
+    }
+  }
+
+  /// More than the sink has places for would only wait, and be missed by other sinks.
+  private boolean takeSpare(String operator) {
+    if (!ownSpares.tryAcquire()) {
+      return false;
+    }
+    if (spareSenders.tryTake(operator)) {
+      return true;
+    }
+    ownSpares.release();
+    return false;
   }
 
   /// Packs whole devices into strands of one request each, or more for a device that needs them.
@@ -109,26 +130,46 @@ final class WebhookDestination implements Destination {
   }
 
   private boolean drainAsSpare(
-      String operator, Queue<List<Alert>> strands, Backoff.Listener listener)
+      String operator,
+      Queue<List<Alert>> strands,
+      Listener listener,
+      Queue<Backoff.Failure> failures)
       throws InterruptedException {
     try {
-      for (List<Alert> strand = strands.poll(); strand != null; strand = strands.poll()) {
-        sendInOrder(strand, listener);
+      for (List<Alert> strand = strands.poll(); strand != null; ) {
+        strand = sendInOrder(strand, listener, failures) ? strands.poll() : null;
       }
       return true;
     } finally {
       spareSenders.giveBack(operator);
+      ownSpares.release();
     }
   }
 
-  private void sendInOrder(List<Alert> strand, Backoff.Listener listener)
+  /// Stops at the first request that fails, and then returns false.
+  private boolean sendInOrder(
+      List<Alert> strand, Listener listener, Queue<Backoff.Failure> failures)
       throws InterruptedException {
-    for (int from = 0; from < strand.size(); from += perRequest()) {
-      send(strand.subList(from, Math.min(strand.size(), from + perRequest())), listener);
+    try {
+      for (int from = 0; from < strand.size(); from += requestAlerts()) {
+        List<Alert> request = strand.subList(from, Math.min(strand.size(), from + requestAlerts()));
+        places.acquire();
+        try {
+          send(request);
+        } finally {
+          places.release();
+        }
+        listener.taken(request);
+      }
+      return true;
+    } catch (Backoff.Failure failure) {
+      listener.failed(failure);
+      failures.add(failure);
+      return false;
     }
   }
 
-  private void send(List<Alert> request, Backoff.Listener listener) throws InterruptedException {
+  private void send(List<Alert> request) throws Backoff.Failure, InterruptedException {
     byte[] body =
         settings.batch() == 0
             ? AlertJson.toBytes(request.getFirst(), details.of(request.getFirst()))
@@ -137,17 +178,7 @@ final class WebhookDestination implements Destination {
         settings.batch() == 0
             ? request.getFirst().id()
             : "batch_" + HexFormat.of().formatHex(AlertIds.sha256().digest(body), 0, 16);
-    // The place is free between tries, so an alert that is refused holds up only its own shard.
-    Backoff.untilDone(
-        () -> {
-          places.acquire();
-          try {
-            post(id, body);
-          } finally {
-            places.release();
-          }
-        },
-        listener);
+    post(id, body);
   }
 
   private byte[] batchOf(List<Alert> alerts) {

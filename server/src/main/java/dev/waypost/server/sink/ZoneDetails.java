@@ -9,13 +9,17 @@ import org.jspecify.annotations.Nullable;
 /// They are looked up as it is read, and never logged. Safe for any thread.
 @FunctionalInterface
 public interface ZoneDetails {
-  ZoneDetails NONE = (_, _, _) -> null;
+  ZoneDetails NONE = (_, _, _, _) -> null;
 
-  /// Null if they are not wanted, or if an override has lost that revision. May block.
-  @Nullable String of(String operator, String zone, int revision);
+  /// Null if they are not wanted, or if nothing describes that revision any more. May block.
+  ///
+  /// @param insideMillis when the device was last in the zone
+  @Nullable String of(String operator, String zone, int revision, long insideMillis);
 
   default @Nullable String of(Alert alert) {
-    return alert.hasZone() ? of(alert.operator(), alert.zone(), alert.revision()) : null;
+    return alert.hasZone()
+        ? of(alert.operator(), alert.zone(), alert.revision(), alert.lastInsideAtMillis())
+        : null;
   }
 
   /// Whether the values of an `include` ask for them. Throws a 400 for any other value.

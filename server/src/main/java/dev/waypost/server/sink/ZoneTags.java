@@ -3,87 +3,57 @@ package dev.waypost.server.sink;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waypost.formats.zone.KeptProperties;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Notice;
-import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 
-/// The tags that an alert's zone had at the alert's revision. The exit that a deletion causes has
-/// the tags of the revision that was in force until then.
-public final class ZoneTags implements Function<Alert, Set<String>> {
-  /// The numbers of a zone that is forgotten are used again.
-  private static final Duration TRUSTED = Duration.ofHours(1);
+/// Tells whether an alert's or a visit's zone has one of some tags, by its [Descriptions]. A zone
+/// that nothing describes may have had any, so it passes.
+public final class ZoneTags {
+  private final ZoneHistories histories;
+  private final Descriptions<Set<String>> tags;
 
-  private record Revision(String operator, String zone, int number) {}
-
-  private final Cache<Revision, Set<String>> known =
-      Caffeine.newBuilder().maximumSize(200_000).expireAfterWrite(TRUSTED).build();
-  private final BiFunction<String, String, List<ZoneRevision>> revisions;
-
-  /// `revisions` lists those of an operator's zone, oldest first.
-  public ZoneTags(BiFunction<String, String, List<ZoneRevision>> revisions) {
-    this.revisions = revisions;
+  public ZoneTags(ZoneHistories histories) {
+    this.histories = histories;
+    tags = new Descriptions<>(histories, ZoneTags::tagsOf);
   }
 
-  @Override
-  public Set<String> apply(Alert alert) {
+  boolean hasAny(Collection<String> wanted, Alert alert) {
+    String operator = alert.operator();
     if (alert.notice() instanceof Notice.Silence silence) {
       return silence.zones().stream()
-          .flatMap(zone -> of(alert.operator(), zone.id(), zone.revision()).stream())
-          .collect(toUnmodifiableSet());
+          .anyMatch(
+              zone -> hasAny(wanted, operator, zone.id(), zone.revision(), silence.sinceMillis()));
     }
-    return of(alert.operator(), alert.zone(), alert.revision());
+    return hasAny(wanted, operator, alert.zone(), alert.revision(), alert.lastInsideAtMillis());
   }
 
-  public Set<String> of(String operator, String zone, int revision) {
-    return known.get(new Revision(operator, zone, revision), this::lookUp);
+  /// @param insideMillis when the device was last in the zone
+  public boolean hasAny(
+      Collection<String> wanted, String operator, String zone, int revision, long insideMillis) {
+    Set<String> own = tags.of(operator, zone, revision, insideMillis);
+    return own == null || !Collections.disjoint(wanted, own);
   }
 
-  /// The tags that a zone has at a moment, or else those of `otherwise`, if it did not exist yet.
-  public Set<String> at(String operator, String zone, long millis, int otherwise) {
-    int inForce =
-        revisions.apply(operator, zone).reversed().stream()
-            .filter(revision -> isDueBy(revision, millis))
-            .mapToInt(ZoneRevision::number)
-            .findFirst()
-            .orElse(otherwise);
-    return of(operator, zone, inForce);
+  /// The revision of a zone that is in force at a moment, or `otherwise` if it did not exist yet.
+  public int revisionAt(String operator, String zone, long millis, int otherwise) {
+    return histories.revisions(operator, zone, otherwise).reversed().stream()
+        .filter(revision -> Descriptions.isDueBy(revision, millis))
+        .mapToInt(ZoneRevision::number)
+        .findFirst()
+        .orElse(otherwise);
   }
 
-  private static boolean isDueBy(ZoneRevision revision, long millis) {
-    Long effective = revision.zone().effectiveAtMillis();
-    return effective == null || effective <= millis;
-  }
-
-  private Set<String> lookUp(Revision wanted) {
-    return describing(revisions.apply(wanted.operator(), wanted.zone()), wanted.number()).stream()
-        .flatMap(zone -> KeptProperties.of(zone).path("tags").valueStream())
+  private static Set<String> tagsOf(Zone zone) {
+    return KeptProperties.of(zone)
+        .path("tags")
+        .valueStream()
         .map(JsonNode::asText)
         .collect(toUnmodifiableSet());
-  }
-
-  /// The zone at a revision or, if that deletes it, as it was in force until then.
-  static Optional<Zone> describing(List<ZoneRevision> all, int number) {
-    List<ZoneRevision> earlier = ZoneRevision.upTo(all, number).reversed();
-    if (earlier.isEmpty()) {
-      return Optional.empty();
-    }
-    ZoneRevision own = earlier.getFirst();
-    Long effective = own.zone().effectiveAtMillis();
-    long until = Math.max(own.editTimeMillis(), effective == null ? 0 : effective - 1);
-    return earlier.stream()
-        .filter(revision -> !revision.zone().deleted())
-        .filter(revision -> revision.number() == own.number() || isDueBy(revision, until))
-        .map(ZoneRevision::zone)
-        .findFirst();
   }
 }

@@ -15,7 +15,8 @@ class OddPropertiesTest {
     String properties =
         "{\"%s\":%s,\"tags\":[\"depot\"]}".formatted("n".repeat(60_000), "9".repeat(1_100));
     var zone = new Zone("acme", "odd", Shape.circle(1, 2, 3), ZoneRules.DEFAULT, null, properties);
-    var tags = new ZoneTags((_, _) -> List.of(new ZoneRevision(zone, 1, 1, 0)));
-    assertThat(tags.of("acme", "odd", 1)).containsExactly("depot");
+    var tags = new ZoneTags((_, _, _) -> List.of(new ZoneRevision(zone, 1, 1, 0)));
+    assertThat(tags.hasAny(List.of("depot"), "acme", "odd", 1, 0)).isTrue();
+    assertThat(tags.hasAny(List.of("yard"), "acme", "odd", 1, 0)).isFalse();
   }
 }

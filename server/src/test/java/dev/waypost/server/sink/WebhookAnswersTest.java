@@ -161,7 +161,7 @@ class WebhookAnswersTest {
   }
 
   private static Callable<Boolean> delivery(
-      Destination sink, Alert alert, Backoff.Listener listener) {
+      Destination sink, Alert alert, Destination.Listener listener) {
     return () -> {
       sink.deliver(List.of(alert), listener);
       return true;

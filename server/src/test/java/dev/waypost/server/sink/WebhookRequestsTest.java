@@ -97,7 +97,7 @@ class WebhookRequestsTest {
   @Test
   void aBatchOfAlertsWithLongPropertiesGoesInSeveralRequests() throws Exception {
     String properties = "{\"plan\":\"%s\"}".formatted("x".repeat(1 << 20));
-    ZoneDetails details = (_, _, _) -> properties;
+    ZoneDetails details = (_, _, _, _) -> properties;
     var batched = new Webhook(webhook.url(), 1_000, 1);
     var posts =
         new WebhookDestination(
@@ -311,8 +311,13 @@ class WebhookRequestsTest {
   private void deliver(Webhook settings, SinkNetworks networks, int alerts) throws Exception {
     try (var sink =
         new WebhookDestination(settings, networks, clients, () -> NOW_MILLIS, ZoneDetails.NONE)) {
-      for (int i = 0; i < alerts; i++) {
-        sink.deliver(List.of(ALERT), failure -> failures.add(failure.getMessage()));
+      for (int left = alerts; left > 0; ) {
+        try {
+          sink.deliver(List.of(ALERT), _ -> {});
+          left--;
+        } catch (Backoff.Failure failure) {
+          failures.add(failure.getMessage());
+        }
       }
     }
   }
