@@ -97,12 +97,6 @@ public final class JobSweep {
     return Arrays.copyOf(key, DeviceKey.length(key, 0));
   }
 
-  /// For a `Rerun`, whose clock has skipped dates that the live engine passed before it heard the
-  /// device.
-  public void dropCalls() {
-    calls.clear();
-  }
-
   /// When there is next something to do, by the engine's clock.
   public long dueAt() {
     return calls.isEmpty() ? NEVER : calls.first().dueAt;
