@@ -4,11 +4,15 @@ import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.state.Digest;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Position;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +55,41 @@ class DifferingCopyTest {
     play(track.subList(0, 61)).seconds(2).send(batch).seconds(1);
     trip.send(track.subList(67, 73)).seconds(1).seconds(5).seconds(100).expect();
     assertThat(trip.count(Counter.RESTARTS)).isZero();
+  }
+
+  @Test
+  void noneWithNoSeqIsJudgedAmidSwapsAndBacklogs() {
+    SimulationTest.forEach(
+        Story.seeds(150), seed -> assertThat(misquoted(seed, 100).alerts()).isEmpty());
+  }
+
+  static Trip misquoted(long seed, long stepMillis) {
+    Random random = new Random(Digest.mix(seed, 0));
+    Trip van = Trip.nearA();
+    van.stepMillis = 10_000;
+    van.seconds(3_600).edit(Trip.zone("A", Shape.box(9, 50.002, 11, 51)));
+    List<Position> track =
+        IntStream.range(0, 150)
+            .mapToObj(i -> new Trip.Place(10 + i * 5e-4, 50.001 + random.nextDouble(-5e-5, 5e-5)))
+            .map(place -> Trip.withoutSeq(van.record(place, 1).getFirst()))
+            .toList();
+    for (int sent = 0; sent < track.size(); ) {
+      double luck = sent >= 8 && sent < 120 ? random.nextDouble() : 1;
+      int size = luck < 0.02 ? random.nextInt(6, 18) : luck < 0.08 ? 4 : 1;
+      List<Position> batch = new ArrayList<>(track.subList(sent, sent + size));
+      Collections.shuffle(batch, random);
+      sent += size;
+      if (random.nextInt(20) == 0 && sent < 130) {
+        Position old = track.get(random.nextBoolean() ? sent - 1 : random.nextInt(sent));
+        batch.add(
+            random.nextBoolean()
+                ? old
+                : Trip.at(
+                    new Trip.Place(old.lonE7() / 1e7, 50.003), Position.ABSENT, old.timeMillis()));
+      }
+      van.pass(Duration.ofMillis(size * stepMillis)).send(batch);
+    }
+    return van.seconds(4).seconds(100).seconds(4_000);
   }
 
   /// Sends two positions a second.

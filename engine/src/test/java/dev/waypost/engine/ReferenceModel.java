@@ -7,6 +7,7 @@ import dev.waypost.engine.track.Undecided;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Position;
+import dev.waypost.model.Rules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +69,7 @@ final class ReferenceModel {
   private final TreeMap<Long, Heard> waiting = new TreeMap<>();
   private final Map<Long, Missing> missing = new HashMap<>();
   private final List<Heard> suspects = new ArrayList<>();
-  private final TrackFilter filter = new TrackFilter();
+  private final TrackFilter filter = new TrackFilter(Rules.CURRENT::has);
   private final long[] track = new long[TrackFilter.LONGS];
   final ReferenceLateVisits late;
   private final List<Long> firstSteps = new ArrayList<>();

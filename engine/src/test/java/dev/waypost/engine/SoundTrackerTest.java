@@ -4,12 +4,16 @@ import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Uneven intervals, batches, stops and coarse times are no sign of a fault.
 class SoundTrackerTest {
@@ -82,6 +86,36 @@ class SoundTrackerTest {
     road.zones(3, 300);
     setOffUnheard(155);
     assertThat(road.visited()).containsExactly("z2", "z0 late", "z1 late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aHeldPlaceIsNoOldFixThoughItHasTheHashOfAnEmptySlotOrOfOneBehind(int behind) {
+    road.zone("dock", 3_500, 3_700, ZoneRules.DEFAULT);
+    List<Position> way =
+        IntStream.range(0, 12).mapToObj(i -> road.at(i + 1L, 30.0 * i, 300.0 * i + 150)).toList();
+    int hash = behind == 0 ? 0 : hashOf(way.get(way.size() - behind));
+    Trip.Place stop =
+        IntStream.range(0, 1_000_000)
+            .mapToObj(
+                i ->
+                    new Trip.Place(
+                        Trip.IN.east(3_600).lon() + i % 1_000 * 1e-7,
+                        Trip.IN.lat() + Math.floorDiv(i, 1_000) * 1e-7))
+            .filter(place -> hashOf(Trip.at(place, 1, 0)) == hash)
+            .findFirst()
+            .orElseThrow();
+    for (int i = 0; i < 36; i++) {
+      Position standing = Trip.at(stop, i + 1L, Trip.START_MILLIS + 30_000L * i);
+      road.arrives(
+          30.0 * i,
+          i < 12 ? way.get(i) : i < 32 ? standing : road.at(i + 1L, 30.0 * i, 300.0 * (i - 19)));
+    }
+    assertThat(road.visited()).containsExactly("dock");
+  }
+
+  private static int hashOf(Position position) {
+    return (position.latE7() * 0x9e3779b1 + position.lonE7() * 0x85ebca6b) >>> 16;
   }
 
   private void setOffUnheard(double backlogSecond) {

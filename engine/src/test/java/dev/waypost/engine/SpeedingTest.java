@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SpeedingTest {
   private static final ZoneRules LIMIT = ZoneRules.DEFAULT.withSpeedingAboveMps(5);
@@ -83,6 +85,40 @@ class SpeedingTest {
     trip.edit(Trip.zone("A", Shape.box(9, 49, 11, 51)).withRules(LIMIT));
     trip.drive(IN, 20, 10).expect("enter A 1 r2 first_seen");
     trip.drive(IN.east(230), 50, 10).expect("enter A 1 r2 first_seen", "speeding A 12 r2");
+  }
+
+  @Test
+  void aSpeedThatIsRoundedUpPastItsLimitIsNotAboveIt() {
+    trip.edit(Trip.zone("A", Trip.A).withRules(LIMIT.withSpeedingAboveMps(13.89)));
+    report(IN, 50 / 3.6, 50 / 3.6, 13.86, 13.89).expect("enter A 1 r2 first_seen");
+    report(IN, 14, 14).expect("enter A 1 r2 first_seen", "speeding A 6 r2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 1, 1", "8, 1, 1", "12, 5, 1", "4.9, 1, 0", "4.9, 5, 0"})
+  void briefStepsAreMeasuredTogether(double mps, int perSecond, int alerts) throws IOException {
+    Road road = new Road().zone("yard", 100, 900, LIMIT);
+    for (int i = 0; i < 60 * perSecond; i++) {
+      road.arrives(
+          (double) i / perSecond,
+          road.at(i + 1L, Math.floorDiv(i, perSecond), mps * i / perSecond));
+      road.play().restart();
+    }
+    assertThat(road.alerts(Alert.Type.SPEEDING)).hasSize(alerts);
+  }
+
+  @Test
+  void theSpeedOnTheStreetDoesNotCountInTheYard() {
+    Road road =
+        new Road()
+            .zone("town", -100, 900, LIMIT.withSpeedingAboveMps(20))
+            .zone("yard", 330, 900, LIMIT);
+    double meters = 0;
+    for (int second = 0; second < 60; second++) {
+      meters += Math.clamp(15 - 3 * (second - 19), 4, 15);
+      road.arrives(second, road.at(second + 1L, second, meters));
+    }
+    assertThat(road.alerts(Alert.Type.SPEEDING)).isEmpty();
   }
 
   @Test

@@ -91,7 +91,8 @@ class WorkdayTest {
         last = request.arrivalMillis();
       }
     }
-    return Math.ceilDiv(longest, 1_000) * 1_000;
+    return Math.ceilDiv(Math.max(longest, day.requests.getLast().arrivalMillis() - last), 1_000)
+        * 1_000;
   }
 
   private static Outcome outcome(Workday day, List<Alert> alerts) {

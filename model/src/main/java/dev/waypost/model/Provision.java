@@ -33,6 +33,14 @@ public enum Provision {
   HIDDEN_GAPS_ARE_AWAITED(Rules.V5),
   /// A device that keeps pace with our clock is alive, however wrong or coarse its own is.
   ANY_STEADY_CLOCK_SHOWS_LIFE(Rules.V5),
+  /// With no times, numbers that fill a gap are late, and a count that restarts at rest is new.
+  COUNTS_WITHOUT_TIMES_ARE_TOLD_APART(Rules.V5),
+  /// The time stands in for the `seq` of a device that has two counters at once.
+  TWO_COUNTERS_ARE_IGNORED(Rules.V5),
+  /// A speed is measured over several seconds, and its limit is rounded as it is.
+  SPEED_IS_MEASURED_FAIRLY(Rules.V5),
+  /// A place on the way ahead of a device is no old fix, whatever its hash.
+  PLACES_AHEAD_ARE_NEW(Rules.V5),
 
   // Job zones, limits and sinks.
 

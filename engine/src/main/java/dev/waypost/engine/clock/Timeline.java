@@ -38,6 +38,9 @@ public final class Timeline {
   /// A counter below this can restart and reach its number again within a small gap.
   private static final long YOUNG_SEQ = 48;
 
+  /// The size of a step of the clock is a guess, which a change of rate can put out by this much.
+  private static final long GUESSED_MILLIS = 5 * Limits.MINUTE;
+
   private final World world;
   private final Tracker tracker;
   private final OutageListener outages;
@@ -295,7 +298,8 @@ public final class Timeline {
     return Math.max(
             fix.arrivedAt - device.heardAt(),
             fix.byTime ? 0 : Math.min(missing, YOUNG_SEQ) * device.usualIntervalMillis())
-        + Habits.rhythm(device).reachMillis();
+        + Habits.rhythm(device).reachMillis()
+        + GUESSED_MILLIS;
   }
 
   /// How many of the positions that seem to be missing a live device can have taken. Where its
@@ -304,11 +308,14 @@ public final class Timeline {
     if (missing <= 1 || !world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL) || !isSetOn(device, fix)) {
       return missing;
     }
-    long seenMillis =
-        fix.timeMillis
-            - device.timeMillis()
-            - Pace.slowerMillis(device.pace(), paceOf(device, fix));
-    return Math.clamp(Habits.rhythm(device).missingIn(seenMillis), 1, missing);
+    return Math.clamp(Habits.rhythm(device).missingIn(seenMillis(device, fix)), 1, missing);
+  }
+
+  /// How long after a live device took its last position another came.
+  private static long seenMillis(Device device, Fix fix) {
+    return fix.timeMillis
+        - device.timeMillis()
+        - Pace.slowerMillis(device.pace(), paceOf(device, fix));
   }
 
   private static long paceOf(Device device, Fix fix) {
@@ -408,7 +415,13 @@ public final class Timeline {
 
   /// Takes the position's time as that of a new clock. Returns -1, as the step is unknown.
   private long followNewClock(Device device, Fix fix, long missing) {
-    long unheardMillis = device.has(Device.PLACED) ? fix.arrivedAt - device.heardAt() : 0;
+    boolean bounded =
+        world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL) && world.hasTrueClock && !world.aside;
+    // The rest of a batch brings its own times, which must not count twice.
+    long storedMillis =
+        bounded && device.has(Device.BUSY) ? device.ledger().storedMillis(fix.arrivedAt) : 0;
+    long unheardMillis =
+        device.has(Device.PLACED) ? fix.arrivedAt - device.heardAt() - storedMillis : 0;
     long step = fix.timeMillis - device.timeMillis();
     if (undoesLastStep(device, fix, missing)) {
       goBack(device, fix);
@@ -423,6 +436,12 @@ public final class Timeline {
             && !world.aside
             && unheardMillis > countedMillis + Habits.rhythm(device).reachMillis();
     long passedMillis = slept ? unheardMillis : countedMillis;
+    if (bounded
+        && Pace.isLive(device.pace())
+        && !Times.isWild(step, 0)
+        && passedMillis > seenMillis(device, fix) + Limits.SMALL_GAP_SPAN_MILLIS) {
+      passedMillis = Math.max(0, seenMillis(device, fix));
+    }
     passedMillis = step > 0 ? Math.min(passedMillis, step) : passedMillis;
     boolean mayHavePassed =
         step <= WILD_TIME_MILLIS && fix.timeMillis <= world.wallMillis + CLOCK_TOLERANCE_MILLIS;

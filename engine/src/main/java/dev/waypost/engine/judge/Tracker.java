@@ -41,7 +41,7 @@ public final class Tracker {
 
   private final World world;
   private final Judge judge;
-  private final TrackFilter filter = new TrackFilter();
+  private final TrackFilter filter;
   private final Undecided window = new Undecided();
   private final Place place = new Place();
   private final Leaps leaps = new Leaps();
@@ -53,6 +53,7 @@ public final class Tracker {
   public Tracker(World world, Judge judge) {
     this.world = world;
     this.judge = judge;
+    filter = new TrackFilter(world::has);
   }
 
   public void offer(Device device, Fix fix) {

@@ -9,6 +9,7 @@ import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,14 @@ final class Copies {
         position.arrivedAt - replayed.arrivedAt < Rhythm.BURST_MILLIS
             && costs.rhythm().adjoins(replayed, position);
     if (position.isTimed() && !inBatch && isDue(ledger, position, costs)) {
+      return false;
+    }
+    if (costs.rhythm().rules().has(Provision.COUNTS_WITHOUT_TIMES_ARE_TOLD_APART)
+        && position.timeless
+        && !inBatch
+        && position.firstSeq <= Limits.SMALL_GAP_POSITIONS
+        && replayed.toPlace == ledger.judged.getLast().toPlace) {
+      ledger.replayed = null; // A receiver that holds its place has the same one after a reboot.
       return false;
     }
     long stepMillis =

@@ -10,6 +10,7 @@ import dev.waypost.engine.sequence.Unheard;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,6 +49,10 @@ final class Hearing {
       }
       unheard.fixes.clear();
     }
+    if (device.follows(Provision.STRAYS_BEGIN_NO_EPOCH)
+        && showsRepeats(front, Run.of(fix, true), unheard.fixes)) {
+      unheard.fixes.clear();
+    }
     if (unheard.fixes.isEmpty()) {
       unheard.alone = 0;
       unheard.turns = turnsBefore;
@@ -62,6 +67,16 @@ final class Hearing {
         && !Past.liesInHole(
             ledger, Run.of(fix, true), new Costs(Habits.rhythm(device), front, false, 0))
         && leadsOn(ledger, front, device.wallAt(fix));
+  }
+
+  /// Whether a position goes on from the front by its time and its place, as if those that were
+  /// noted had never come.
+  private static boolean showsRepeats(Run front, Run position, List<Fix> noted) {
+    return !noted.isEmpty()
+        && front.isTimed()
+        && position.fromMillis > front.toMillis
+        && noted.stream().allMatch(fix -> fix.timeMillis < front.toMillis)
+        && front.metersTo(position) < Run.of(noted.getLast(), true).metersTo(position);
   }
 
   /// Whether a position cuts in on those noted, off the device's beat, with a time that lies in an

@@ -85,7 +85,7 @@ public final class Inquiries {
         && isInQuestion(ledger.inquiry, run)
         && ledger.unsettledAt == Limits.NEVER
         && ledger.held.areFew()
-        && ledger.judged.stream().anyMatch(judged -> judged.spans(run))
+        && Strays.isWithinJudged(ledger, run)
         && (ledger.held.count() > 1
             || (!Strays.mayBeOne(ledger, run)
                 && ledger.judged.stream().anyMatch(judged -> judged.outage != 0)));

@@ -120,11 +120,18 @@ final class Intake {
     inquiries.note(device, ledger, fix, position);
     if (world.has(Provision.HIDDEN_GAPS_ARE_AWAITED)) {
       Doubts.noteOrder(ledger, position, device.wallAt(fix), costs);
+      ledger.unruly =
+          Math.max(ledger.unruly, costs.hasArrivals() && Doubts.mayLeadBatch(device, fix) ? 1 : 0);
     }
     if (recovered) {
       return judge(device, ledger, fix, position, false);
     }
     Taken taken = sort(device, ledger, fix, position, source, doubted);
+    if (taken.run() != null
+        && world.has(Provision.TWO_COUNTERS_ARE_IGNORED)
+        && UselessCounter.hasRival(ledger, taken.run(), costs)) {
+      return ignoreCounter(device, ledger, List.of(), taken, true);
+    }
     return taken.isAlone()
         ? reviewCounter(device, ledger, costs, costs.isCurrent(position), taken)
         : taken;
@@ -142,7 +149,7 @@ final class Intake {
     }
     List<Run> due = UselessCounter.due(device, ledger, costs);
     return UselessCounter.isShown(ledger, due, costs.rhythm(), settled)
-        ? ignoreCounter(device, ledger, due, taken)
+        ? ignoreCounter(device, ledger, due, taken, false)
         : taken;
   }
 
@@ -180,6 +187,16 @@ final class Intake {
           near.only(
               other ->
                   !costs.isWildBeside(position, other) && !costs.isWildBeside(other, position));
+    }
+    if (last != null && position.byTime && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
+      near =
+          near.only(
+              other ->
+                  !Strays.skipsFront(other, position, costs)
+                      && !Strays.skipsFront(position, other, costs));
+    }
+    if ((position.byTime || rhythm.skips()) && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
+      near = Strays.ofCopy(ledger, position, near);
     }
     if (last != null
         && rhythm.adjoins(last, position)
@@ -361,8 +378,9 @@ final class Intake {
   }
 
   /// Whether the latest of a batch may have come in rising order by chance.
-  private static boolean mayBeShuffled(Ledger ledger, Run top, Run position) {
-    if (!position.isTimed() || position.cameAfterMillis(top) >= Rhythm.BURST_MILLIS) {
+  private boolean mayBeShuffled(Ledger ledger, Run top, Run position) {
+    if (!(position.isTimed() || world.has(Provision.STATED_ORDER_IS_KEPT))
+        || position.cameAfterMillis(top) >= Rhythm.BURST_MILLIS) {
       return false;
     }
     Run after = position;
@@ -402,7 +420,10 @@ final class Intake {
   }
 
   /// Sorts the held positions again, by their times.
-  private Taken ignoreCounter(Device device, Ledger ledger, List<Run> due, Taken taken) {
+  ///
+  /// @param oneClock whether those that are timed before the front are known to be late
+  private Taken ignoreCounter(
+      Device device, Ledger ledger, List<Run> due, Taken taken, boolean oneClock) {
     ledger.ignoresCounter = true;
     ledger.rises = 0;
     Run judged = ledger.front();
@@ -411,7 +432,7 @@ final class Intake {
       if (run.isTimed()
           && !run.byTime
           && !due.contains(run)
-          && (run.size < Patience.RELAPSE_POSITIONS || run.firstSeq == run.lastSeq)) {
+          && (oneClock || run.size < Patience.RELAPSE_POSITIONS || run.firstSeq == run.lastSeq)) {
         if (judged != null && isOverrun(run, judged)) {
           past.drop(device, ledger, run);
           continue;
@@ -423,6 +444,10 @@ final class Intake {
     Rhythm rhythm = past.costs(device, ledger).rhythm();
     Taken last = taken;
     for (Fix fix : fixes) {
+      if (oneClock && judged != null && fix.timeMillis <= judged.toMillis) {
+        past.dropLate(device, fix);
+        continue;
+      }
       fix.epoch = ABSENT;
       fix.floor = ABSENT;
       fix.ignoreCounter();

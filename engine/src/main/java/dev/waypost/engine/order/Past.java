@@ -58,7 +58,7 @@ final class Past {
       List<Run> line = lineUp(device, ledger, now, arriving);
       List<Run> strays =
           line.size() > 1 && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)
-              ? Strays.repeatsIn(ledger.front(), line, costs(device, ledger))
+              ? Strays.repeatsIn(ledger, line, costs(device, ledger))
               : List.of();
       if (strays.isEmpty()) {
         return line;
@@ -480,7 +480,13 @@ final class Past {
     if (run.isBlind() && hole.before != null) {
       return costs.liesBetween(hole.before, run, requireNonNull(hole.after));
     }
-    if (hole.isFoundUpToEnd(run)) {
+    boolean numbered =
+        run.timeless
+            && hole.before != null
+            && world.has(Provision.COUNTS_WITHOUT_TIMES_ARE_TOLD_APART)
+            && run.firstSeq > Math.max(hole.before.lastSeq, Limits.SMALL_GAP_POSITIONS)
+            && run.lastSeq < requireNonNull(hole.after).firstSeq;
+    if (numbered || hole.isFoundUpToEnd(run)) {
       return true;
     }
     Run next = requireNonNull(hole.after(run));
@@ -706,14 +712,18 @@ final class Past {
     boolean recent =
         source != null && source == ledger.front() && Missed.remembers(device, fix.seq);
     if (recent && Missed.take(device, fix.seq)) {
-      countLate(device, 1);
-      world.late.add(device, fix);
+      dropLate(device, fix);
       return;
     }
     world.count(Counter.DUPLICATES);
     if (source != null && (source.loose || source.byTime) && !recent) {
       world.late.add(device, fix);
     }
+  }
+
+  void dropLate(Device device, Fix fix) {
+    countLate(device, 1);
+    world.late.add(device, fix);
   }
 
   /// Drops the held positions that lead up to a known copy, if they may all be copies.

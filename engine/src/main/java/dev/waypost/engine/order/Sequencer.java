@@ -22,6 +22,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.shape.Ground;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -84,6 +85,7 @@ public final class Sequencer {
         && step > 0
         && step <= Limits.HOUR
         && Habits.isTimely(device, step)
+        && !Doubts.mayLeadBatch(device, fix)
         && !(step >= Limits.SMALL_GAP_SPAN_MILLIS
             && Habits.hasRested(device)
             && Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7)
@@ -190,7 +192,8 @@ public final class Sequencer {
         || world.counts[Counter.LATE.ordinal()] > late) {
       ledger.unheard.fixes.clear();
     } else if (world.hasTrueClock
-        && !(repeated && fix.byTime)
+        && !(repeated
+            && (fix.byTime || (fix.ownTime && world.has(Provision.STRAYS_BEGIN_NO_EPOCH))))
         && Hearing.note(
             device, ledger, fix, turns, taken.run() != null && inquiries.mayBeCopy(ledger, fix))) {
       judgeUnheard(device, ledger);

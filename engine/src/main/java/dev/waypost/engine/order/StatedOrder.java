@@ -10,8 +10,9 @@ import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ final class StatedOrder {
   private static final double HARDEST_MPS2 = 5;
 
   /// To go back the way that it came, it has to stop and turn round.
-  private static final double DOUBLING_BACK_MPS2 = 1.5;
+  private static final double TURNING_SECONDS = 8;
 
   private StatedOrder() {}
 
@@ -51,15 +52,31 @@ final class StatedOrder {
     return false;
   }
 
-  /// Whether a short held run already had the very time of a lone position when that came.
-  static boolean hadTimeOf(Run held, Run lone) {
-    return lone.size == 1
-        && held != lone
+  /// Whether the positions of a few short runs came in the order of their times.
+  static boolean cameInOrder(List<Run> runs) {
+    if (runs.stream().anyMatch(run -> run.size > Recent.MOST)) {
+      return false;
+    }
+    List<Run> positions =
+        runs.stream()
+            .flatMap(run -> positionsOf(run).stream())
+            .sorted(Procession.BY_ARRIVAL)
+            .toList();
+    return IntStream.range(1, positions.size())
+        .allMatch(i -> positions.get(i - 1).fromMillis <= positions.get(i).fromMillis);
+  }
+
+  /// Whether a short held run already had the very time at which another begins, when that came.
+  static boolean hadTimeOf(Run held, Run run) {
+    return held != run
         && held.size <= Recent.MOST
-        && held.spans(lone)
+        && held.spans(run)
         && positionsOf(held).stream()
             .anyMatch(
-                each -> each.fromMillis == lone.fromMillis && each.firstTurn < lone.firstTurn);
+                each ->
+                    each.firstSeq == run.firstSeq
+                        && each.fromMillis == run.fromMillis
+                        && each.firstTurn < run.firstTurn);
   }
 
   private static boolean isBelievable(@Nullable Run front, List<Run> runs) {
@@ -74,11 +91,17 @@ final class StatedOrder {
         return false;
       }
     }
-    runs.stream()
-        .flatMap(run -> positionsOf(run).stream())
-        .sorted(Comparator.comparingLong(position -> position.firstSeq))
-        .forEach(track::add);
-    return canBeDriven(track)
+    // Of two copies only the first is judged. Many show a second count or clock.
+    SortedMap<Long, Run> firsts = new TreeMap<>();
+    List<Run> all =
+        runs.stream()
+            .flatMap(run -> positionsOf(run).stream())
+            .sorted(Procession.BY_ARRIVAL)
+            .toList();
+    all.forEach(position -> firsts.putIfAbsent(position.firstSeq, position));
+    track.addAll(firsts.values());
+    return all.size() - firsts.size() < Limits.RESET_POSITIONS
+        && canBeDriven(track)
         && IntStream.range(2, track.size())
             .noneMatch(i -> cutsIn(track.get(i - 2), track.get(i - 1), track.get(i)));
   }
@@ -105,6 +128,7 @@ final class StatedOrder {
           && run.firstSeq >= host.firstSeq
           && host.epoch == run.epoch
           && Copies.source(ledger, run) == null
+          && !hadTimeOf(host, run)
           && isBelievable(null, List.of(host, run))) {
         ledger.held.remove(run);
         ledger.held.extend(host, run, rhythm.intervalMillis(), spill);
@@ -136,8 +160,9 @@ final class StatedOrder {
     double change = to.minus(from).meters();
     double slower = Math.min(from.meters(), to.meters());
     boolean doublesBack = change > from.meters() + to.meters() - slower / 4;
+    double seconds = (fromSeconds + toSeconds) / 2;
     return change
-        <= (doublesBack ? DOUBLING_BACK_MPS2 : HARDEST_MPS2) * (fromSeconds + toSeconds) / 2
+        <= HARDEST_MPS2 * (doublesBack ? Math.max(seconds / 3, seconds - TURNING_SECONDS) : seconds)
             + (Trail.JITTER_METERS + (doublesBack ? 0 : slower))
                 * (1 / fromSeconds + 1 / toSeconds);
   }

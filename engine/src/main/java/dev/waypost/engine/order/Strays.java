@@ -8,7 +8,6 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /// A stray is a position or two with times that have been judged: a repeat, or a copy with another
 /// place. A new clock would bring more of its own, and sound positions are no proof of one.
@@ -22,43 +21,99 @@ final class Strays {
     if (front == null || (device.has(Device.OUTAGES) && device.outages().unread)) {
       return List.of();
     }
-    List<Run> strays = runs.stream().filter(run -> mayBeOne(ledger, run)).toList();
+    int mistimed =
+        runs.stream().filter(run -> isMistimed(ledger, run, costs)).mapToInt(run -> run.size).sum();
+    boolean amidBatch =
+        mistimed < Limits.RESET_POSITIONS
+            && ledger.held.positions() - mistimed >= Limits.RESET_POSITIONS;
+    List<Run> strays =
+        runs.stream()
+            .filter(run -> mayBeOne(ledger, run) || (amidBatch && isMistimed(ledger, run, costs)))
+            .toList();
     List<Run> others = runs.stream().filter(run -> !strays.contains(run)).toList();
     return strays.stream()
         .filter(stray -> others.isEmpty() || !leadsUpTo(front, stray, others.getFirst(), costs))
         .toList();
   }
 
+  /// Whether a run is far in the future, or long before all that was heard.
+  private static boolean isMistimed(Ledger ledger, Run run, Costs costs) {
+    Run front = ledger.judged.getLast();
+    return run.byTime
+        && Math.abs(run.fromMillis - front.toMillis) > Neighbours.WILD_MILLIS
+        && (costs.runsAhead(front, run) || run.toMillis < ledger.judged.getFirst().fromMillis);
+  }
+
   static boolean mayBeOne(Ledger ledger, Run run) {
     return run.byTime
         && run.size < Limits.RESET_POSITIONS
-        && (ledger.judged.stream().anyMatch(judged -> judged.spans(run))
+        && (isWithinJudged(ledger, run)
             || ledger.nearest().stream().anyMatch(held -> StatedOrder.hadTimeOf(held, run)));
   }
 
+  /// Whether the front lies between two runs, by its time and by its place. The second then goes on
+  /// from the front, and not from the first.
+  static boolean skipsFront(Run before, Run after, Costs costs) {
+    Run front = costs.front();
+    boolean fewOrApart =
+        before.size < Limits.RESET_POSITIONS
+            || after.cameAfterMillis(before) >= Rhythm.BURST_MILLIS;
+    return front != null
+        && before.toMillis <= front.toMillis
+        && front.toMillis < after.fromMillis
+        && !shareNewClock(before, after, costs)
+        && Run.isKnown(front.toPlace)
+        && front.metersTo(after)
+            < before.metersTo(after) + (fewOrApart ? Trail.JITTER_METERS : -Trail.JITTER_METERS);
+  }
+
+  static boolean isWithinJudged(Ledger ledger, Run run) {
+    return ledger.judged.stream().anyMatch(judged -> judged.spans(run));
+  }
+
+  private static boolean shareNewClock(Run before, Run after, Costs costs) {
+    Run front = costs.front();
+    return costs.keepsPace(before, after) && (front == null || !costs.hasLagOf(front, after));
+  }
+
+  /// Keeps a position that has the time of a held one from joining any run beside that one's, which
+  /// would put it ahead of the first copy.
+  static Neighbours ofCopy(Ledger ledger, Run position, Neighbours near) {
+    for (Run held : near.isEmpty() ? List.<Run>of() : ledger.held.near(position)) {
+      if (StatedOrder.hadTimeOf(held, position)) {
+        return near.only(other -> other.firstSeq <= held.lastSeq && other.lastSeq >= held.firstSeq);
+      }
+    }
+    return near;
+  }
+
   private static boolean leadsUpTo(Run front, Run run, Run next, Costs costs) {
-    return costs.keepsPace(run, next)
+    return shareNewClock(run, next, costs)
         || (costs.rhythm().link(front, next).missing() > 0
             && Trail.liesOnTheWay(front, run, next)
             && front.metersTo(run) + run.metersTo(run) + run.metersTo(next)
                 < front.metersTo(next) + Trail.NOISE_METERS);
   }
 
-  /// The short counted runs of a line that may be repeats, and after which the clock goes on as if
-  /// they had never come.
-  static List<Run> repeatsIn(@Nullable Run front, List<Run> line, Costs costs) {
+  /// The short runs of a line that may be repeats, and after which the clock goes on as if they had
+  /// never come.
+  static List<Run> repeatsIn(Ledger ledger, List<Run> line, Costs costs) {
     List<Run> repeats = new ArrayList<>();
     List<Run> suspects = new ArrayList<>();
-    Run before = front;
+    Run before = ledger.front();
     for (Run run : line) {
-      if (before != null && mayBeRepeat(before, run, costs.rhythm())) {
+      if (before != null
+          && mayBeRepeat(before, run, costs.rhythm())
+          && (run.byTime
+              ? run.follows == Run.NOWHERE && mayBeOne(ledger, run)
+              : run.seen || isWithinJudged(ledger, run))) {
         suspects.add(run);
         continue;
       }
       for (Run suspect : suspects) {
         if (before != null
             && run.fromMillis >= before.toMillis
-            && !costs.keepsPace(suspect, run)
+            && !shareNewClock(suspect, run, costs)
             && !Trail.liesOnTheWay(before, suspect, run)) {
           repeats.add(suspect);
         }
@@ -70,9 +125,7 @@ final class Strays {
   }
 
   private static boolean mayBeRepeat(Run before, Run run, Rhythm rhythm) {
-    return run.seen
-        && !run.byTime
-        && run.size < Patience.RELAPSE_POSITIONS
+    return run.size < Patience.RELAPSE_POSITIONS
         && run.isTimed()
         && run.toMillis <= before.toMillis
         && rhythm.link(before, run).kind() == Link.Kind.RELAPSES;

@@ -65,6 +65,42 @@ final class UselessCounter {
     return false;
   }
 
+  /// Whether a held run is of a second counter that runs beside another by the same clock, as when
+  /// two trackers report under one id.
+  static boolean hasRival(Ledger ledger, Run run, Costs costs) {
+    if (run.byTime || run.seen || run.size < 2 || !run.isTimed() || ledger.held.count() > 2) {
+      return false;
+    }
+    Run front = ledger.front();
+    if (front != null && runsBeside(front, run, costs.rhythm())) {
+      return costs.keepsPace(front, run) || alternate(front, run, costs.rhythm());
+    }
+    return ledger.nearest().stream()
+        .anyMatch(
+            other ->
+                other.size > 1
+                    && runsBeside(other, run, costs.rhythm())
+                    && alternate(other, run, costs.rhythm()));
+  }
+
+  /// Whether a run has other numbers than another, and times on both sides of its end.
+  private static boolean runsBeside(Run other, Run run, Rhythm rhythm) {
+    return !other.byTime
+        && other.isTimed()
+        && run.fromMillis < other.toMillis
+        && run.toMillis > other.toMillis
+        && (run.lastSeq < other.lastSeq || rhythm.link(other, run).kind() == Link.Kind.LEAPS);
+  }
+
+  /// Whether the other's last came just before the run's last, and from close by.
+  private static boolean alternate(Run other, Run run, Rhythm rhythm) {
+    return other.lastTurn == run.lastTurn - 1
+        && run.firstTurn < other.lastTurn
+        && other.metersTo(run.toPlace)
+            <= Trail.JITTER_METERS + Trail.ordinaryMeters(rhythm.at(run.toMillis - other.toMillis))
+        && StatedOrder.cameInOrder(other.rows == null ? List.of(run) : List.of(other, run));
+  }
+
   private static boolean hasWildTime(Run lone, List<Run> runs, Rhythm rhythm) {
     return lone.size == 1 && runs.stream().anyMatch(run -> isMistimedBeside(lone, run, rhythm));
   }

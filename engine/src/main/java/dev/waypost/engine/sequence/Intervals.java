@@ -44,11 +44,17 @@ public final class Intervals {
 
   /// The same or, until then, the shortest so far. 0 if there has been none.
   public static long likelyMillis(long word) {
-    long likely = usualMillis(word);
-    for (long rest = likely == 0 ? word : 0; rest != 0; rest >>>= Short.SIZE) {
-      likely = likely == 0 ? millis(rest) : Math.min(likely, millis(rest));
+    long usual = usualMillis(word);
+    return usual > 0 ? usual : shortestMillis(word);
+  }
+
+  /// The shortest of the last four, or 0 if there has been none.
+  public static long shortestMillis(long word) {
+    long shortest = 0;
+    for (long rest = word; rest != 0; rest >>>= Short.SIZE) {
+      shortest = shortest == 0 ? millis(rest) : Math.min(shortest, millis(rest));
     }
-    return likely;
+    return shortest;
   }
 
   /// How many positions are missing between two so far apart. None, if the interval is 0.

@@ -162,6 +162,22 @@ public final class Ledger {
     return steps == EVEN_STEPS ? step : 0;
   }
 
+  /// How long its device took over the positions that came at one moment, and are not yet judged.
+  public long storedMillis(long arrivedAt) {
+    List<Run> runs = nearest();
+    if (interrupted != null) {
+      runs.add(interrupted);
+    }
+    return runs.stream()
+        .filter(
+            run ->
+                run.isTimed()
+                    && !run.seen
+                    && Math.abs(run.firstArrivedAt - arrivedAt) < Rhythm.BURST_MILLIS)
+        .mapToLong(run -> Math.max(0, run.toMillis - run.fromMillis - run.comingMillis()))
+        .sum();
+  }
+
   /// The held runs that matter now. See [Runs#outermost].
   public List<Run> nearest() {
     return held.outermost(front());

@@ -8,6 +8,8 @@ import static dev.waypost.model.Position.ABSENT;
 import dev.waypost.engine.sequence.Link.Hole;
 import dev.waypost.engine.sequence.Link.Kind;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 
 /// How a device counts and how often it reports, which says what lies between two of its runs.
 ///
@@ -19,7 +21,7 @@ import dev.waypost.engine.tick.Limits;
 /// @param ignoresCounter whether the time has come to stand in for its counter
 /// @param restedUntilMillis the time of its last position if the usual interval may be that of a
 ///   rest, or else [Run#NO_TIME]
-/// @param countsPositions whether the usual rise of a counter is also reckoned without times
+/// @param rules those that it is judged by
 public record Rhythm(
     long intervalMillis,
     boolean measured,
@@ -28,7 +30,7 @@ public record Rhythm(
     long stride,
     boolean ignoresCounter,
     long restedUntilMillis,
-    boolean countsPositions) {
+    Rules rules) {
   /// How far a counter may jump that is not steady, besides a step each millisecond.
   public static final long SPARSE_JUMP = 1 << 20;
 
@@ -55,7 +57,7 @@ public record Rhythm(
         stride,
         ignoresCounter,
         restedUntilMillis,
-        countsPositions);
+        rules);
   }
 
   public Link link(Run before, Run after) {
@@ -146,7 +148,9 @@ public record Rhythm(
         before.toMillis - before.fromMillis >= after.toMillis - after.fromMillis ? before : after;
     long steps = missingIn(known.toMillis - known.fromMillis) + 1;
     // Times that are coarse, or not sent, show fewer steps than there were.
-    boolean bySize = countsPositions && before.size > Math.max(steps, SMALL_GAP_POSITIONS) + 1;
+    boolean bySize =
+        rules.has(Provision.HIDDEN_GAPS_ARE_AWAITED)
+            && before.size > Math.max(steps, SMALL_GAP_POSITIONS) + 1;
     if (bySize) {
       known = before;
       steps = before.size - 1L;

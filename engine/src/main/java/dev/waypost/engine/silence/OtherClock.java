@@ -9,7 +9,9 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.Pulse;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.Provision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /// Tells backlog from the live positions of a clock that was set. Those come in their turn, or have
 /// times for which the device's past has no room, and then keep pace with each other.
 final class OtherClock {
+  private static final double ROAD_MPS = 40;
+
   private OtherClock() {}
 
   /// The held run that ends with a position that has just come.
@@ -42,6 +46,22 @@ final class OtherClock {
     Rhythm rhythm = Habits.rhythm(device);
     Run position = Run.of(fix, true);
     boolean countsOn = !fix.byTime && fix.seq > pulse.seq;
+    boolean lenient = device.follows(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
+    if (lenient
+        && run != null
+        && !fix.byTime
+        && fix.seq < device.seq()
+        && (!fix.ownTime || fix.timeMillis == pulse.timeMillis)) {
+      return run.seen
+          ? Sign.DOUBT
+          : Sign.LIKELY; // Its count may have restarted, and no time says otherwise.
+    }
+    long nowMillis = device.wallMillis();
+    if (lenient
+        && pulse.timeMillis > nowMillis + Limits.CLOCK_TOLERANCE_MILLIS
+        && Math.abs(fix.timeMillis - nowMillis) <= Limits.SMALL_GAP_WAIT_MILLIS) {
+      return Sign.LIKELY; // A fast clock has been set right.
+    }
     if (!fix.ownTime
         || !rhythm.measured()
         || (fix.timeMillis < pulse.timeMillis && liesInGap(device, pulse, position, rhythm))) {
@@ -51,7 +71,6 @@ final class OtherClock {
     long stepMillis = fix.timeMillis - pulse.unsureMillis;
     long slowerMillis = fix.arrivedAt - pulse.unsureAt - stepMillis;
     boolean follows = pulse.unsureAt > pulse.aliveAt && stepMillis > 0;
-    boolean lenient = device.follows(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
     boolean keepsPace = follows && Math.abs(slowerMillis) <= slackMillis;
     if (keepsCount(pulse, fix, rhythm)) {
       // So does a backlog, but that catches up.
@@ -68,13 +87,37 @@ final class OtherClock {
       boolean isNew = run == null || !run.seen || device.heardAt() >= pulse.unsureAt;
       return pulse.doubted && isNew ? Sign.LIFE : Sign.DOUBT;
     }
-    if (follows && slowerMillis > 0) {
-      return Sign.NONE; // Only the last of a batch shows the clock.
+    boolean together =
+        lenient
+            && fix.arrivedAt == pulse.unsureAt
+            && pulse.doubted
+            && slowerMillis < Limits.LONGEST_WAIT_MILLIS;
+    if ((follows || together) && slowerMillis > 0) {
+      return Sign.NONE; // Only the newest of a batch shows the clock.
     }
     long taken = countsOn && !rhythm.skips() ? fix.seq - pulse.seq : pulse.since + 1;
     double offMillis = fix.arrivedAt - pulse.aliveAt - (double) taken * rhythm.intervalMillis();
     boolean wentBack = (run == null ? fix.timeMillis : run.fromMillis) <= pulse.timeMillis;
+    boolean leapt =
+        lenient
+            && fix.timeMillis - pulse.timeMillis - (fix.arrivedAt - pulse.aliveAt)
+                > Tick.BACKLOG_AGE_MILLIS;
+    if (lenient
+        && (run == null || !run.seen)
+        && (leapt || (wentBack && (countsOn || run == null || isNear(pulse, fix))))) {
+      return Sign.LIKELY;
+    }
     return wentBack || Math.abs(offMillis) <= slackMillis ? Sign.DOUBT : Sign.OLD;
+  }
+
+  /// Whether a position came well after the last live one, from where the device may be by now.
+  private static boolean isNear(Pulse pulse, Fix fix) {
+    long millis = fix.arrivedAt - pulse.aliveAt;
+    return millis >= Rhythm.BURST_MILLIS
+        && millis < Limits.HOUR
+        && (fix.byTime || fix.seq < Rhythm.STEADY_JUMP)
+        && Ground.meters(pulse.lonE7, pulse.latE7, fix.lonE7, fix.latE7)
+            <= Rhythm.REST_METERS + ROAD_MPS * millis / Limits.SECOND;
   }
 
   /// Whether a position is as far from the last live one by its counter as by its clock.
@@ -104,7 +147,12 @@ final class OtherClock {
         return true;
       }
     }
-    return position.fromMillis >= device.timeMillis()
+    // The last live position may be by a clock that the device has left since.
+    boolean awaited =
+        pulse.timeMillis <= device.newestMillis()
+            || !device.follows(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
+    return awaited
+        && position.fromMillis >= device.timeMillis()
         && pulse.timeMillis > device.timeMillis()
         && device.has(Device.GAPS)
         && (position.byTime || position.firstSeq <= pulse.seq);

@@ -19,6 +19,8 @@ enum Sign {
   NO_FIX,
   /// It may be live, by a clock that was set. The next few will tell.
   DOUBT,
+  /// The same, and it is no repeat, so it puts off a `silent` whatever becomes of it.
+  LIKELY,
   /// It is new, but seems to be backlog.
   OLD,
   /// It is late, or a repeat.

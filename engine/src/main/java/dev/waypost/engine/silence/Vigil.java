@@ -117,10 +117,14 @@ public final class Vigil {
       pulse.lonE7 = sent.lonE7;
       pulse.behindMillis = behindMillis(device);
       pulse.doubted = false;
-    } else if (sign == Sign.DOUBT || sign == Sign.OLD) {
+    } else if (sign == Sign.DOUBT || sign == Sign.LIKELY || sign == Sign.OLD) {
+      long limit = sign == Sign.LIKELY ? limitMillis(device) : NEVER;
+      if (limit != NEVER) {
+        pulse.reprieveEndsAt = Math.max(pulse.reprieveEndsAt, sent.arrivedAt + limit);
+      }
       pulse.unsureAt = sent.arrivedAt;
       pulse.unsureMillis = sent.timeMillis;
-      pulse.doubted = sign == Sign.DOUBT;
+      pulse.doubted = sign != Sign.OLD;
     } else if (sign == Sign.NO_FIX) {
       pulse.noFixAt = sent.arrivedAt;
       pulse.noFixSeq = sent.seq;

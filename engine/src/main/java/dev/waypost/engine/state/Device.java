@@ -14,6 +14,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SortedMap;
@@ -177,6 +178,10 @@ public final class Device extends DeviceRow {
   /// Whether it is judged by rules that have a provision.
   public boolean follows(Provision provision) {
     return world.has(provision);
+  }
+
+  Rules rules() {
+    return world.rulesInForce();
   }
 
   Watches watches() {

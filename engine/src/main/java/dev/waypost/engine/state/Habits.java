@@ -10,6 +10,7 @@ import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
+import java.util.List;
 
 /// What a device's gaps have taught: whether a skipped number means a missing position, and whether
 /// an outage is worth waiting for.
@@ -43,17 +44,31 @@ public final class Habits {
         (skips || device.has(Device.BY_TIME)) && hasRested(device)
             ? device.timeMillis()
             : Run.NO_TIME,
-        device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED));
+        device.rules());
   }
 
   /// Whether its usual interval may be that of a rest: it stands, or has only just begun to hurry.
   public static boolean hasRested(Device device) {
     long usualMillis = device.usualIntervalMillis();
     return 3 * usualMillis / 2 >= SMALL_GAP_SPAN_MILLIS
+        && device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED)
         && (!device.has(Device.MOVING)
+            || hasJustSetOff(device)
             || Limits.QUIET_INTERVALS * Intervals.newestMillis(device.intervals(), true)
-                < usualMillis)
-        && device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED);
+                < usualMillis);
+  }
+
+  /// Whether its last position was the first after a gap, and the one before was not.
+  private static boolean hasJustSetOff(Device device) {
+    List<Run> runs = device.has(Device.LEDGER) ? device.ledger().judged : List.of();
+    if (runs.size() < 2) {
+      return false;
+    }
+    Run before = runs.get(runs.size() - 2);
+    return runs.getLast().outage != 0
+        && runs.getLast().fromMillis == device.timeMillis()
+        && before.fromMillis < before.toMillis
+        && isTimely(device, device.timeMillis() - before.toMillis);
   }
 
   private static long missingIn(Device device, long spanMillis) {

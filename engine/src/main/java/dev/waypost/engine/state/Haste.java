@@ -3,6 +3,8 @@ package dev.waypost.engine.state;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -11,9 +13,21 @@ import java.util.TreeSet;
 ///
 /// @param fast the episodes in which the position `at` was too fast
 /// @param alerted those that have had their alert
-public record Haste(Mark at, SortedSet<String> fast, SortedSet<String> alerted) {
+/// @param trail the one or two recent places that a speed is measured from, oldest first
+public record Haste(
+    Mark at, SortedSet<String> fast, SortedSet<String> alerted, List<Waypoint> trail) {
+  /// A believed place, and when the device was there.
+  public record Waypoint(long timeMillis, int latE7, int lonE7) {}
+
+  /// Stands for the number of `fast` episodes if a trail comes first.
+  private static final int HAS_TRAIL = Integer.MAX_VALUE;
+
   void writeTo(ByteWriter out) {
     at.writeTo(out);
+    if (!trail.isEmpty()) {
+      out.varint(HAS_TRAIL).varint(trail.size());
+      trail.forEach(point -> out.signed(point.timeMillis).i32(point.latE7).i32(point.lonE7));
+    }
     out.varint(fast.size());
     fast.forEach(out::text);
     out.varint(alerted.size());
@@ -21,12 +35,21 @@ public record Haste(Mark at, SortedSet<String> fast, SortedSet<String> alerted) 
   }
 
   static Haste readFrom(ByteReader in) {
-    return new Haste(Mark.readFrom(in), readNames(in), readNames(in));
+    Mark at = Mark.readFrom(in);
+    List<Waypoint> trail = new ArrayList<>();
+    int fast = in.count();
+    if (fast == HAS_TRAIL) {
+      for (int left = in.count(); left > 0; left--) {
+        trail.add(new Waypoint(in.signed(), in.i32(), in.i32()));
+      }
+      fast = in.count();
+    }
+    return new Haste(at, readNames(in, fast), readNames(in, in.count()), trail);
   }
 
-  private static SortedSet<String> readNames(ByteReader in) {
+  private static SortedSet<String> readNames(ByteReader in, int count) {
     SortedSet<String> names = new TreeSet<>();
-    for (int left = in.count(); left > 0; left--) {
+    for (int left = count; left > 0; left--) {
       names.add(in.text());
     }
     return names;

@@ -109,6 +109,10 @@ public final class World {
     return new World(catalog, operators, Spill.HEAP, this);
   }
 
+  Rules rulesInForce() {
+    return real.rules;
+  }
+
   public boolean has(Provision provision) {
     return real.rules.has(provision);
   }

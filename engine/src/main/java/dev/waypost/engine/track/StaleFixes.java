@@ -31,6 +31,9 @@ final class StaleFixes {
   /// degrees.
   private static final float ONWARD_SHARE = 0.6f;
 
+  /// A place is on the way ahead if it is within so many steps like the last.
+  private static final float AHEAD_STEPS = 1.5f;
+
   private static final int TYPED_E7 = 1_000;
   private static final int METER_E7 = 100;
 
@@ -85,6 +88,22 @@ final class StaleFixes {
             + (track.stoodPlace == hash >>> STOOD_SHIFT ? 1 : 0);
     return known == 1
         && ((char) track.newerPlaces != hash || hash == hash(track.latE7, track.lonE7));
+  }
+
+  /// Whether a place only matches the hash of an empty slot, or lies on the way ahead of a moving
+  /// device. Its old places are behind it.
+  static boolean isPlainlyNew(Track track, Step step, int latE7, int lonE7) {
+    int hash = hash(latE7, lonE7);
+    boolean onlyEmpty =
+        hash == 0
+            || (hash >>> STOOD_SHIFT == 0
+                && (matches(track.newerPlaces, hash) | matches(track.olderPlaces, hash)) == 0);
+    float foretold = square(step.lastEast, step.lastNorth);
+    return onlyEmpty
+        || (track.standing == 0
+            && mayBeChance(track, latE7, lonE7)
+            && step.east * step.lastEast + step.north * step.lastNorth > 0
+            && step.squared < square(AHEAD_STEPS) * foretold);
   }
 
   /// Whether the position after the one at `index` goes on from it. After an old fix, it would be

@@ -4,6 +4,9 @@ import static dev.waypost.engine.track.Floats.length;
 import static dev.waypost.engine.track.Floats.root;
 import static dev.waypost.engine.track.Floats.square;
 
+import dev.waypost.model.Provision;
+import java.util.function.Predicate;
+
 /// Decides which of a device's positions to believe, and where the device then is.
 ///
 /// The caller adds each usable position to the device's [Undecided] and calls [#review] until the
@@ -52,6 +55,11 @@ public final class TrackFilter {
   private float gateSquared;
   private boolean surprising;
   private boolean dragged;
+  private final Predicate<Provision> rules;
+
+  public TrackFilter(Predicate<Provision> rules) {
+    this.rules = rules;
+  }
 
   /// Rules on the window's first position. With `last`, no more are expected and it never waits.
   public Verdict review(long[] row, int at, Undecided window, boolean last, Estimate into) {
@@ -135,6 +143,7 @@ public final class TrackFilter {
   private boolean isDoubtfullyOld(int lat, int lon) {
     return surprising
         && step.squared > 0
+        && !isPlainlyNew(lat, lon)
         && StaleFixes.mayBeChance(track, lat, lon)
         && StaleFixes.isResent(track, step, lat, lon, true);
   }
@@ -144,10 +153,15 @@ public final class TrackFilter {
     return !surprising && step.squared > gateSquared;
   }
 
+  private boolean isPlainlyNew(int lat, int lon) {
+    return StaleFixes.isPlainlyNew(track, step, lat, lon)
+        && rules.test(Provision.PLACES_AHEAD_ARE_NEW);
+  }
+
   /// With `isNew`, the place is known not to be an old one, whatever its hash.
   private boolean isStale(int lat, int lon, boolean offTrack, boolean isNew) {
 
-    if (!isNew && StaleFixes.isResent(track, step, lat, lon, offTrack)) {
+    if (!isNew && StaleFixes.isResent(track, step, lat, lon, offTrack) && !isPlainlyNew(lat, lon)) {
       StaleFixes.remember(track, lat, lon);
       return true;
     }
