@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// archive in `e2e/stored` also holds the answers that its release gave, and is never remade.
 class StoredDataIT {
   private static final Path ARCHIVES = Path.of(System.getProperty("waypost.root"), "e2e/stored");
-  private static final Path JAR = Path.of(System.getProperty("java.home"), "bin", "jar");
+  static final Path JAR = Path.of(System.getProperty("java.home"), "bin", "jar");
   private static final String EVERYTHING =
       "(waypost alerts; waypost positions | cut -d, -f1-11; waypost zones export; waypost keys list) | LC_ALL=C sort";
   private static final String GO_ON =

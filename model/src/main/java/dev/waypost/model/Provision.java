@@ -51,8 +51,11 @@ public enum Provision {
   /// A `silent` names its zones' revisions that are in force, not those that its device last met.
   SILENCE_NAMES_PRESENT_REVISIONS(Rules.V5),
 
-// Backups and the archive.
-;
+  // Backups and the archive.
+
+  /// Before a sweep, the shards are asked which objects are from before they began.
+  SHARDS_NAME_ORPHANS(Rules.V5),
+  ;
 
   final Rules since;
 

@@ -277,47 +277,66 @@ public final class AlertLog {
     for (Segment<AlertHead> segment : series.view().segments()) {
       if (retention.changes(segment.id())) {
         List<String> staying = retention.awaiting(segment.id());
-        forEachPart(
-            segment,
-            0,
-            records -> {
-              for (String operator : records.amendedOperators()) {
-                if (!staying.contains(operator)) {
-                  records.forEach(
-                      records.list(AlertRecords.amendmentsOf(operator), null),
-                      AlertPlace.START,
-                      record -> amendments.add(Amendment.readFrom(new ByteReader(record.bytes()))));
-                }
-              }
-              return true;
-            });
+        var _ =
+            readExpiring(
+                segment,
+                records -> {
+                  for (String operator : records.amendedOperators()) {
+                    if (!staying.contains(operator)) {
+                      records.forEach(
+                          records.list(AlertRecords.amendmentsOf(operator), null),
+                          AlertPlace.START,
+                          record ->
+                              amendments.add(Amendment.readFrom(new ByteReader(record.bytes()))));
+                    }
+                  }
+                  return true;
+                });
       }
     }
     return amendments;
   }
 
-  /// For each operator that a retention would take alerts from, the stamp of the newest of them.
+  /// For each operator that a retention would take alerts from, the stamp of the newest of them. A
+  /// damaged object counts for [ExpiringTimes#EVERY_OPERATOR].
   public Map<String, Long> newestDroppedBy(Retention retention) throws IOException {
     Map<String, Long> newest = new HashMap<>();
     for (Segment<AlertHead> segment : series.view().segments().reversed()) {
       if (retention.changes(segment.id())) {
         Set<String> settled = new HashSet<>(newest.keySet());
         settled.addAll(retention.awaiting(segment.id()));
-        forEachPart(
-            segment,
-            0,
-            records -> {
-              for (String operator : records.alertedOperators()) {
-                if (!settled.contains(operator)) {
-                  newest.put(
-                      operator, records.record(records.list(operator, null).getLast()).stamp());
-                }
-              }
-              return true;
-            });
+        boolean isRead =
+            readExpiring(
+                segment,
+                records -> {
+                  for (String operator : records.alertedOperators()) {
+                    if (!settled.contains(operator)) {
+                      newest.put(
+                          operator, records.record(records.list(operator, null).getLast()).stamp());
+                    }
+                  }
+                  return true;
+                });
+        if (!isRead) {
+          newest.putIfAbsent(ExpiringTimes.EVERY_OPERATOR, segment.id().lastStamp());
+        }
       }
     }
     return newest;
+  }
+
+  /// Returns false for a damaged object. No replica can repair it, so it expires unread.
+  private boolean readExpiring(
+      Segment<AlertHead> segment, SegmentReads.Visitor<AlertRecords> reader) throws IOException {
+    try {
+      forEachPart(segment, 0, reader);
+      return true;
+    } catch (DamagedSegmentException e) {
+      if (!segment.id().isArchived()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /// What [#oldest] would be after a retention.

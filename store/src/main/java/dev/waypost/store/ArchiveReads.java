@@ -55,12 +55,25 @@ public final class ArchiveReads {
     return fetch(new Range(segment, offset, Math.clamp(left, 0, SegmentFolder.CHUNK_BYTES)));
   }
 
+  /// Reads a whole object from the store itself, and throws [DamagedSegmentException] if any of it
+  /// is wrong.
+  public void verify(SegmentId segment) throws IOException {
+    try (PageReader pages = open(segment, false)) {
+      pages.verify();
+    }
+  }
+
   PageReader open(SegmentId segment) {
+    return open(segment, true);
+  }
+
+  private PageReader open(SegmentId segment, boolean remembers) {
     PageReader.Source source =
         new PageReader.Source() {
           @Override
           public int read(ByteBuffer into, long offset) throws IOException {
-            byte[] bytes = recall(new Range(segment, offset, into.remaining()));
+            var range = new Range(segment, offset, into.remaining());
+            byte[] bytes = remembers ? recall(range) : fetch(range);
             into.put(bytes);
             return bytes.length;
           }

@@ -8,6 +8,7 @@ import dev.waypost.model.SlotRange;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +36,10 @@ public record SegmentId(
     @Nullable Archived archived) {
   private static final Pattern FILE_NAME =
       Pattern.compile("[a-z]+-\\d+-\\d+-(\\d+)(?:-\\d+)?-(\\d+)\\.segment");
+
+  private static final Pattern OBJECT_NAME =
+      Pattern.compile(
+          ".*/(positions|alerts)-(\\d+)-(\\d+)-(\\d+)-(\\d+)(?:-\\d+)?\\.segment\\.\\w+");
 
   /// Added to the kind, in a manifest.
   private static final int ARCHIVED = 0x80;
@@ -105,6 +110,19 @@ public record SegmentId(
   /// That of its object, within [Archived#place].
   public String objectName() {
     return day() + "/" + fileName() + "." + Long.toHexString(object().upload());
+  }
+
+  /// A whole segment with the slots and stamps of the object of this name.
+  static Optional<SegmentId> ofObject(String objectName) {
+    return Optional.of(OBJECT_NAME.matcher(objectName))
+        .filter(Matcher::matches)
+        .map(
+            name ->
+                whole(
+                    Kind.valueOf(name.group(1).toUpperCase(Locale.ROOT)),
+                    new SlotRange(Integer.parseInt(name.group(2)), Integer.parseInt(name.group(3))),
+                    Long.parseLong(name.group(4)),
+                    Long.parseLong(name.group(5))));
   }
 
   String url() {

@@ -136,6 +136,43 @@ class ArchivingTest {
   }
 
   @Test
+  void aDamagedObjectOfAlertsIsFoundByACheckAndExpiresUnread() throws IOException {
+    SegmentId object =
+        archive().segments().stream()
+            .filter(id -> id.kind() == SegmentId.Kind.ALERTS)
+            .findFirst()
+            .orElseThrow();
+    owner.folder().archive().verify(object);
+    byte[] bytes = requireNonNull(bucket.objects.get(object.objectName()));
+    bytes[bytes.length - 100] ^= 1;
+    var order = new Retention(0, object.lastStamp(), 0, Map.of());
+
+    assertThatThrownBy(() -> owner.folder().archive().verify(object))
+        .isInstanceOf(DamagedSegmentException.class);
+    assertThat(owner.visits().startsDroppedBy(order)).isEmpty();
+    assertThat(owner.alerts().newestDroppedBy(order))
+        .containsEntry(ExpiringTimes.EVERY_OPERATOR, object.lastStamp());
+  }
+
+  @Test
+  void aShardThatBeganEmptyKnowsEarlierObjectsUntilRetentionPassesThem() throws IOException {
+    Beginning own = Beginning.of(owner);
+    List<String> objects = archive().segments().stream().map(SegmentId::objectName).toList();
+    assertThat(own.earlier(objects, owner)).isEmpty();
+
+    ShardHistory next = open("next", Manifest.empty(SlotRange.ALL));
+    assertThat(Beginning.of(next).earlier(objects, next)).isEqualTo(objects);
+    traffic.entries(50).forEach(entry -> entry.appendTo(next));
+    next.cut();
+    Beginning later = Beginning.of(next);
+    assertThat(later.earlier(objects, next)).isEqualTo(objects);
+
+    long last = next.lastStamp();
+    assertThat(next.retain(last + 1, new Retention(last, last, 0, Map.of()))).isTrue();
+    assertThat(later.earlier(objects, next)).isEmpty();
+  }
+
+  @Test
   void aDamagedOrMissingObjectIsNamedUntilItIsPutBack() throws IOException {
     Selection all = Selection.of(Selection.ALL_OPERATORS);
     List<Position> positions = readPositions(owner, all, 1000);

@@ -23,11 +23,14 @@ final class Archiver {
   private final String clusterId;
   private final Shards shards;
   private final Control control;
+  private final Marks marks;
   private final LongSupplier clockMillis;
   private final Random random = new SecureRandom();
   private volatile @Nullable Shard attended;
 
-  Archiver(String clusterId, Shards shards, Control control, LongSupplier clockMillis) {
+  Archiver(
+      String clusterId, Shards shards, Control control, Marks marks, LongSupplier clockMillis) {
+    this.marks = marks;
     this.clusterId = clusterId;
     this.shards = shards;
     this.control = control;
@@ -60,7 +63,10 @@ final class Archiver {
         String place = BucketArchive.placeOf(policy.archive(), clusterId);
         if (!archiving.localThrough(dueStamp).isEmpty()) {
           note(place);
-          archiving.sendThrough(dueStamp, place, this::newUpload);
+          Orphans.noteBeginning(shard);
+          if (marks.hasMarked(place)) {
+            archiving.sendThrough(dueStamp, place, this::newUpload);
+          }
         }
         cut = history.isChangedBy(new Retention(0, 0, dueStamp, Map.of()));
       }

@@ -42,6 +42,7 @@ public final class BucketArchive implements AutoCloseable {
   private final String clusterId;
   private final Archiver archiver;
   private final NeededObjects needed;
+  private final Orphans orphans;
   private final Map<String, Sweeper> sweepers = new ConcurrentHashMap<>();
   private final List<Chore> chores;
 
@@ -58,15 +59,19 @@ public final class BucketArchive implements AutoCloseable {
     this.control = control;
     this.clusterId = clusterId;
     self = peers.self().id().text();
-    archiver = new Archiver(clusterId, shards, control, System::currentTimeMillis);
     var origin = new Origin(stateFolder, peers, List.copyOf(control.view().members()));
     var marks =
         new Marks(self, control, this::members, origin, shards.buckets()::at, System::nanoTime);
+    archiver = new Archiver(clusterId, shards, control, marks, System::currentTimeMillis);
+    orphans = new Orphans(shards, control);
+    var scrubber =
+        new Scrubber(this::ownedObjects, shards.archiveReads()::verify, System::nanoTime);
     needed = new NeededObjects(shards, raft, exports, peers, control, marks);
     chores =
         List.of(
             new Chore("archive history", PAUSE, archiver::round),
             new Chore("mark the archive", Marks.PAUSE, () -> marks.round(places())),
+            new Chore("check the archive", Scrubber.PAUSE, scrubber::round),
             new Chore("sweep the archive", PAUSE, this::sweep));
   }
 
@@ -123,7 +128,13 @@ public final class BucketArchive implements AutoCloseable {
   private Sweeper sweeperOf(String place) {
     return sweepers.computeIfAbsent(
         place,
-        _ -> new Sweeper(shards.buckets().at(place), needed::on, needed::marks, System::nanoTime));
+        _ ->
+            new Sweeper(
+                shards.buckets().at(place),
+                needed::on,
+                orphans::among,
+                needed::marks,
+                System::nanoTime));
   }
 
   private void sweep() throws IOException {
@@ -154,6 +165,14 @@ public final class BucketArchive implements AutoCloseable {
 
   private boolean isSweeping() {
     return members().indexOf(self) == 0;
+  }
+
+  private List<SegmentId> ownedObjects() {
+    return shards.local().stream()
+        .filter(Shard::isOwner)
+        .flatMap(shard -> shard.history().segments().stream())
+        .filter(SegmentId::isArchived)
+        .toList();
   }
 
   private long sizeBytes() {

@@ -8,12 +8,12 @@ import dev.waypost.cluster.objects.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -63,7 +63,11 @@ final class Marks {
   private final Doubt doubt;
   private final Function<String, ObjectStore> stores;
   private final LongSupplier steadyNanos;
-  private final Set<Mark> written = new HashSet<>();
+
+  /// Those that the tables listed when this node started.
+  private final Set<Mark> found;
+
+  private final Set<String> markedPlaces = ConcurrentHashMap.newKeySet();
   private final Map<Mark, Deletions> deleted = new HashMap<>();
   private volatile String name;
   private long namedNanos;
@@ -82,6 +86,7 @@ final class Marks {
     this.doubt = doubt;
     this.stores = stores;
     this.steadyNanos = steadyNanos;
+    found = Set.copyOf(control.view().list(OWN).values());
     rename();
   }
 
@@ -95,6 +100,11 @@ final class Marks {
     return name;
   }
 
+  /// No object may be sent to a place before this is so. For any thread.
+  boolean hasMarked(String place) {
+    return markedPlaces.contains(place);
+  }
+
   void round(Set<String> places) throws IOException {
     if (!members.get().contains(self)) {
       return;
@@ -103,25 +113,27 @@ final class Marks {
       rename();
     }
     Set<Mark> listed = Set.copyOf(control.view().list(OWN).values());
-    written.retainAll(listed);
+    markedPlaces.retainAll(places);
     deleted.keySet().retainAll(listed);
     Set<String> marked = new TreeSet<>(places);
     listed.forEach(mark -> marked.add(mark.place));
     boolean mayBeCopy = doubt.remains();
     Chore.each(
         marked, place -> renew(new Mark(place, self, name), places.contains(place), mayBeCopy));
-    if (mayBeCopy && listed.stream().noneMatch(this::isInherited)) {
+    // A copy that had no mark has no word to wait for, and must not speak for those that had.
+    boolean hadMark = found.isEmpty() || found.stream().anyMatch(this::isInherited);
+    if (mayBeCopy && listed.stream().noneMatch(hadMark ? this::isInherited : found::contains)) {
       doubt.end();
     }
   }
 
   private void renew(Mark mine, boolean isWanted, boolean mayBeCopy) throws IOException {
     if (isWanted) {
-      written.add(mine);
       if (control.view().get(OWN, mine.url()).isEmpty()) {
         control.put(OWN, mine.url(), mine);
       }
       stores.apply(mine.place).write(mine.path(), _ -> {});
+      markedPlaces.add(mine.place);
     }
     for (Mark mark : control.view().list(OWN).values()) {
       if (mark.place.equals(mine.place) && !(isWanted && mark.equals(mine))) {
@@ -141,7 +153,7 @@ final class Marks {
 
   /// Whether an earlier run of this node wrote it, or a node that is no longer a member.
   private boolean isInherited(Mark mark) {
-    return mark.node.equals(self) ? !written.contains(mark) : !members.get().contains(mark.node);
+    return mark.node.equals(self) ? found.contains(mark) : !members.get().contains(mark.node);
   }
 
   /// By deleting it, an administrator says that no other cluster needs the objects.

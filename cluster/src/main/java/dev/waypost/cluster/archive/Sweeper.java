@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class Sweeper {
 
   private final ObjectStore store;
   private final Function<String, Set<String>> neededOn;
+  private final UnaryOperator<List<String>> orphansAmong;
   private final Supplier<Set<String>> ownMarks;
   private final LongSupplier steadyNanos;
 
@@ -44,18 +47,22 @@ final class Sweeper {
 
   private List<Unneeded> found = List.of();
   private volatile String failure = "";
+  private String orphaned = "";
   private long lastNanos;
   private @Nullable Long aloneSinceNanos;
 
   /// @param neededOn gives the names of a day's objects that any node needs
+  /// @param orphansAmong see [Orphans]
   Sweeper(
       ObjectStore store,
       Function<String, Set<String>> neededOn,
+      UnaryOperator<List<String>> orphansAmong,
       Supplier<Set<String>> ownMarks,
       LongSupplier steadyNanos) {
     this.ownMarks = ownMarks;
     this.store = store;
     this.neededOn = neededOn;
+    this.orphansAmong = orphansAmong;
     this.steadyNanos = steadyNanos;
     lastNanos = steadyNanos.getAsLong();
   }
@@ -74,13 +81,18 @@ final class Sweeper {
   boolean round(Duration interval) throws IOException {
     boolean empty = false;
     try {
-      if (found.isEmpty()
-          && (!waiting.isEmpty() || steadyNanos.getAsLong() - lastNanos >= interval.toNanos())) {
+      if (found.isEmpty() && isDue(interval)) {
         Set<String> erasures = Set.copyOf(waiting);
         List<Unneeded> unneeded = new ArrayList<>();
-        empty = search(unneeded) == 0;
+        var orphans = new TreeSet<String>();
+        empty = search(unneeded, orphans) == 0;
+        orphaned =
+            orphans.isEmpty()
+                ? ""
+                : ": %d may hold what an override gave up, so an administrator must delete them. The first is %s/%s"
+                    .formatted(orphans.size(), store, orphans.first());
         found = unneeded;
-        serving = erasures;
+        serving = orphans.isEmpty() ? erasures : Set.of();
         lastNanos = steadyNanos.getAsLong();
       }
       if (!found.isEmpty() && hasLongBeenAlone()) {
@@ -94,7 +106,7 @@ final class Sweeper {
       failure = ": " + Peers.messageOf(e);
       throw e;
     }
-    failure = "";
+    failure = orphaned;
     if (found.isEmpty()) {
       served.addAll(serving);
       waiting.removeAll(serving);
@@ -102,8 +114,14 @@ final class Sweeper {
     return empty;
   }
 
+  private boolean isDue(Duration interval) {
+    long idleNanos = steadyNanos.getAsLong() - lastNanos;
+    return idleNanos >= interval.toNanos()
+        || (!waiting.isEmpty() && (orphaned.isEmpty() || idleNanos >= WATCH.toNanos()));
+  }
+
   /// Returns how many objects the place has.
-  private int search(List<Unneeded> unneeded) throws IOException {
+  private int search(List<Unneeded> unneeded, Set<String> orphans) throws IOException {
     int count = 0;
     for (String day : store.list("").keySet().stream().filter(DAY.asMatchPredicate()).toList()) {
       List<String> names =
@@ -112,7 +130,11 @@ final class Sweeper {
               .map(name -> day + "/" + name)
               .toList();
       count += names.size();
-      List<String> spare = spareOf(day, names);
+      List<String> spare = new ArrayList<>(spareOf(day, names));
+      if (!spare.isEmpty()) {
+        orphans.addAll(orphansAmong.apply(spare));
+        spare.removeAll(orphans);
+      }
       if (!spare.isEmpty()) {
         unneeded.add(new Unneeded(day, spare));
       }

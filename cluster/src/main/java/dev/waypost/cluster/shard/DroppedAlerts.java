@@ -3,6 +3,7 @@ package dev.waypost.cluster.shard;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.store.AlertLog;
+import dev.waypost.store.ExpiringTimes;
 import dev.waypost.store.Retention;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,12 +30,16 @@ public final class DroppedAlerts {
   public static List<Command.Note> notesBefore(Shard shard, Retention order) throws IOException {
     AlertLog log = shard.history().alerts();
     Map<String, Long> stamps = new HashMap<>();
-    log.newestDroppedBy(order).forEach((operator, stamp) -> stamps.put(PREFIX + operator, stamp));
+    Map<String, Long> newest = log.newestDroppedBy(order);
+    Long unread = newest.remove(ExpiringTimes.EVERY_OPERATOR);
+    newest.forEach((operator, stamp) -> stamps.put(PREFIX + operator, stamp));
     if (!stamps.isEmpty()) {
       stamps.put(ANY, Collections.max(stamps.values()));
     }
     List<Command.Note> notes = new ArrayList<>();
-    if (!shard.notes().containsKey(UNNOTED)) {
+    if (unread != null) {
+      notes.add(note(UNNOTED, Math.max(unread, log.oldest(null).stamp() - 1)));
+    } else if (!shard.notes().containsKey(UNNOTED)) {
       notes.add(note(UNNOTED, log.oldest(null).stamp() - 1));
     }
     stamps.forEach(

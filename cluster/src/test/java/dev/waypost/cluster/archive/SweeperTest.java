@@ -28,6 +28,7 @@ class SweeperTest implements Marks.Doubt {
   @TempDir Path root;
 
   private final Set<String> needed = new HashSet<>();
+  private List<String> orphans = List.of();
   private boolean isNodeDown;
   private boolean mayBeCopy;
   private long nanos;
@@ -38,7 +39,12 @@ class SweeperTest implements Marks.Doubt {
   @BeforeEach
   void upload() throws IOException {
     sweeper =
-        new Sweeper(new FolderStore(root), _ -> askAll(), () -> Set.of(marks.name()), () -> nanos);
+        new Sweeper(
+            new FolderStore(root),
+            _ -> askAll(),
+            _ -> orphans,
+            () -> Set.of(marks.name()),
+            () -> nanos);
     Files.createDirectory(root.resolve("2027-01-08"));
     Files.createFile(root.resolve(OBJECT));
     Files.createDirectory(root.resolve(Marks.FOLDER));
@@ -158,6 +164,20 @@ class SweeperTest implements Marks.Doubt {
   }
 
   @Test
+  void whatAnOverrideGaveUpStaysAndAnErasureWaitsForItsDeletion() throws IOException {
+    orphans = List.of(OBJECT);
+    assertThat(sweeper.awaitedBy(ERASURE)).isPresent();
+    round(Duration.ZERO);
+    round(Duration.ZERO);
+    assertThat(root.resolve(OBJECT)).exists();
+    assertThat(sweeper.awaitedBy(ERASURE).orElseThrow()).endsWith(OBJECT);
+
+    Files.delete(root.resolve(OBJECT));
+    round(Duration.ZERO);
+    assertThat(sweeper.awaitedBy(ERASURE)).isEmpty();
+  }
+
+  @Test
   void aBucketThatIsGoneHoldsUpNoErasure() throws IOException {
     InvocationHandler gone =
         (_, _, _) -> {
@@ -167,7 +187,7 @@ class SweeperTest implements Marks.Doubt {
         (ObjectStore)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, gone);
-    var former = new Sweeper(store, _ -> askAll(), Set::of, () -> nanos);
+    var former = new Sweeper(store, _ -> askAll(), _ -> orphans, Set::of, () -> nanos);
     assertThat(former.awaitedBy(ERASURE)).isPresent();
 
     assertThat(former.round(Duration.ofHours(1))).isTrue();

@@ -1,0 +1,56 @@
+package dev.waypost.cluster.archive;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.query.Scatter;
+import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.model.Provision;
+import dev.waypost.store.Beginning;
+import java.time.Duration;
+import java.util.List;
+
+/// Asks the shards which objects are from before they began. Those are left when an override starts
+/// a shard empty, and are the only copy of what it gave up.
+final class Orphans {
+  private static final Method<NeededObjects.Names, NeededObjects.Names> METHOD =
+      new Method<>("archive.orphans/1", NeededObjects.Names.class, NeededObjects.Names.class);
+  private static final String NOTE = "archive-beginning";
+
+  private final Scatter scatter;
+  private final Control control;
+
+  Orphans(Shards shards, Control control) {
+    this.control = control;
+    scatter = new Scatter(shards, Duration.ofSeconds(10));
+    scatter.serve(
+        METHOD,
+        (shard, objects) ->
+            new NeededObjects.Names(beginningOf(shard).earlier(objects.names(), shard.history())));
+  }
+
+  /// For an owner to call before it sends any object.
+  static void noteBeginning(Shard shard) {
+    if (!shard.notes().containsKey(NOTE)) {
+      Peers.await(shard.putNote(NOTE, Json.write(beginningOf(shard))));
+    }
+  }
+
+  private static Beginning beginningOf(Shard shard) {
+    byte[] note = shard.notes().get(NOTE);
+    return note == null ? Beginning.of(shard.history()) : Json.read(note, Beginning.class);
+  }
+
+  List<String> among(List<String> objects) {
+    if (!Level.rules(control.view()).has(Provision.SHARDS_NAME_ORPHANS)) {
+      return List.of();
+    }
+    return scatter.all(METHOD, new NeededObjects.Names(objects)).stream()
+        .flatMap(some -> some.names().stream())
+        .distinct()
+        .toList();
+  }
+}
