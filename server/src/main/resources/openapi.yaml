@@ -1240,13 +1240,14 @@ components:
         unjudged: { type: array, items: { $ref: "#/components/schemas/UnjudgedStretch" } }
     UnjudgedStretch:
       type: object
-      description: Positions that came over a day late and could not be judged. They are saved, but change no visit.
+      description: A stretch of one device's track that could not be judged again. Its positions are saved, but change no visit.
       required: [operator, device, from, to]
       properties:
         operator: { type: string }
         device: { type: string }
         from: { $ref: "#/components/schemas/Time" }
         to: { $ref: "#/components/schemas/Time" }
+        cause: { type: string, description: "Why, for a person to read." }
     Zone:
       type: object
       required: [type, geometry]
@@ -1544,6 +1545,7 @@ components:
         removed: { type: integer, format: int64 }
         unjudged_devices: { type: integer, format: int64, description: Those for which some of the period could not be judged. }
         waiting_for: { type: string, description: A failure that holds it up. It goes on by itself once that has passed. }
+        unjudged: { type: array, items: { $ref: "#/components/schemas/UnjudgedStretch" }, description: The first 100 stretches that could not. }
         error: { type: string, description: Why it has failed. }
     RecomputationList:
       type: object

@@ -54,6 +54,9 @@ export async function showRecomputation(results, route, signal) {
     job.unjudged_devices > 0
       ? element("p", {}, `Some of the period could not be judged for ${count(job.unjudged_devices, "device")}.`)
       : "",
+    ...(job.unjudged ?? []).map(({ device, from, to, cause }) =>
+      element("p", {}, `${device}, from ${moment(from)} to ${moment(to)}: ${cause}.`),
+    ),
     actions(
       session.manages && items.length > 0 && button("Apply these changes", apply, "primary"),
       items.length > 0 && button("Download all as CSV", () => download("visits", { recomputation })),

@@ -119,6 +119,7 @@ interface Recomputation {
   changed: number;
   removed: number;
   unjudged_devices: number;
+  unjudged?: { device: string; from: string; to: string; cause: string }[];
   error?: string;
 }
 

@@ -172,13 +172,23 @@ final class RecomputeCommand {
         count(now, "added", "visit"),
         now.required("changed").asLong(),
         now.required("removed").asLong());
-    if (now.required("unjudged_devices").asLong() > 0) {
-      System.err.println(
-          "Some of the period could not be judged for "
-              + count(now, "unjudged_devices", "device")
-              + ": see docs/recomputing.md.");
+    if (now.required("unjudged_devices").asLong() == 0) {
+      return 0;
     }
-    return 0;
+    now.path("unjudged")
+        .forEach(
+            stretch ->
+                System.err.printf(
+                    "Device '%s' was not judged from %s to %s: %s.%n",
+                    stretch.required("device").asText(),
+                    stretch.required("from").asText(),
+                    stretch.required("to").asText(),
+                    stretch.required("cause").asText()));
+    System.err.println(
+        "Some of the period could not be judged for "
+            + count(now, "unjudged_devices", "device")
+            + ": see docs/recomputing.md.");
+    return 1;
   }
 
   private static String count(JsonNode recomputation, String field, String noun) {

@@ -49,7 +49,7 @@ final class SendCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       description =
-          "Also wait until every row is judged, waits for gaps included. Exit 1 if some are too old to be judged.")
+          "Also wait until every row is judged, waits for gaps included. Exit 1 if some cannot be judged.")
   private boolean wait;
 
   @Option(
@@ -93,6 +93,7 @@ final class SendCommand implements Callable<Integer> {
     PositionOptions options =
         PositionOptions.actingFor(
                 ClusterOptions.ownOperator(client, operator.name()).orElse(operator.name()))
+            .asHistory(history)
             .asFile(
                 (owner, id) ->
                     knownDevices.computeIfAbsent(
@@ -162,18 +163,19 @@ final class SendCommand implements Callable<Integer> {
       String device = stretch.required("device").asText();
       long from = Instant.parse(stretch.required("from").asText()).toEpochMilli();
       long to = Instant.parse(stretch.required("to").asText()).toEpochMilli();
-      counts.merge(List.of(owner, device), days.count(owner, device, from, to), Math::max);
+      String cause = stretch.path("cause").asText("the node's log gives the cause");
+      counts.merge(List.of(owner, device, cause), days.count(owner, device, from, to), Math::max);
     }
     counts.values().removeIf(count -> count == 0);
     PrintWriter err = spec.commandLine().getErr();
     counts.forEach(
         (device, count) ->
             err.println(
-                "Device '%s' has about %s that came over a day late and could not be judged."
-                    .formatted(device.getLast(), Words.count(count, "position"))));
+                "Device '%s' has about %s on days of which some could not be judged: %s."
+                    .formatted(device.get(1), Words.count(count, "position"), device.getLast())));
     if (!counts.isEmpty()) {
       err.println(
-          "They are saved, but change no visit. Their times may be unsound, or they are too many at once: see docs/visits.md.");
+          "The positions that were not judged are saved, but change no visit: see docs/visits.md.");
     }
     return !counts.isEmpty();
   }

@@ -3,15 +3,24 @@ package dev.waypost.engine;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.pipeline.Pipeline;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.EditLog;
+import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.EditedOperator;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /// An engine of its own for judging one device's saved positions again, at moments and catalog
 /// versions of the caller's choosing. It throws if a device cannot be judged.
@@ -23,12 +32,17 @@ public final class Rerun {
   private final boolean hasTrueClock;
   private final Pipeline pipeline;
   private final Engine engine;
+  private final byte[] key;
+  private final Device found;
   private final AlertWriter alerts = new AlertWriter();
   private final PositionWriter row = new PositionWriter(128);
   private final PositionBatch batch = new PositionBatch();
   private long nowMillis = ABSENT;
   private long version;
   private long foreseenVersion;
+
+  /// How far this run's clock is behind the cluster's, during a [#pause].
+  private long lagMillis;
 
   /// @param hasTrueClock see [ShardEngine#replay]
   public Rerun(EditIndex index, String operator, String device, boolean hasTrueClock) {
@@ -41,17 +55,108 @@ public final class Rerun {
     pipeline.world.edits = edits;
     pipeline.world.raisesNotices = false;
     engine = new Engine(pipeline);
+    key = DeviceKey.of(operator, device);
+    found = new Device(pipeline.world);
   }
 
-  /// Has the dated revisions up to this version, and its settings, be known from the start. The
-  /// versions that are given later then bring in only undated revisions.
+  /// Has the dated revisions up to this version, and its settings, be known from now on. The
+  /// versions up to it that are given later then bring in only undated revisions.
   public void foresee(long catalogVersion) {
-    foreseenVersion = catalogVersion;
+    foreseenVersion = Math.max(foreseenVersion, catalogVersion);
   }
 
   /// Whether the device's zones were edited after one version, up to another.
   public boolean hasEditsBetween(long afterVersion, long throughVersion) {
     return edits.after(afterVersion) <= throughVersion;
+  }
+
+  /// When the first of the device's zones was saved, or `Long.MIN_VALUE` if it has none.
+  public long firstEditMillis() {
+    long first = edits.after(0);
+    return first == Long.MAX_VALUE ? Long.MIN_VALUE : catalog.editTimeMillis(first);
+  }
+
+  /// The last version whose undated revisions have come into force.
+  public long version() {
+    return version;
+  }
+
+  /// As [#hasEditsBetween], for the edits that have no date.
+  public boolean hasUndatedEditsBetween(long afterVersion, long throughVersion) {
+    return LongStream.iterate(
+            edits.after(afterVersion), each -> each <= throughVersion, edits::after)
+        .anyMatch(each -> edits.at(each).stream().anyMatch(EditedOperator::undated));
+  }
+
+  /// Says whether the next positions are those of a recording, which meet every edit that has been
+  /// made, whatever their times.
+  public void setRecorded(boolean isRecorded) {
+    pipeline.meetsEditsAtOnce = isRecorded;
+  }
+
+  /// Plays the pause between two uploads of a recording as the live engine saw it, and then the
+  /// rest of the recording's own silence. An undated edit that has not reached the device by the
+  /// pause's end waits for its next position.
+  ///
+  /// @param lag how much later than by this run's clock the last position really came
+  /// @param pace the device's [Pace] in the live engine
+  /// @param happenings lets the pause pass
+  public void pause(long lag, long pace, Runnable happenings, long silentUntilMillis) {
+    long before = version;
+    Device known = find();
+    boolean keptTime = known != null && known.has(Device.KEEPS_TIME);
+    long ownPace = known == null ? Pace.UNKNOWN : known.pace();
+    lagMillis = lag;
+    setClock(false, pace);
+    happenings.run();
+    setClock(keptTime, ownPace);
+    lagMillis = 0;
+    tick(silentUntilMillis, version, before);
+  }
+
+  /// Moves on to the cluster's clock after a recording's last position. No wait runs meanwhile.
+  public void endRecording(long arrivalMillis, long pace) {
+    setClock(false, pace);
+    // These dates had passed before the live engine heard the device, so their sweeps never come.
+    pipeline.sweep.noteDates(arrivalMillis, Limits.NEVER / 2);
+    pipeline.jobSweep.noteDates(arrivalMillis, Limits.NEVER / 2);
+    skipTo(arrivalMillis);
+    Device known = find();
+    if (known != null) {
+      pipeline.waits.attend(known);
+    }
+  }
+
+  /// Puts the clock forward, but not the waits.
+  public void skipTo(long millis) {
+    nowMillis = Math.max(nowMillis, millis);
+    tick(nowMillis, version);
+  }
+
+  private void setClock(boolean keepsTime, long pace) {
+    Device known = find();
+    if (known != null) {
+      known.set(Device.KEEPS_TIME, keepsTime);
+      known.setPace(pace);
+    }
+  }
+
+  private @Nullable Device find() {
+    return pipeline.table.find(key, found) ? found : null;
+  }
+
+  /// No position that is yet to come can give an alert that is dated by this time.
+  public long decidedMillis() {
+    Device known = find();
+    if (known == null) {
+      return Long.MAX_VALUE;
+    }
+    long millis = known.has(Device.PLACED) ? known.believedTimeMillis() : Long.MIN_VALUE;
+    Tentatives all = pipeline.world.rows.tentatives;
+    for (int each = all.first(known.index()); each != Tentatives.NONE; each = all.next(each)) {
+      millis = Math.min(millis, all.since(each, new Fix()).timeMillis - 1);
+    }
+    return millis;
   }
 
   /// Has a position arrive, and returns false if that made the engine doubt a time or an order.
@@ -73,18 +178,24 @@ public final class Rerun {
   private void passEdits(long millis, long catalogVersion) {
     while (nowMillis != ABSENT && edits.after(version) <= catalogVersion) {
       long next = edits.after(version);
-      tick(Math.min(millis, catalog.editTimeMillis(next)), next);
-      if (foreseenVersion > 0) {
+      long editMillis = Math.min(millis, catalog.editTimeMillis(next) - lagMillis);
+      tick(editMillis, version);
+      tick(editMillis, next);
+      if (next <= foreseenVersion) {
         pipeline.sweep.noteInForce(pipeline.world.operators.named(operator));
       }
     }
   }
 
   private void tick(long millis, long catalogVersion) {
+    tick(millis, catalogVersion, Math.max(version, catalogVersion));
+  }
+
+  private void tick(long millis, long catalogVersion, long undatedLimit) {
     long elapsed = nowMillis == ABSENT ? 0 : Math.max(millis, nowMillis) - nowMillis;
     nowMillis = Math.max(nowMillis, millis);
     version = Math.max(version, catalogVersion);
-    pipeline.world.undatedLimit = foreseenVersion > 0 ? version : Long.MAX_VALUE;
+    pipeline.world.undatedLimit = undatedLimit;
     engine.replay(
         Tick.of(nowMillis, elapsed, Math.max(version, foreseenVersion)),
         hasTrueClock,

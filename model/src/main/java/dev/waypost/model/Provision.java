@@ -16,6 +16,18 @@ public enum Provision {
 
   // Reviews, recomputations and imports.
 
+  /// A stretch that a review gives up is noted with its own start, and with the cause.
+  UNJUDGED_STRETCHES_HAVE_CAUSES(Rules.V5),
+
+  /// An alert that is timed within a recomputed period has its device reviewed.
+  ALERTS_IN_RECOMPUTED_TIME_ARE_REVIEWED(Rules.V5),
+
+  /// A late position with no time starts a review too.
+  LATE_POSITIONS_WITH_NO_TIME_ARE_REVIEWED(Rules.V5),
+
+  /// A backlog is reviewed if a zone began and ended round its device within one of its silences.
+  ZONES_WITHIN_UNSEEN_SILENCES_ARE_REVIEWED(Rules.V5),
+
   // Erasure.
   /// An erasure leaves a device all that lies outside its period, drops what is later decided about
   /// the period, and announces its visits a page at a time.

@@ -7,12 +7,15 @@ import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Finds where a track's times are not the order in which it was taken.
 ///
@@ -23,13 +26,16 @@ final class ClockFaults {
   /// One glitch can pass for three in a row: itself and its neighbours.
   private static final int INTRUDERS = 4;
 
+  /// The times, both included, that a fault touches.
+  record Fault(long fromMillis, long toMillis) {}
+
   private final List<SavedRow> rows = new ArrayList<>();
   private final Predicate<SavedRow> isInside;
   private final long usualMillis;
-  private long lastMillis = Long.MIN_VALUE;
+  private final List<Fault> faults = new ArrayList<>();
 
-  /// How often the last row's time has come again with another place.
-  private int otherPlaces;
+  /// By the index of a row, a few of the other places with which its time has come again.
+  private final Map<Integer, List<SavedRow>> otherPlaces = new HashMap<>();
 
   /// How often the last row has come again, with no other position in between.
   private int repeats;
@@ -41,16 +47,17 @@ final class ClockFaults {
     usualMillis = steps.length == 0 ? 0 : steps[(steps.length - 1) / 2];
   }
 
-  /// The latest time of a period that any fault touches, or `Long.MIN_VALUE`.
+  /// Those that touch a period, in no order.
   ///
   /// @param sorted by time: all rows of the period, and those that came beside them
-  static long lastMillis(List<SavedRow> sorted, Predicate<SavedRow> isInside) {
+  static List<Fault> in(List<SavedRow> sorted, Predicate<SavedRow> isInside) {
     var faults = new ClockFaults(sorted, isInside);
     faults.followCounts();
     faults.followArrivals();
     faults.findRepeated(faults::isStuck, Limits.RESET_POSITIONS);
     faults.findRepeated(faults::hasIntruder, INTRUDERS);
-    return faults.lastMillis;
+    faults.findSharedTimes();
+    return faults.faults;
   }
 
   private void add(SavedRow row) {
@@ -60,19 +67,51 @@ final class ClockFaults {
         found(last, row); // A parked device's clock went back, and has stuck there.
       }
       rows.add(row);
-      otherPlaces = 0;
+
       repeats = 0;
     } else if (isUncounted(row) && row.hasPlaceOf(last)) {
       repeats += row.number() == last.number() + repeats + 1 ? 1 : 0;
     } else if (isUncounted(row)) {
-      // A buffer often ends with the live position again, as the receiver has refined it.
-      if (++otherPlaces >= Limits.RESET_POSITIONS || !row.isWithinReachOf(last)) {
-        found(row, last);
+      List<SavedRow> others = otherPlaces.computeIfAbsent(rows.size() - 1, _ -> new ArrayList<>());
+      if (others.size() < Limits.RESET_POSITIONS && others.stream().noneMatch(row::hasPlaceOf)) {
+        others.add(row);
       }
     }
     if (last != null && isInside.test(row) && Times.isWild(last.timeMillis(), row.timeMillis())) {
-      found(last, last);
+      faults.add(new Fault(last.timeMillis() + 1, row.timeMillis() - 1));
     }
+  }
+
+  /// Looks for a time that has many places, or two that are far apart. Two near ones are no fault:
+  /// a buffer often ends with the live position again, as the receiver has refined it.
+  private void findSharedTimes() {
+    otherPlaces.forEach(
+        (at, others) -> {
+          SavedRow row = rows.get(at);
+          if (!isRounded(at)
+              && (others.size() == Limits.RESET_POSITIONS
+                  || !others.stream().allMatch(row::isWithinReachOf))) {
+            found(row, row);
+          }
+        });
+  }
+
+  /// Whether a row's time is cut to a minute or a second, as the next or the last one is.
+  private boolean isRounded(int at) {
+    long millis = rows.get(at).timeMillis();
+    return (usualMillis == Limits.MINUTE || usualMillis == Limits.SECOND)
+        && millis % usualMillis == 0
+        && ((at > 0 && stepMillis(at) == usualMillis)
+            || (at + 1 < rows.size() && stepMillis(at + 1) == usualMillis))
+        && (rows.get(at).isImported() || cameBeforeTheNext(at));
+  }
+
+  /// A clock that has stuck leaps on afterwards, and one that was set back meets its times again.
+  private boolean cameBeforeTheNext(int at) {
+    return at + 1 < rows.size()
+        && (stepMillis(at + 1) == usualMillis || otherPlaces.containsKey(at - 1))
+        && otherPlaces.getOrDefault(at, List.of()).stream()
+            .allMatch(other -> other.number() < rows.get(at + 1).number());
   }
 
   /// For a copy of the last row, whether it has no counter or a stuck one.
@@ -223,8 +262,12 @@ final class ClockFaults {
   }
 
   private void found(SavedRow one, SavedRow other) {
-    for (SavedRow row : List.of(one, other)) {
-      lastMillis = isInside.test(row) ? Math.max(lastMillis, row.timeMillis()) : lastMillis;
+    long from = Math.min(one.timeMillis(), other.timeMillis());
+    long to = Math.max(one.timeMillis(), other.timeMillis());
+    if (Times.isWild(from, to)) {
+      Stream.of(one, other).filter(isInside).forEach(row -> found(row, row));
+    } else if (isInside.test(one) || isInside.test(other)) {
+      faults.add(new Fault(from, to));
     }
   }
 }

@@ -172,6 +172,11 @@ record Dossier(
         : widened(entry, Need.REVIEW, millis, millis, latecomers, List.of(), progress);
   }
 
+  /// After an entry has logged an alert at `millis` that the record may already have a visit for.
+  Dossier inDoubtAt(long entry, long millis) {
+    return widened(entry, Need.REVIEW, millis, millis, latecomers, List.of(), progress);
+  }
+
   /// After an entry has logged any other alert at `millis`.
   Dossier alerted(long entry, long millis) {
     return need == Need.NOTHING
@@ -350,7 +355,10 @@ record Dossier(
   }
 
   static Dossier fromBytes(byte[] bytes) {
-    var in = new ByteReader(bytes);
+    return readFrom(new ByteReader(bytes));
+  }
+
+  static Dossier readFrom(ByteReader in) {
     String operator = in.text();
     String device = in.text();
     return new Dossier(

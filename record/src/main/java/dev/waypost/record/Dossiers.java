@@ -19,6 +19,8 @@ import dev.waypost.model.Erasure;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Correction;
 import dev.waypost.store.ShardHistory;
@@ -54,10 +56,14 @@ public final class Dossiers {
   /// How many dossiers have each hash of a device's key. It spares most alerts a look at the notes.
   private final Long2IntOpenHashMap hashes = new Long2IntOpenHashMap();
 
+  /// No recomputation reaches beyond this. It spares live alerts a look at the notes.
+  private long recomputedMillis;
+
   /// Drops the dossiers of devices that are not among `slots`, as after a split.
   public Dossiers(NavigableMap<String, byte[]> notes, SlotRange slots) {
     this.notes = notes;
     doubts = new ClockDoubts(notes);
+    recomputedMillis = new Recomputed(notes).lastMillis();
     for (byte[] note : List.copyOf(of(null).values())) {
       Dossier dossier = Dossier.fromBytes(note);
       if (slots.contains(dossier.slot())) {
@@ -93,7 +99,7 @@ public final class Dossiers {
         Dossier dossier = get(doubt.key());
         put(dossier.alerted(stamp, dossier.fromMillis()).withoutMending());
       }
-      follow(stamp, alerts, engine.takeAmendments(), engine.takeLate(), verdicts);
+      follow(stamp, engine.rules(), alerts, engine.takeAmendments(), engine.takeLate(), verdicts);
       // These matter only to a review, which this entry may just have called for.
       mended.stream().filter(each -> !asksForAnything(each)).forEach(each -> follow(stamp, each));
     }
@@ -111,6 +117,7 @@ public final class Dossiers {
 
   private void follow(
       long stamp,
+      Rules rules,
       AlertWriter alerts,
       List<Amendment> amendments,
       List<LateStretch> late,
@@ -128,6 +135,10 @@ public final class Dossiers {
           || needsReview(group)) {
         put(afterAlerts(stamp, group, amended, corrections));
       }
+      if (recomputedMillis != Long.MIN_VALUE
+          && rules.has(Provision.ALERTS_IN_RECOMPUTED_TIME_ARE_REVIEWED)) {
+        reviewIfRecomputed(stamp, group);
+      }
     }
     for (LateStretch stretch : late) {
       put(get(stretch.key()).late(stamp, stretch));
@@ -139,9 +150,11 @@ public final class Dossiers {
         if (verdict.overrules) {
           doubts.drop(found.operator(), found.device());
         }
-        if (verdict.unjudgedToMillis != Position.ABSENT) {
-          new Unjudged(
-                  found.operator(), found.device(), found.fromMillis(), verdict.unjudgedToMillis)
+        Unjudged left = verdict.unjudged;
+        if (left != null) {
+          (rules.has(Provision.UNJUDGED_STRETCHES_HAVE_CAUSES)
+                  ? left
+                  : Unjudged.withNoCause(found, left.toMillis()))
               .noteIn(notes, stamp);
         }
         put(found.withStays(stamp, found.stays()));
@@ -149,6 +162,20 @@ public final class Dossiers {
     }
     if (corrections.size() > 0) {
       alerts.append(corrections.toByteArray(), 0);
+    }
+  }
+
+  /// The engine knows nothing of the visits that a recomputation has made, so its own may overlap
+  /// them, or follow zones that they have replaced.
+  private void reviewIfRecomputed(long stamp, AlertCursor group) {
+    for (AlertItems item = group.items(); item.nextStay(); ) {
+      long millis = item.timeMillis();
+      if (millis <= recomputedMillis
+          && item.type() != Alert.Type.LINGER
+          && new Recomputed(notes).hasJudged(group.operator(), group.device(), millis)) {
+        put(get(group.operator(), group.device()).inDoubtAt(stamp, millis));
+        return;
+      }
     }
   }
 
@@ -327,6 +354,7 @@ public final class Dossiers {
   /// their way, whose reviews did not know of it.
   public void recomputing(long stamp, Recomputed.Note note) {
     new Recomputed(notes).put(note);
+    recomputedMillis = Math.max(recomputedMillis, note.job().lastMillis());
     for (byte[] each : List.copyOf(needy(note.job().operator()).values())) {
       Dossier dossier = Dossier.fromBytes(each);
       put(dossier.withStays(stamp, dossier.stays()));

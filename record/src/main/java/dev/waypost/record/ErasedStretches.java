@@ -4,28 +4,72 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
-import dev.waypost.store.Erased;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
 /// The holes that erasure has left in a track. What is left on either side of one would look like a
-/// visit, so a review leaves alone every visit that reaches into a hole or begins just after it.
+/// visit, though the erasure has taken every stay that reached into it. If such a stay was still
+/// open, the device's next position began a new one.
 record ErasedStretches(List<Hole> holes) {
-  /// @param nextMillis the time of the first position after it, or absent if none is known
-  record Hole(long fromMillis, long endMillis, long nextMillis) {
-    private Hole upToNext(SavedTrack track) {
-      int before = track.countBefore(endMillis);
-      return nextMillis == Position.ABSENT && before < track.rows().size()
-          ? new Hole(fromMillis, endMillis, track.rows().get(before).timeMillis())
-          : this;
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  /// @param loggedMillis when the shard carried out the erasure
+  /// @param judgedMillis see [Erased.Logged#judgedMillis]
+  /// @param nextMillis the time of the first position after the hole
+  /// @param restartMillis that of the first that was judged after the erasure
+  record Hole(
+      long fromMillis,
+      long endMillis,
+      long loggedMillis,
+      long judgedMillis,
+      long nextMillis,
+      long restartMillis) {
+    private Hole along(SavedTrack track) {
+      long next = nextMillis;
+      long restart = restartMillis;
+      for (SavedRow row : track.rows().subList(track.countBefore(endMillis), track.rows().size())) {
+        next = Math.min(next, row.timeMillis());
+        if (wasThere(row)) {
+          restart = UNKNOWN;
+        } else if (row.hasFix()) {
+          restart = Math.min(restart, row.timeMillis());
+        }
+      }
+      return new Hole(fromMillis, endMillis, loggedMillis, judgedMillis, next, restart);
     }
 
-    private boolean touches(Visit visit) {
-      return visit.enteredAtMillis() <= Math.max(endMillis, nextMillis)
-          && visit.endMillis() >= fromMillis;
+    /// Release 0.4.0 did not note how far it had judged the device.
+    private boolean wasThere(SavedRow row) {
+      return row.arrivalMillis() <= loggedMillis
+          && (row.isImported()
+              || judgedMillis == Position.ABSENT
+              || row.timeMillis() <= judgedMillis);
+    }
+
+    private boolean overlaps(Visit visit) {
+      return visit.enteredAtMillis() < endMillis && visit.endMillis() >= fromMillis;
+    }
+
+    /// When a true visit begins, given the erasure. If it begins straight after the hole, only the
+    /// record shows whether it had begun before.
+    private long startOf(Visit visit, List<Visit> published) {
+      long entered = visit.enteredAtMillis();
+      if (!overlaps(visit) && entered != nextMillis) {
+        return entered;
+      }
+      long startMillis =
+          published.stream()
+              .filter(other -> other.zone().equals(visit.zone()))
+              .filter(other -> other.endMillis() > Math.max(entered, endMillis))
+              .mapToLong(Visit::enteredAtMillis)
+              .reduce(restartMillis, Math::min);
+      return Math.max(entered, startMillis);
     }
   }
 
@@ -34,36 +78,64 @@ record ErasedStretches(List<Hole> holes) {
     byte[] key = DeviceKey.of(period.operator(), Objects.requireNonNull(period.device()));
     return new ErasedStretches(
         archive.history().erased().of(key, 0).stream()
-            .map(Erased.Logged::order)
-            .filter(order -> period.overlaps(order.fromMillis(), order.endMillis()))
-            .map(order -> new Hole(order.fromMillis(), order.endMillis(), Position.ABSENT))
+            .map(
+                each ->
+                    new Hole(
+                        each.order().fromMillis(),
+                        each.order().endMillis(),
+                        each.stamp() / 1000,
+                        each.judgedMillis(),
+                        UNKNOWN,
+                        UNKNOWN))
+            .filter(hole -> period.overlaps(hole.fromMillis, hole.endMillis))
+            .sorted(Comparator.comparingLong(Hole::loggedMillis))
             .toList());
   }
 
   /// To be given the track, or each of its parts in order.
-  ErasedStretches upToNext(SavedTrack track) {
-    return new ErasedStretches(holes.stream().map(hole -> hole.upToNext(track)).toList());
+  ErasedStretches along(SavedTrack track) {
+    return new ErasedStretches(holes.stream().map(hole -> hole.along(track)).toList());
   }
 
-  boolean anyAfter(long millis) {
-    return holes.stream().anyMatch(hole -> hole.fromMillis > millis);
+  /// The published visits, but for those that are about to be hidden.
+  List<Visit> without(List<Visit> published) {
+    return published.stream()
+        .filter(visit -> holes.stream().noneMatch(hole -> hole.overlaps(visit)))
+        .toList();
   }
 
-  List<Visit> without(List<Visit> visits) {
-    return holes.isEmpty()
-        ? visits
-        : visits.stream()
-            .filter(visit -> holes.stream().noneMatch(hole -> hole.touches(visit)))
-            .toList();
+  /// What the erasures leave of the true visits.
+  List<Visit> restOf(List<Visit> truth, List<Visit> published, UnobservedTime unobserved)
+      throws IOException, UnreviewableException {
+    List<Visit> left = truth;
+    for (Hole hole : holes) {
+      List<Visit> rest = new ArrayList<>();
+      for (Visit visit : left) {
+        long start = hole.startOf(visit, published);
+        if (start == visit.enteredAtMillis()) {
+          rest.add(visit);
+        } else if (start < visit.endMillis()) {
+          long beforeMillis = unobserved.between(visit.enteredAtMillis(), start).millis();
+          rest.add(Splice.begunAt(start, visit, visit.unobservedMillis() - beforeMillis));
+        }
+      }
+      left = rest;
+    }
+    return left;
   }
 
   void writeTo(ByteWriter out) {
     out.varint(holes.size());
-    holes.forEach(hole -> out.i64(hole.fromMillis).i64(hole.endMillis).i64(hole.nextMillis));
+    for (Hole hole : holes) {
+      out.i64(hole.fromMillis).i64(hole.endMillis).i64(hole.loggedMillis);
+      out.i64(hole.judgedMillis).i64(hole.nextMillis).i64(hole.restartMillis);
+    }
   }
 
   static ErasedStretches readFrom(ByteReader in) {
     return new ErasedStretches(
-        Stream.generate(() -> new Hole(in.i64(), in.i64(), in.i64())).limit(in.count()).toList());
+        Stream.generate(() -> new Hole(in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64()))
+            .limit(in.count())
+            .toList());
   }
 }

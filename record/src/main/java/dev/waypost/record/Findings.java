@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// that are closed, and [OpenStay]s for the others.
 final class Findings {
   /// Unobserved time is rounded at both ends of a stay.
-  private static final long ROUNDING_MILLIS = 200;
+  static final long ROUNDING_MILLIS = 200;
 
   private final String operator;
   private final Map<String, Correction> closed = new HashMap<>();
@@ -29,6 +29,7 @@ final class Findings {
   private final List<Correction> corrections = new ArrayList<>();
   private final List<Difference> differences = new ArrayList<>();
   private boolean moves;
+  private boolean renews;
 
   /// `versions` are the newest of each visit that has closed, removed ones too.
   Findings(Present present, List<Correction> versions) {
@@ -40,6 +41,12 @@ final class Findings {
         .forEach(open -> engines.put(open.episode(), open));
     takenEpisodes.addAll(closed.keySet());
     takenEpisodes.addAll(stays.keySet());
+  }
+
+  /// Has a newer revision count as a difference too, as it gives a visit its tags and properties.
+  Findings renewing() {
+    renews = true;
+    return this;
   }
 
   /// Has true visits to one zone take the place of published ones.
@@ -79,8 +86,9 @@ final class Findings {
     return a.enteredAtMillis() == b.enteredAtMillis() && a.endMillis() == b.endMillis();
   }
 
-  private static boolean differ(Visit a, Visit b) {
+  private boolean differ(Visit a, Visit b) {
     return !haveSameTimes(a, b)
+        || (renews && a.exitedAtMillis() != null && b.revision() > a.revision())
         || (a.exitedAtMillis() != null && a.lastInsideAtMillis() != b.lastInsideAtMillis())
         || Math.abs(a.unobservedMillis() - b.unobservedMillis()) > ROUNDING_MILLIS;
   }
@@ -146,7 +154,7 @@ final class Findings {
     return with(visit, visit.exitedAtMillis(), (visit.flags() & ~Alert.LATE) | flag);
   }
 
-  private static Visit with(Visit visit, @Nullable Long exitedAtMillis, int flags) {
+  static Visit with(Visit visit, @Nullable Long exitedAtMillis, int flags) {
     return new Visit(
         visit.device(),
         visit.zone(),

@@ -21,7 +21,7 @@ final class Joinery {
   /// A run of the window with only those of the late positions that have these times.
   @FunctionalInterface
   interface Uncorrected {
-    TimelyRun with(Set<Long> counted) throws UnreviewableException;
+    TimelyRun with(Set<Long> counted) throws IOException, UnreviewableException;
   }
 
   private record Earlier(TimelyRun run, Map<String, List<Visit>> byZone) {}
@@ -84,7 +84,7 @@ final class Joinery {
 
   /// What a published visit has on both sides of the window together. It is [#UNKNOWN] if the run
   /// does not find that visit.
-  private long left(Visit published, long jointMillis) throws UnreviewableException {
+  private long left(Visit published, long jointMillis) throws IOException, UnreviewableException {
     if (published.unobservedMillis() == 0) {
       return 0;
     }

@@ -32,6 +32,11 @@ record Latecomers(long stamp, List<Span> spans) {
             : Stream.concat(spans.stream(), Stream.of(new Span(fromMillis, toMillis))).toList());
   }
 
+  /// When the first came, or `Long.MAX_VALUE` if a review has seen them all.
+  long firstCameMillis() {
+    return stamp == Dossier.NONE || stamp <= LEFT_OUT.stamp ? Long.MAX_VALUE : stamp / 1000;
+  }
+
   boolean isVague() {
     return stamp != Dossier.NONE && spans.isEmpty();
   }

@@ -155,7 +155,8 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
 
   @Override
   public Archive archive() {
-    return new Archive(history, history.visits(), edits, new Recomputed(notes), hasTrueClock);
+    return new Archive(
+        history, history.visits(), edits, new Recomputed(notes), _ -> Long.MIN_VALUE, hasTrueClock);
   }
 
   @Override

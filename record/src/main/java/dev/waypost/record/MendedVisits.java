@@ -36,7 +36,11 @@ final class MendedVisits {
         mending.logged().stream()
             .mapToLong(Stay::lastInsideAtMillis)
             .reduce(mending.timeMillis(), Math::min);
-    if (archive.recomputed().of(dossier).stream().anyMatch(job -> job.mayReach(fromMillis))) {
+    if (archive
+        .recomputed()
+        .overlapping(Selection.of(dossier.operator()).withDevice(dossier.device()))
+        .stream()
+        .anyMatch(job -> job.mayReach(fromMillis))) {
       return null;
     }
     Selection period =

@@ -73,7 +73,13 @@ public final class Publishing {
 
   private @Nullable ReviewVerdict verdictOn(TrueVisits truth) throws IOException {
     Present present = Reviewer.presentOf(host, new Reviewer.Case(job.operator(), truth.device()));
-    Findings findings = truth.compare(job, host.archive(), present).findings();
+    Findings findings;
+    try {
+      findings = truth.compare(job, host.archive(), present).findings;
+    } catch (UnreviewableException e) {
+      throw new IOException(
+          "device '" + truth.device() + "' can no longer be judged: " + e.getMessage(), e);
+    }
     if (findings.differences().isEmpty()) {
       return null;
     }
@@ -100,7 +106,6 @@ public final class Publishing {
             row ->
                 row.loggedAtMillis() <= lateMillis
                     || row.event() != ClusterEvent.NONE
-                    || !job.counts(row)
                     || !truth.spans(job, row.timeMillis()));
   }
 

@@ -3,8 +3,6 @@ package dev.waypost.record;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import dev.waypost.model.Position;
-import dev.waypost.model.PositionCursor;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,7 +14,7 @@ import java.util.stream.Stream;
 /// @param devices empty for all
 /// @param catalogVersion whose dated revisions count, whenever they were saved
 /// @param throughMillis the positions that had been saved by then count. Once it is applied, so do
-///   those that come late
+///   those that have come live since
 public record Recomputation(
     String operator,
     long fromMillis,
@@ -53,12 +51,34 @@ public record Recomputation(
     return ids.isEmpty() || (!others.isEmpty() && ids.containsAll(others));
   }
 
-  /// Whether a row was saved in time, or would have been if it had not come late.
-  boolean counts(PositionCursor row) {
-    return row.loggedAtMillis() <= throughMillis
-        || (!row.isImported()
-            && row.timeMillis() != Position.ABSENT
-            && row.timeMillis() <= throughMillis);
+  /// Whether a row may be used. Those that were imported after the job began wait for another.
+  boolean counts(boolean isImported, long savedMillis) {
+    return !isImported || savedMillis <= throughMillis;
+  }
+
+  /// The last time of the period. One that reaches into the future ends when the job began.
+  long lastMillis() {
+    return Math.min(toMillis - 1, throughMillis);
+  }
+
+  /// The same for a device with these rows, whose clock may be ahead.
+  long lastMillisOf(List<SavedRow> rows) {
+    long lastMillis =
+        rows.stream()
+            .filter(row -> row.arrivalMillis() <= throughMillis)
+            .mapToLong(SavedRow::timeMillis)
+            .reduce(throughMillis, Math::max);
+    return Math.min(toMillis - 1, lastMillis);
+  }
+
+  /// Names as much of a stretch as lies in the period.
+  Unjudged unjudged(String device, long firstMillis, long lastMillis, Unjudged.Cause cause) {
+    return new Unjudged(
+        operator,
+        device,
+        Math.clamp(firstMillis, fromMillis, toMillis),
+        Math.clamp(lastMillis, fromMillis, toMillis),
+        cause);
   }
 
   /// Whether it may have judged a position from `millis` on, of a device that keeps our time.

@@ -2,15 +2,19 @@ package dev.waypost.record;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.store.Selection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.UUID;
 
 /// The [Recomputation]s that a shard has begun to apply, which lie among its notes. From then on
 /// the newest one that covers a visit says how it is to be judged, also for a review.
 public record Recomputed(NavigableMap<String, byte[]> notes) {
+  private static final String PREFIX = "recomputed/";
+
   /// @param isWhole whether the shard has published all that it found
   public record Note(Recomputation job, boolean isWhole) {
     public byte[] toBytes() {
@@ -42,13 +46,29 @@ public record Recomputed(NavigableMap<String, byte[]> notes) {
     notesOf(operator).clear();
   }
 
-  /// The oldest first.
-  List<Recomputation> of(Dossier dossier) {
-    return notesOf(dossier.operator()).values().stream()
+  /// Those that cover some of one device's period, the oldest first.
+  List<Recomputation> overlapping(Selection period) {
+    String device = Objects.requireNonNull(period.device());
+    return notesOf(period.operator()).values().stream()
         .map(note -> Note.fromBytes(note).job)
-        .filter(job -> job.hasDevice(dossier.device()))
+        .filter(
+            job -> job.hasDevice(device) && period.overlaps(job.fromMillis(), job.toMillis() - 1))
         .sorted(Comparator.comparingLong(Recomputation::throughMillis))
         .toList();
+  }
+
+  /// Whether any has judged this time of a device.
+  boolean hasJudged(String operator, String device, long millis) {
+    return overlapping(Selection.of(operator).withDevice(device).between(millis, millis + 1))
+        .stream()
+        .anyMatch(job -> millis <= job.lastMillis());
+  }
+
+  /// The latest time that any has judged, of whichever operator.
+  long lastMillis() {
+    return notes.subMap(PREFIX, PREFIX + Character.MAX_VALUE).values().stream()
+        .mapToLong(note -> Note.fromBytes(note).job.lastMillis())
+        .reduce(Long.MIN_VALUE, Math::max);
   }
 
   private SortedMap<String, byte[]> notesOf(String operator) {
@@ -56,6 +76,6 @@ public record Recomputed(NavigableMap<String, byte[]> notes) {
   }
 
   private static String prefixOf(String operator) {
-    return "recomputed/" + operator + "\n";
+    return PREFIX + operator + "\n";
   }
 }

@@ -1,6 +1,9 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.query.DeviceScan;
+import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.GatheredTracks;
 import dev.waypost.store.Selection;
@@ -9,17 +12,26 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// One shard's part in judging a [Recomputation], in short steps. It changes nothing.
 ///
 /// A pass gathers the tracks of the period and of some time round it, and judges them device by
-/// device. Those with a stay that reaches beyond that get another pass, which reaches further.
+/// device. Those with a stay or a sleep that reaches beyond that get another pass, which reaches
+/// further.
 public final class Rejudging implements AutoCloseable {
   /// How much is held in memory.
   ///
@@ -36,9 +48,21 @@ public final class Rejudging implements AutoCloseable {
   /// What has been found so far.
   ///
   /// @param unjudgedDevices those of which some of the period could not be judged
+  /// @param unjudged names the first [#MOST_NAMED] stretches that could not. A node of release
+  ///   0.4.0 names none
   public record Counts(
-      long positions, long added, long changed, long removed, long unjudgedDevices) {
-    public static final Counts NONE = new Counts(0, 0, 0, 0, 0);
+      long positions,
+      long added,
+      long changed,
+      long removed,
+      long unjudgedDevices,
+      List<Unjudged> unjudged) {
+    public static final Counts NONE = new Counts(0, 0, 0, 0, 0, List.of());
+    private static final int MOST_NAMED = 100;
+
+    public Counts {
+      unjudged = Objects.requireNonNullElse(unjudged, List.of());
+    }
 
     public Counts plus(Counts more) {
       return new Counts(
@@ -46,16 +70,21 @@ public final class Rejudging implements AutoCloseable {
           added + more.added,
           changed + more.changed,
           removed + more.removed,
-          unjudgedDevices + more.unjudgedDevices);
+          unjudgedDevices + more.unjudgedDevices,
+          Stream.concat(unjudged.stream(), more.unjudged.stream()).limit(MOST_NAMED).toList());
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(Rejudging.class);
   private static final long LEAST_REACH_MILLIS = 4 * Limits.HOUR;
-  private static final long SECOND_REACH_MILLIS = 30 * Limits.DAY;
+  private static final int REACH_GROWTH = 4;
 
-  /// Further than any two times lie apart.
-  private static final long LAST_REACH_MILLIS = Long.MAX_VALUE / 4;
+  /// The second pass looks so far back for the last position of a device that slept, and any later
+  /// one through all that is kept.
+  private static final long SECOND_SEARCH_MILLIS = 30 * Limits.DAY;
 
+  private static final Bounds EVERYWHERE =
+      new Bounds(Integer.MIN_VALUE, Integer.MIN_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
   private static final int RESULT_BYTES = 256 << 10;
   private static final double READING_SHARE = 0.2;
 
@@ -67,7 +96,14 @@ public final class Rejudging implements AutoCloseable {
   private final Room room;
   private final Proposals proposals;
   private final Deque<GatheredTracks.Track> waiting = new ArrayDeque<>();
-  private final Set<String> cutShort = new HashSet<>();
+  private final Set<String> met = new HashSet<>();
+
+  /// The periods of the devices that are to have another pass.
+  private final Map<String, Selection> cutShort = new HashMap<>();
+
+  /// The devices of this pass, or null in the first, which is for all.
+  private @Nullable Set<String> wanted;
+
   private GatheredTracks tracks;
   private long reachMillis;
   private int slot = -1;
@@ -96,17 +132,22 @@ public final class Rejudging implements AutoCloseable {
                 room.scratchFolder, Math.min(RESULT_BYTES, room.pileBytes), room.isDiskFull));
     reachMillis =
         Math.clamp((job.toMillis() - job.fromMillis()) / 8, LEAST_REACH_MILLIS, 4 * Limits.DAY);
-    tracks = gather(job::hasDevice);
+    long fromMillis = Math.max(keptFromMillis, job.fromMillis() - reachMillis);
+    Selection period =
+        Selection.of(job.operator()).between(fromMillis, job.toMillis() + reachMillis);
+    tracks = gather(device -> job.hasDevice(device) ? period : null, fromMillis);
   }
 
-  private GatheredTracks gather(Predicate<String> devices) {
-    long fromMillis = Math.max(keptFromMillis, job.fromMillis() - reachMillis);
+  private GatheredTracks gather(Function<String, @Nullable Selection> periods, long fromMillis) {
     return new GatheredTracks(
         host.archive().history().positions(),
-        Selection.of(job.operator()).between(fromMillis, job.toMillis() + reachMillis),
+        periods,
         slots,
-        devices,
-        new GatheredTracks.Saved(job.firstStampOf(fromMillis), lateMillis, job::counts),
+        new GatheredTracks.Saved(
+            job.operator(),
+            job.firstStampOf(fromMillis),
+            lateMillis,
+            row -> job.counts(row.isImported(), row.loggedAtMillis())),
         new SlotPiles(room.scratchFolder, room.pileBytes, room.isDiskFull));
   }
 
@@ -124,17 +165,54 @@ public final class Rejudging implements AutoCloseable {
       }
       waiting.addAll(tracks.tracksAt(slot));
       advance(READING_SHARE + (1 - READING_SHARE) * (slot - slots.from()) / slots.size());
-    } else {
+    } else if (!awaitSleepers()) {
       tracks.close();
       if (cutShort.isEmpty()) {
         return false;
       }
-      reachMillis = reachMillis < SECOND_REACH_MILLIS ? SECOND_REACH_MILLIS : LAST_REACH_MILLIS;
-      tracks = gather(Set.copyOf(cutShort)::contains);
-      cutShort.clear();
-      slot = -1;
+      beginNextPass();
     }
     return true;
+  }
+
+  /// Queues the devices that have no row in this pass's period, and returns whether there are any.
+  /// They may have slept through it.
+  private boolean awaitSleepers() {
+    Stream<String> devices =
+        wanted != null
+            ? wanted.stream()
+            : Stream.concat(
+                tracks.heardOutside(), tracks.skipsSegments() ? placedDevices() : Stream.empty());
+    devices.filter(job::hasDevice).filter(met::add).map(tracks::emptyTrackOf).forEach(waiting::add);
+    return !waiting.isEmpty();
+  }
+
+  private Stream<String> placedDevices() {
+    var range = new DeviceScan.Range(job.operator(), slots, null);
+    var scan =
+        host.betweenEntries(
+            now -> now.engine().scanBoxes(range, List.of(EVERYWHERE), Integer.MAX_VALUE));
+    Optional<List<DeviceScan.Found>> found = Optional.empty();
+    while (found.isEmpty()) {
+      found = host.betweenEntries(_ -> Optional.ofNullable(scan.advance()));
+    }
+    return found.get().stream().map(DeviceScan.Found::device);
+  }
+
+  private void beginNextPass() {
+    Map<String, Selection> periods = Map.copyOf(cutShort);
+    long searchMillis = wanted == null ? job.fromMillis() - SECOND_SEARCH_MILLIS : 0;
+    tracks =
+        gather(
+            periods::get,
+            periods.values().stream()
+                .mapToLong(Selection::fromMillis)
+                .reduce(searchMillis, Math::min));
+    wanted = periods.keySet();
+    reachMillis = Math.min(Times.LONGEST_SILENCE_MILLIS, reachMillis * REACH_GROWTH);
+    cutShort.clear();
+    met.clear();
+    slot = -1;
   }
 
   private synchronized void advance(double share) {
@@ -144,31 +222,56 @@ public final class Rejudging implements AutoCloseable {
   private void judge(GatheredTracks.Track track) throws IOException {
     Archive archive = host.archive();
     var device = new Reviewer.Case(job.operator(), track.device());
-    var run = new HindsightRun(job, track, archive);
-    List<Difference> differences = List.of();
+    met.add(track.device());
+    Present present = Reviewer.presentOf(host, device);
+    var run = new HindsightRun(job, track, archive, present);
     try {
-      Present present = Reviewer.presentOf(host, device);
-      TrueVisits truth =
-          run.judge(room.rows, present.status() != null, keptFromMillis == Long.MIN_VALUE);
-      if (truth != null) {
-        var comparison = truth.compare(job, archive, present);
-        if (comparison.isCutShort() && reachMillis < LAST_REACH_MILLIS && !run.isUnsound()) {
-          cutShort.add(track.device());
-          return;
-        }
-        differences = comparison.findings().differences();
-        if (!differences.isEmpty()) {
-          proposals.add(slot, new Proposals.Proposal(truth, differences));
-        }
+      TrueVisits truth = run.judge(room.rows, lateMillis, keptFromMillis == Long.MIN_VALUE);
+      var comparison = truth.compare(job, archive, present);
+      if (widens(track, comparison)) {
+        return;
       }
-      count(run.positions(), differences, run.isUnsound());
-    } catch (UnreviewableException _) {
-      count(0, List.of(), true);
+      List<Difference> differences = comparison.findings.differences();
+      if (!differences.isEmpty()) {
+        proposals.add(slot, new Proposals.Proposal(truth, differences));
+      }
+      count(
+          run.positions(),
+          differences,
+          Stream.concat(run.unjudged().stream(), comparison.unjudged.stream()).distinct().toList());
+    } catch (UnreviewableException e) {
+      giveUp(track.device(), e.why);
+    } catch (IllegalStateException e) {
+      LOG.error("The visits of {} stay as they are, because judging it failed", device, e);
+      giveUp(track.device(), Unjudged.Cause.FAILED);
     }
   }
 
+  /// Gives a device another pass if it needs more of its track, and there is more.
+  private boolean widens(GatheredTracks.Track track, TrueVisits.Comparison comparison) {
+    Selection period = track.period();
+    boolean goesBack =
+        comparison.needsEarlier && !track.isFromStart() && period.fromMillis() > keptFromMillis;
+    boolean goesOn = !track.isToEnd() && (comparison.needsLater || goesBack);
+    long reach = reachMillis * REACH_GROWTH;
+    if (goesBack || goesOn) {
+      cutShort.put(
+          track.device(),
+          period.between(
+              goesBack
+                  ? Math.max(keptFromMillis, track.earlierMillis() - reach)
+                  : period.fromMillis(),
+              goesOn ? track.laterMillis() + reach : period.toMillis()));
+    }
+    return goesBack || goesOn;
+  }
+
+  private void giveUp(String device, Unjudged.Cause cause) {
+    count(0, List.of(), List.of(job.unjudged(device, job.fromMillis(), job.toMillis(), cause)));
+  }
+
   private synchronized void count(
-      long positions, List<Difference> differences, boolean isUnjudged) {
+      long positions, List<Difference> differences, List<Unjudged> unjudged) {
     ToLongFunction<Difference.Change> those =
         change -> differences.stream().filter(each -> each.change() == change).count();
     counts =
@@ -178,7 +281,8 @@ public final class Rejudging implements AutoCloseable {
                 those.applyAsLong(Difference.Change.ADDED),
                 those.applyAsLong(Difference.Change.CHANGED),
                 those.applyAsLong(Difference.Change.REMOVED),
-                isUnjudged ? 1 : 0));
+                unjudged.isEmpty() ? 0 : 1,
+                unjudged));
   }
 
   /// For any thread.

@@ -41,7 +41,7 @@ final class Review {
   static final int DATED_BACK_POSITIONS = 8;
 
   /// For so many positions the filter remembers one. See `journal/correcting-visits.md`.
-  private static final int REMEMBERED_POSITIONS = 512;
+  static final int REMEMBERED_POSITIONS = 512;
 
   static final int MOST_VISITS = 50_000;
 
@@ -78,6 +78,9 @@ final class Review {
     try {
       Present sound = present.overruling(doubt);
       ReviewVerdict verdict = widening(archive, sound, sound.dossier().toMillis(), defer);
+      if (verdict.leavesUnjudged()) {
+        return inParts(archive, present, defer);
+      }
       return verdict.changes(sound.dossier())
           ? verdict.overruling()
           : ReviewVerdict.of(present.dossier(), List.of());
@@ -97,6 +100,13 @@ final class Review {
         if (span < WARM_UP_MILLIS || span > Times.LONGEST_SILENCE_MILLIS) {
           throw e;
         }
+      } catch (UnreviewableException.InPart e) {
+        Dossier dossier = present.dossier();
+        if (e.restMillis > dossier.toMillis()) {
+          throw e;
+        }
+        return ReviewVerdict.of(dossier.restFrom(e.restMillis, dossier.stays()), List.of())
+            .leaving(fromMillis, e.restMillis - 1, e.why);
       }
     }
   }
@@ -108,7 +118,7 @@ final class Review {
     Dossier dossier = present.dossier();
     DeviceStatus status = present.status();
     if (status != null && status.episodes().size() > MOST_VISITS) {
-      throw new UnreviewableException("it is in too many zones");
+      throw new UnreviewableException(Unjudged.Cause.TOO_MANY_VISITS);
     }
     long liveMillis = Present.judgedMillis(status);
     long lastMillis = Math.max(dossier.fromMillis(), toMillis);
@@ -143,6 +153,12 @@ final class Review {
         mayGoBack = false; // What comes after the stretch may still fit.
         continue;
       }
+      if (last == null && window.hasUntimedSince(dossier.latecomers().firstCameMillis())) {
+        long fromMillis = UntimedRows.earliestMillis(archive, present);
+        if (fromMillis < dossier.fromMillis()) {
+          return ReviewVerdict.of(dossier.restFrom(fromMillis, dossier.stays()), List.of());
+        }
+      }
       if (window.endsInQuestion() && defer.getAsBoolean()) {
         return ReviewVerdict.of(dossier, List.of());
       }
@@ -165,19 +181,26 @@ final class Review {
     return REMEMBERED_POSITIONS * status.usualIntervalMillis() * 9 / 8;
   }
 
-  private Review(Archive archive, Present present, Window window, boolean mayStayCold)
+  private Review(Archive archive, Present present, Window read, boolean mayStayCold)
       throws UnreviewableException {
     this.archive = archive;
     this.present = present;
-    this.window = window;
+
     this.mayStayCold = mayStayCold;
     dossier = present.dossier();
     ClockDoubts.Doubt doubt = present.doubt();
-    long doubtMillis =
-        doubt != null && doubt.stamp() >= window.fromStamp()
-            ? doubt.stamp() / 1000
-            : Long.MIN_VALUE;
-    SavedTrack saved = SavedTrack.of(window, doubtMillis);
+    // A wild time shows in the track itself.
+    boolean isDoubted =
+        doubt != null
+            && doubt.stamp() >= read.fromStamp()
+            && !Times.isWild(doubt.fromMillis(), doubt.toMillis());
+    long fromMillis = dossier.fromMillis();
+    SavedTrack saved =
+        SoundStretches.of(read, isDoubted ? doubt : null).stream()
+            .filter(stretch -> stretch.soundUntilMillis() > fromMillis)
+            .findFirst()
+            .orElseThrow();
+    window = read.until(saved.soundUntilMillis());
     // A retired device that is back, but has no place yet, has been judged up to its retirement.
     OptionalLong retiredMillis =
         present.status() != null && present.place() == null && !present.isEnd()
@@ -211,14 +234,24 @@ final class Review {
   /// Null if a wider window is needed.
   private @Nullable ReviewVerdict verdict() throws IOException, UnreviewableException {
     List<SavedRow> rows = track.rows();
-    boolean isSound = track.soundFromMillis() == Long.MIN_VALUE;
+    boolean isSound = !track.beginsAtFault();
     boolean canGoBack = isSound && !window.isLongest();
-    boolean canGoOn = !window.isToPresent() && !isPart();
-    if (track.soundFromMillis() >= dossier.fromMillis() || (rows.isEmpty() && !canGoBack)) {
-      throw new UnreviewableException("its times are unsound, or its track is no longer kept");
+    boolean canGoOn = !window.isToPresent() && !isPart() && !track.endsAtFault();
+    if (track.soundFromMillis() >= dossier.fromMillis()) {
+      throw new UnreviewableException.InPart(Unjudged.Cause.CLOCK, track.soundFromMillis() + 1);
+    }
+    if (window.period().fromMillis() > dossier.fromMillis()) {
+      throw new UnreviewableException.InPart(Unjudged.Cause.NOT_KEPT, window.period().fromMillis());
+    }
+    if (rows.isEmpty() && !canGoBack) {
+      throw new UnreviewableException(isSound ? Unjudged.Cause.NOT_KEPT : Unjudged.Cause.CLOCK);
+    }
+    if (track.endsAtFault() && !track.hasDelays()) {
+      throw new UnreviewableException.InPart(Unjudged.Cause.CLOCK, track.soundUntilMillis());
     }
     if (!isSound && !track.hasDelays()) {
-      throw new UnreviewableException("it would be judged by less than the engine knew");
+      throw new UnreviewableException(
+          Unjudged.Cause.CLOCK); // It would be judged by less than the engine knew.
     }
     long after = firstCompared();
     boolean isWarm = track.countBefore(after) > REMEMBERED_POSITIONS;
@@ -228,13 +261,16 @@ final class Review {
         || (canGoOn && since < REMEMBERED_POSITIONS + 2 * DATED_BACK_POSITIONS)) {
       return null;
     }
-    if (track.isLive() && !Dossier.diverge(dossier.stays())) {
+    var runs = new ReviewRuns(archive, present, window, ending);
+    if (track.isLive() && !runs.isRecomputed() && !Dossier.diverge(dossier.stays())) {
       long until = ending == Ending.CUT ? liveMillis : Splice.PRESENT;
       return conclude(new Findings(present, List.of()), since, until, until);
     }
-    TimelyRun run = TimelyRun.of(track, archive, present, ending);
+    TimelyRun run = runs.of(track);
     if (run.lastDoubtMillis() > after) {
-      throw new UnreviewableException("its times are unsound");
+      throw new UnreviewableException.InPart(
+          Unjudged.Cause.CLOCK,
+          Math.max(dossier.fromMillis(), run.lastDoubtMillis()) + DATED_BACK_MILLIS);
     }
     long until = lastCompared(run);
     List<Correction> versions =
@@ -242,12 +278,13 @@ final class Review {
             .visits()
             .newestVersions(window.period(), window.fromStamp(), present.stamp(), MOST_VISITS);
     if (versions.size() == MOST_VISITS) {
-      throw new UnreviewableException("it has too many visits");
+      throw new UnreviewableException(Unjudged.Cause.TOO_MANY_VISITS);
     }
-    Map<String, List<Visit>> published =
-        unerased(published(archive, present, window.period(), versions));
-    var recomputed = new RecomputedStretches(archive, present, window, track);
-    Map<String, List<Visit>> truth = unerased(recomputed.over(run, Set.of()).visits());
+    ErasedStretches erased = ErasedStretches.in(archive, window.period()).along(track);
+    List<Visit> standing = erased.without(published(archive, present, window.period(), versions));
+    Map<String, List<Visit>> published = byZone(standing);
+    Map<String, List<Visit>> truth =
+        byZone(erased.restOf(run.visits(), standing, new UnobservedTime(archive, present)));
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
     var findings = new Findings(present, versions);
@@ -257,7 +294,7 @@ final class Review {
             present,
             run,
             knowsWhatIsPublished(),
-            counted -> uncorrected(counted, recomputed));
+            counted -> runs.of(uncorrected(counted)));
     long rightUntil = until;
     for (String zone : zones) {
       List<Visit> theirs = published.getOrDefault(zone, List.of());
@@ -266,8 +303,9 @@ final class Review {
               ? rows.get(REMEMBERED_POSITIONS).timeMillis()
               : earliestWhenCold(theirs, isSound);
       long first = Math.max(after, earliest);
-      Splice splice =
-          Splice.of(theirs, truth.getOrDefault(zone, List.of()), earliest, first, until);
+      List<Visit> ours = truth.getOrDefault(zone, List.of());
+      long last = track.endsAtFault() ? Splice.clearOfFault(theirs, ours, until) : until;
+      Splice splice = Splice.of(theirs, ours, earliest, first, last);
       if ((canGoBack && splice.afterMillis() > after)
           || (canGoOn && splice.untilMillis() < until)) {
         return null;
@@ -311,11 +349,15 @@ final class Review {
   /// Up to when both engines have decided.
   private long lastCompared(TimelyRun run) {
     long runMillis = Present.judgedMillis(run.status());
+    if (track.endsAtFault()) {
+      return Math.min(track.rows().getLast().timeMillis(), run.decidedMillis());
+    }
     if (!window.isToPresent()) {
       List<SavedRow> rows = track.rows();
       return Math.min(
           rows.getLast().timeMillis() - DATED_BACK_MILLIS,
-          Math.min(runMillis, rows.get(rows.size() - DATED_BACK_POSITIONS).timeMillis()));
+          Math.min(
+              runMillis, rows.get(Math.max(0, rows.size() - DATED_BACK_POSITIONS)).timeMillis()));
     }
     boolean isDecided =
         ending == Ending.END_OF_FILE
@@ -337,10 +379,6 @@ final class Review {
     return visits;
   }
 
-  private Map<String, List<Visit>> unerased(List<Visit> visits) {
-    return byZone(ErasedStretches.in(archive, window.period()).upToNext(track).without(visits));
-  }
-
   static Map<String, List<Visit>> byZone(List<Visit> visits) {
     return visits.stream()
         .sorted(Comparator.comparingLong(Visit::enteredAtMillis))
@@ -357,25 +395,36 @@ final class Review {
         && (!late.isVague() || track.gapsIn(track.withoutOvertaken(dossier::cameLate)) <= 1);
   }
 
-  /// The run without the positions that have just come late, but for those at `counted` times.
-  private TimelyRun uncorrected(Set<Long> counted, RecomputedStretches recomputed)
-      throws UnreviewableException {
-    SavedTrack earlier =
-        track.withoutOvertaken(row -> dossier.cameLate(row) && !counted.contains(row.timeMillis()));
-    if (earlier.rows().isEmpty()) {
-      return new TimelyRun(List.of(), null, Long.MIN_VALUE, 0);
-    }
-    TimelyRun run = TimelyRun.of(earlier, archive, present, ending);
-    return recomputed.over(run, track.timesNotIn(earlier));
+  /// The track without the positions that have just come late, but for those at `counted` times.
+  private SavedTrack uncorrected(Set<Long> counted) {
+    return track.withoutOvertaken(
+        row -> dossier.cameLate(row) && !counted.contains(row.timeMillis()));
+  }
+
+  /// What lies beyond the fault is for the next review.
+  private ReviewVerdict concludeAtFault(Findings findings, long rightUntil) {
+    long faultMillis = track.soundUntilMillis();
+    Dossier rest = dossier.restFrom(faultMillis, findings.stays());
+    boolean goesOn = isPart() || Dossier.diverge(findings.stays());
+    var verdict = ReviewVerdict.of(goesOn ? rest : rest.done(), findings.corrections());
+    return rightUntil >= dossier.toMillis()
+        ? verdict
+        : verdict.leaving(
+            Math.max(dossier.fromMillis(), rightUntil),
+            Math.min(dossier.toMillis(), faultMillis),
+            Unjudged.Cause.CLOCK);
   }
 
   private ReviewVerdict conclude(Findings findings, int positionsSince, long until, long rightUntil)
       throws UnreviewableException {
+    if (track.endsAtFault()) {
+      return concludeAtFault(findings, rightUntil);
+    }
     long lastMillis = Math.min(liveMillis, track.rows().getLast().timeMillis());
     if (isPart()) {
       long nextMillis = Math.min(rightUntil, lastMillis);
       if (nextMillis <= dossier.fromMillis()) {
-        throw new UnreviewableException("it has no part that can be judged by itself");
+        throw new UnreviewableException(Unjudged.Cause.TOO_MANY_POSITIONS);
       }
       return ReviewVerdict.of(
           dossier.restFrom(nextMillis, findings.stays()), findings.corrections());

@@ -1,11 +1,12 @@
 package dev.waypost.record;
 
-import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Position;
 import dev.waypost.store.Correction;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /// What a [Review] has found for one device. It is passed over if the device's dossier has changed
 /// since, so logging one twice, or after a change of owner, does no harm.
@@ -18,42 +19,54 @@ public final class ReviewVerdict {
 
   final int corrections;
 
-  /// Until when the dossier's stretch is history that stays [Unjudged], or absent if none of it is.
-  final long unjudgedToMillis;
+  /// The part of the dossier's stretch that it gives up.
+  final @Nullable Unjudged unjudged;
 
   /// Whether it has found the device's [ClockDoubts] to be mistaken, and mends what they did.
   final boolean overrules;
 
   private ReviewVerdict(
-      Dossier dossier, byte[] groups, int corrections, long unjudgedToMillis, boolean overrules) {
+      Dossier dossier,
+      byte[] groups,
+      int corrections,
+      @Nullable Unjudged unjudged,
+      boolean overrules) {
     this.overrules = overrules;
     this.dossier = dossier;
     this.groups = groups;
     this.corrections = corrections;
-    this.unjudgedToMillis = unjudgedToMillis;
+    this.unjudged = unjudged;
   }
 
   static ReviewVerdict of(Dossier dossier, List<Correction> corrections) {
     var groups = new ByteWriter();
     corrections.forEach(correction -> correction.writeTo(groups));
-    return new ReviewVerdict(
-        dossier, groups.toByteArray(), corrections.size(), Position.ABSENT, false);
+    return new ReviewVerdict(dossier, groups.toByteArray(), corrections.size(), null, false);
   }
 
   ReviewVerdict overruling() {
-    return new ReviewVerdict(dossier, groups, corrections, unjudgedToMillis, true);
+    return new ReviewVerdict(dossier, groups, corrections, unjudged, true);
   }
 
-  /// The same for a review that was given up, of a device that has been judged up to `liveMillis`.
-  ReviewVerdict givenUp(long liveMillis) {
-    long toMillis =
-        Math.min(dossier.toMillis(), Math.max(0, liveMillis) - Limits.LATE_BACKLOG_MILLIS);
+  /// The same for a review that has given up on a stretch.
+  ReviewVerdict leaving(long fromMillis, long toMillis, Unjudged.Cause cause) {
+    var stretch = new Unjudged(dossier.operator(), dossier.device(), fromMillis, toMillis, cause);
     return new ReviewVerdict(
-        dossier,
-        groups,
-        corrections,
-        dossier.fromMillis() <= toMillis ? toMillis : Position.ABSENT,
-        overrules);
+        dossier, groups, corrections, fromMillis <= toMillis ? stretch : null, overrules);
+  }
+
+  /// The same, but naming nothing as unjudged that is later than this.
+  ReviewVerdict namingUpTo(long millis) {
+    return unjudged == null
+        ? this
+        : leaving(
+            unjudged.fromMillis(),
+            Math.min(millis, unjudged.toMillis()),
+            Objects.requireNonNull(unjudged.cause()));
+  }
+
+  boolean leavesUnjudged() {
+    return unjudged != null;
   }
 
   boolean changes(Dossier reviewed) {
@@ -65,13 +78,27 @@ public final class ReviewVerdict {
     return corrections;
   }
 
+  /// The unjudged stretch follows the dossier in its blob, where release 0.4.0 passes over it. That
+  /// release reads only the stretch's end.
   public void writeTo(ByteWriter out) {
-    out.blob(dossier.toBytes()).blob(groups).varint(corrections).signed(unjudgedToMillis);
-    out.bool(overrules);
+    var first = new ByteWriter().raw(dossier.toBytes());
+    if (unjudged != null) {
+      unjudged.writeTo(first);
+    }
+    out.blob(first.toByteArray()).blob(groups).varint(corrections);
+    out.signed(unjudged == null ? Position.ABSENT : unjudged.toMillis()).bool(overrules);
   }
 
   public static ReviewVerdict readFrom(ByteReader in) {
-    return new ReviewVerdict(
-        Dossier.fromBytes(in.blob()), in.blob(), in.count(), in.signed(), in.bool());
+    var first = new ByteReader(in.blob());
+    Dossier dossier = Dossier.readFrom(first);
+    byte[] groups = in.blob();
+    int corrections = in.count();
+    long toMillis = in.signed();
+    Unjudged unjudged =
+        first.hasMore()
+            ? Unjudged.readFrom(first)
+            : toMillis == Position.ABSENT ? null : Unjudged.withNoCause(dossier, toMillis);
+    return new ReviewVerdict(dossier, groups, corrections, unjudged, in.bool());
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.record.Dossier.Need;
@@ -144,21 +145,38 @@ public final class Reviewer {
         return Optional.empty();
       }
     }
+    Unjudged.Cause cause = Unjudged.Cause.FAILED;
     try {
       return Optional.of(Review.of(host.archive(), present, () -> agenda.defer(dossier, nowMillis)))
           .filter(verdict -> verdict.changes(dossier))
-          .map(verdict -> new Result(Outcome.JUDGED, verdict));
+          .map(verdict -> new Result(Outcome.JUDGED, naming(verdict, present)));
     } catch (UnreviewableException e) {
       logGivenUp(device, e, nowMillis);
+      cause = e.why;
     } catch (IllegalStateException e) {
       LOG.error("The visits of {} stay as they are, because judging it failed", device, e);
     }
     var findings = new Findings(present, List.of());
     findings.closeAddedStays();
     Dossier left = dossier.withStays(dossier.stamp(), findings.stays()).done();
-    ReviewVerdict verdict = ReviewVerdict.of(left, findings.corrections());
-    return Optional.of(
-        new Result(Outcome.GIVEN_UP, verdict.givenUp(Present.judgedMillis(present.status()))));
+    ReviewVerdict verdict =
+        ReviewVerdict.of(left, findings.corrections())
+            .leaving(dossier.fromMillis(), dossier.toMillis(), cause);
+    return Optional.of(new Result(Outcome.GIVEN_UP, naming(verdict, present)));
+  }
+
+  /// A fault of a live clock can start a review by itself. If the engine has judged every position
+  /// in its turn, giving that up leaves nothing unjudged.
+  private static ReviewVerdict naming(ReviewVerdict verdict, Present present) {
+    DeviceStatus status = present.status();
+    Unjudged left = verdict.unjudged;
+    return left == null
+            || left.cause() != Unjudged.Cause.CLOCK
+            || status == null
+            || status.late() > 0
+        ? verdict
+        : verdict.namingUpTo(
+            Math.max(0, Present.judgedMillis(status)) - Limits.LATE_BACKLOG_MILLIS);
   }
 
   private void logGivenUp(Case device, UnreviewableException cause, long nowMillis) {

@@ -2,19 +2,28 @@ package dev.waypost.record;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.model.Rules;
 import dev.waypost.store.Selection;
 
 /// A row of the archive, and when it came.
 ///
 /// @param number counts the rows in order of arrival
 /// @param version the catalog's. Exports and old releases tell only the time
+/// @param timeMillis when it counts as taken. That is when it came, if it has no time
 record SavedRow(
-    Position position, ClusterEvent event, int number, long arrivalMillis, long version) {
+    Position position,
+    ClusterEvent event,
+    int number,
+    long arrivalMillis,
+    long version,
+    boolean isImported,
+    long timeMillis) {
   /// A counter that rises by no more than this goes on.
   static final int STEP = 3;
 
@@ -25,22 +34,64 @@ record SavedRow(
   private static final double FASTEST_MPS = 60;
 
   static SavedRow at(PositionCursor row, int number, ZoneCatalog catalog) {
-    boolean logged = row.loggedAtMillis() != ABSENT;
     long millis = arrivalOf(row);
     return new SavedRow(
         row.toPosition(),
         row.event(),
         number,
         millis,
-        logged && row.catalogVersion() > 0 ? row.catalogVersion() : catalog.versionAt(millis));
+        versionOf(row, catalog),
+        row.isImported(),
+        row.timeMillis() == ABSENT ? millis : row.timeMillis());
+  }
+
+  /// Releases before 0.3.0 noted no version, and only the second in which a row came. Zones are
+  /// saved in order to judge what is sent next, so the edits of that second count as earlier.
+  private static long versionOf(PositionCursor row, ZoneCatalog catalog) {
+    if (row.catalogVersion() > 0 || row.isImported()) {
+      return row.catalogVersion();
+    }
+    long millis = arrivalOf(row);
+    Rules rules = row.rules();
+    boolean isRounded = millis % Limits.SECOND == 0 && (rules == null || rules.isBeforeV4());
+    return catalog.versionAt(isRounded ? millis + Limits.SECOND - 1 : millis);
   }
 
   static long arrivalOf(PositionCursor row) {
     return row.loggedAtMillis() != ABSENT ? row.loggedAtMillis() : row.receivedAtMillis();
   }
 
-  long timeMillis() {
-    return position.timeMillis();
+  /// The same row, in another place of the track.
+  SavedRow takenAt(long millis) {
+    return new SavedRow(position, event, number, arrivalMillis, version, isImported, millis);
+  }
+
+  /// Its position with another counter, and with the time at which it counts as taken.
+  Position numbered(long epoch, long seq) {
+    boolean hasFloor = position.floor() != ABSENT && seq() != ABSENT && seq != ABSENT;
+    return new Position(
+        position.operator(),
+        position.device(),
+        epoch,
+        seq,
+        isTimed() ? timeMillis : ABSENT,
+        position.latE7(),
+        position.lonE7(),
+        position.accuracyDm(),
+        position.speedDmps(),
+        seq == seq()
+            ? position.floor()
+            : hasFloor ? Math.max(0, position.floor() + seq - seq()) : ABSENT,
+        position.receivedAtMillis());
+  }
+
+  boolean isTimed() {
+    return position.timeMillis() != ABSENT;
+  }
+
+  /// Whether it showed the live engine that its device keeps our time.
+  boolean isOnTime() {
+    return isPosition() && !isImported && Math.abs(leadMillis()) <= Limits.CLOCK_TOLERANCE_MILLIS;
   }
 
   long seq() {
@@ -51,15 +102,13 @@ record SavedRow(
     return event == ClusterEvent.NONE;
   }
 
-  /// One with no time counts as taken when it came.
   boolean isIn(Selection period) {
-    long millis = timeMillis() == ABSENT ? position.receivedAtMillis() : timeMillis();
-    return period.overlaps(millis, millis);
+    return period.overlaps(timeMillis, timeMillis);
   }
 
   /// How far its time was ahead of ours when it came, which is below 0 if it took time to come.
   long leadMillis() {
-    return timeMillis() == ABSENT ? 0 : timeMillis() - arrivalMillis;
+    return timeMillis - arrivalMillis;
   }
 
   /// Whether the two came about as far apart as they were taken.
@@ -87,8 +136,10 @@ record SavedRow(
 
   /// Whether a vehicle can get from one to the other between their times.
   boolean isWithinReachOf(SavedRow other) {
+    double statedMeters = (position.accuracyDm() + other.position.accuracyDm()) / 10.0;
     return metersTo(other)
-        < NOISE_METERS + FASTEST_MPS * Math.abs(timeMillis() - other.timeMillis()) / 1000;
+        < Math.max(NOISE_METERS, statedMeters)
+            + FASTEST_MPS * Math.abs(timeMillis() - other.timeMillis()) / 1000;
   }
 
   double metersTo(SavedRow other) {

@@ -1,13 +1,10 @@
 package dev.waypost.record;
 
-import static dev.waypost.model.Position.ABSENT;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ClusterEvent;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -16,79 +13,34 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/// One device's saved positions, each once and in the order in which they were taken. Its own times
-/// give that order, so whatever shows them to be unsound ends the part that can be used.
+/// One device's saved positions, each once and in the order in which they were taken. See
+/// [SoundStretches].
 ///
 /// @param events what the cluster did to the device, in order of arrival
 /// @param soundFromMillis positions up to here have been left out, as their times cannot be trusted
-record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMillis) {
-  private static final Comparator<SavedRow> AS_TAKEN =
-      Comparator.comparingLong(SavedRow::timeMillis)
-          .thenComparingLong(SavedRow::seq)
-          .thenComparing(row -> !row.hasFix())
-          .thenComparingInt(SavedRow::number);
-
-  /// @param doubtMillis the engine did not go by the time of some position that had come by then
-  static SavedTrack of(Window window, long doubtMillis) {
-    List<SavedRow> events = new ArrayList<>();
-    List<SavedRow> timed = new ArrayList<>();
-    long doubted = doubtMillis;
-    for (SavedRow row : window.rows()) {
-      if (!row.isPosition()) {
-        events.add(row);
-      } else if (row.timeMillis() != ABSENT) {
-        timed.add(row);
-      } else if (row.hasFix()
-          && (window.holds(row) || (!timed.isEmpty() && row.countsOnFrom(timed.getLast())))) {
-        doubted = Math.max(doubted, row.arrivalMillis());
-      }
-    }
-    timed.sort(AS_TAKEN);
-    long faultMillis = ClockFaults.lastMillis(timed, window::holds);
-    timed.removeIf(row -> !window.holds(row));
-    long soundFrom = Math.max(lastBy(doubted, timed), faultMillis);
-    return new SavedTrack(eachOnce(timed, soundFrom), events, soundFrom);
+/// @param soundUntilMillis so have those from here on
+record SavedTrack(
+    List<SavedRow> rows, List<SavedRow> events, long soundFromMillis, long soundUntilMillis) {
+  static SavedTrack whole(List<SavedRow> rows, List<SavedRow> events) {
+    return new SavedTrack(rows, events, Long.MIN_VALUE, Long.MAX_VALUE);
   }
 
-  /// All positions in the order of their times, sound or not.
-  static SavedTrack despiteFaults(Window window) {
-    List<SavedRow> timed =
-        window.rows().stream()
-            .filter(row -> row.isPosition() && row.timeMillis() != ABSENT && window.holds(row))
-            .sorted(AS_TAKEN)
-            .toList();
-    return new SavedTrack(eachOnce(timed, Long.MIN_VALUE), List.of(), Long.MIN_VALUE);
+  /// The part between two faults.
+  SavedTrack between(long afterMillis, long beforeMillis) {
+    int first = countBefore(afterMillis + 1);
+    return new SavedTrack(
+        rows.subList(first, Math.max(first, countBefore(beforeMillis))),
+        events,
+        afterMillis,
+        beforeMillis);
   }
 
-  private static List<SavedRow> eachOnce(List<SavedRow> sorted, long soundFrom) {
-    List<SavedRow> rows = new ArrayList<>();
-    for (SavedRow row : sorted) {
-      SavedRow last = rows.isEmpty() ? null : rows.getLast();
-      if (row.timeMillis() > soundFrom
-          && (last == null || !row.isCopyOf(last))
-          && (row.hasFix() || (last != null && fits(last, row)))) {
-        rows.add(row);
-      }
-    }
-    return rows;
+  boolean beginsAtFault() {
+    return soundFromMillis != Long.MIN_VALUE;
   }
 
-  /// The latest time of those that had come by a moment of doubt, and of the first at least.
-  private static long lastBy(long doubtMillis, List<SavedRow> sorted) {
-    long last = Long.MIN_VALUE;
-    for (SavedRow row : doubtMillis == Long.MIN_VALUE ? List.<SavedRow>of() : sorted) {
-      if (row.hasFix() && (last == Long.MIN_VALUE || row.arrivalMillis() <= doubtMillis)) {
-        last = row.timeMillis();
-      }
-    }
-    return last;
-  }
-
-  /// Whether a position with no fix has its place in the sequence where its time puts it.
-  private static boolean fits(SavedRow last, SavedRow row) {
-    return row.seq() == ABSENT
-        ? row.timeMillis() - last.timeMillis() <= Limits.CLOCK_TOLERANCE_MILLIS
-        : row.countsOnFrom(last);
+  boolean endsAtFault() {
+    return soundUntilMillis != Long.MAX_VALUE;
   }
 
   /// Whether any position was overtaken, or came in a backlog.
@@ -124,13 +76,14 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
             .max()
             .orElse(Integer.MIN_VALUE);
     return rows.stream()
-        .filter(row -> row.number() < retirement)
+        .filter(row -> row.number() < retirement && !row.isImported())
         .mapToLong(SavedRow::timeMillis)
         .max();
   }
 
   SavedTrack only(Predicate<SavedRow> kept) {
-    return new SavedTrack(rows.stream().filter(kept).toList(), events, soundFromMillis);
+    return new SavedTrack(
+        rows.stream().filter(kept).toList(), events, soundFromMillis, soundUntilMillis);
   }
 
   /// Without those of the `suspects` that came after a position that was taken later.
@@ -138,11 +91,11 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
     Iterator<SavedRow> first = firstArrivals().iterator();
     List<SavedRow> kept = new ArrayList<>();
     for (SavedRow row : rows) {
-      if (first.next().number() == row.number() || !suspects.test(row)) {
+      if (first.next().number() == row.number() || row.isImported() || !suspects.test(row)) {
         kept.add(row);
       }
     }
-    return new SavedTrack(kept, events, soundFromMillis);
+    return new SavedTrack(kept, events, soundFromMillis, soundUntilMillis);
   }
 
   /// In how many places a track that has only some of these rows lacks any.
@@ -152,13 +105,6 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
     return IntStream.range(0, rows.size())
         .filter(i -> isLacking.test(i) && !isLacking.test(i - 1))
         .count();
-  }
-
-  Set<Long> timesNotIn(SavedTrack part) {
-    Set<Long> times = new HashSet<>();
-    rows.forEach(row -> times.add(row.timeMillis()));
-    part.rows.forEach(row -> times.remove(row.timeMillis()));
-    return times;
   }
 
   /// How many positions were taken before a time.
@@ -175,15 +121,17 @@ record SavedTrack(List<SavedRow> rows, List<SavedRow> events, long soundFromMill
     return low;
   }
 
-  /// For each position, the first to arrive of it and all with a fix that were taken later. It is
-  /// another one if this position was overtaken.
+  /// For each position, the first to come live of it and all with a fix that were taken later. It
+  /// is another one if this position was overtaken. An imported one with none after it stands for
+  /// itself.
   List<SavedRow> firstArrivals() {
     SavedRow[] first = new SavedRow[rows.size()];
     SavedRow soonest = null;
     for (int i = first.length - 1; i >= 0; i--) {
       SavedRow row = rows.get(i);
-      first[i] = soonest != null && soonest.number() < row.number() ? soonest : row;
-      soonest = row.hasFix() ? first[i] : soonest;
+      first[i] =
+          soonest != null && (row.isImported() || soonest.number() < row.number()) ? soonest : row;
+      soonest = row.hasFix() && !row.isImported() ? first[i] : soonest;
     }
     return List.of(first);
   }

@@ -55,19 +55,31 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
   }
 
   /// The `others`, with the `truth` in their place for a period and the stays that cross its ends.
-  ///
-  /// @param lastMillis neither knows of anything later
-  static List<Visit> widely(
-      List<Visit> others, List<Visit> truth, long after, long until, long lastMillis) {
-    Splice splice =
-        until >= lastMillis
-            ? of(others, truth, Long.MIN_VALUE, after, PRESENT)
-            : of(others, truth, Long.MIN_VALUE, after, until).reaching(until, PRESENT);
+  static List<Visit> widely(List<Visit> others, List<Visit> truth, long after, long until) {
+    Splice splice = of(others, truth, Long.MIN_VALUE, after, until).reaching(until, PRESENT);
+    return (splice.untilMillis < until
+            ? new Splice(others, truth, splice.afterMillis, PRESENT)
+            : splice)
+        .result();
+  }
+
+  /// All the published visits, with the [#replacements] in their places.
+  List<Visit> result() {
     return Stream.concat(
-            others.stream().filter(visit -> !splice.isBetweenJoints(visit)),
-            splice.replacements().stream())
+            published.stream().filter(visit -> !isBetweenJoints(visit)), replacements().stream())
         .sorted(Comparator.comparingLong(Visit::enteredAtMillis))
         .toList();
+  }
+
+  /// The last moment, up to `millis`, for a joint before a fault of the clock. An engine that goes
+  /// over to a new clock moves the starts of the open stays with it. So a published stay that goes
+  /// on is left whole, unless a true visit shows that its start was not moved.
+  static long clearOfFault(List<Visit> published, List<Visit> truth, long millis) {
+    Visit open = at(published, millis);
+    return open == null
+            || truth.stream().anyMatch(visit -> visit.enteredAtMillis() == open.enteredAtMillis())
+        ? millis
+        : open.enteredAtMillis() - 1;
   }
 
   private long agreedBy(long millis) {
@@ -130,9 +142,16 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
 
   /// The [#grafts] of a truth that may lack the far ends of a stay, and so some of its unobserved
   /// time. A review has a [Joinery] instead, since its late positions take such time away.
-  List<Visit> replacements() {
+  private List<Visit> replacements() {
     List<Visit> visits = new ArrayList<>();
     for (Graft graft : grafts()) {
+      if (!graft.beginsOutside()
+          && graft.end.endMillis() == graft.visit.endMillis()
+          && (graft.end.exitedAtMillis() != null
+              || graft.end.lastInsideAtMillis() == graft.visit.lastInsideAtMillis())) {
+        visits.add(graft.visit);
+        continue;
+      }
       long own = graft.visit.unobservedMillis();
       long ofStart = graft.beginsOutside() ? graft.start.unobservedMillis() : 0;
       long ofEnd = graft.end.unobservedMillis();
@@ -142,7 +161,20 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
   }
 
   static Visit joined(Visit start, Visit end, long unobservedMillis) {
-    long entered = start.enteredAtMillis();
+    return begunAt(
+        start.enteredAtMillis(),
+        end,
+        unobservedMillis,
+        Math.max(start.doubtfulMillis(), end.doubtfulMillis()));
+  }
+
+  /// What is left of a visit from a time on.
+  static Visit begunAt(long entered, Visit visit, long unobservedMillis) {
+    return begunAt(entered, visit, Math.max(0, unobservedMillis), visit.doubtfulMillis());
+  }
+
+  private static Visit begunAt(
+      long entered, Visit end, long unobservedMillis, long doubtfulMillis) {
     long lastInside = Math.max(entered, end.lastInsideAtMillis());
     long dwell = (end.exitedAtMillis() == null ? lastInside : end.endMillis()) - entered;
     return new Visit(
@@ -157,6 +189,6 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
         end.flags(),
         true,
         1,
-        Math.max(start.doubtfulMillis(), end.doubtfulMillis()));
+        doubtfulMillis);
   }
 }

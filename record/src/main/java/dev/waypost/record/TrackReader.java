@@ -2,7 +2,9 @@ package dev.waypost.record;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.store.GatheredTracks;
 import dev.waypost.store.Selection;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ final class TrackReader {
 
   private static final int MOST_READ = 4_000_000;
 
-  private final Archive archive;
+  private final ZoneCatalog catalog;
   private final Selection period;
   private final List<SavedRow> rows = new ArrayList<>();
   private int number;
@@ -28,30 +30,50 @@ final class TrackReader {
   /// and the others make way for later ones.
   private int outside = BESIDE;
 
-  private TrackReader(Archive archive, Selection period) {
-    this.archive = archive;
+  private TrackReader(ZoneCatalog catalog, Selection period) {
+    this.catalog = catalog;
     this.period = period;
   }
 
-  /// Those that were saved from a stamp on, or null if they are too many.
+  /// Those that were saved from a stamp on, or null if they are too many. Imported rows are among
+  /// them if a recomputation has used them.
   static @Nullable List<SavedRow> read(Archive archive, Selection period, long stamp)
       throws IOException, UnreviewableException {
-    var reader = new TrackReader(archive, period);
-    String device = requireNonNull(period.device());
+    var reader = new TrackReader(archive.edits().catalog(), period);
+    long usedMillis =
+        archive.recomputed().overlapping(period).stream()
+            .mapToLong(Recomputation::throughMillis)
+            .reduce(Long.MIN_VALUE, Math::max);
     boolean isWhole =
-        archive.history().positions().forEachSince(period.operator(), device, stamp, reader::take);
+        archive
+            .history()
+            .positions()
+            .forEachSavedSince(
+                period.operator(),
+                requireNonNull(period.device()),
+                stamp,
+                row -> (row.isImported() && row.loggedAtMillis() > usedMillis) || reader.take(row));
     if (reader.number == MOST_READ) {
-      throw new UnreviewableException("too much of its track has come since");
+      throw new UnreviewableException(Unjudged.Cause.TOO_MANY_POSITIONS);
     }
     return isWhole ? reader.rows : null;
   }
 
+  /// Those of a part of a gathered track.
+  static List<SavedRow> read(GatheredTracks.Track track, Selection part, ZoneCatalog catalog) {
+    var reader = new TrackReader(catalog, part);
+    track.forEach(reader::take);
+    return reader.rows;
+  }
+
   private boolean take(PositionCursor cursor) {
-    SavedRow row = SavedRow.at(cursor, number++, archive.edits().catalog());
-    if (row.isIn(period)) {
+    SavedRow row = SavedRow.at(cursor, number++, catalog);
+    if (row.isImported() || !row.isPosition()) {
+      if (row.isImported() && !row.isIn(period)) {
+        return number < MOST_READ;
+      }
+    } else if (row.isIn(period)) {
       outside = 0;
-    } else if (!row.isPosition()) {
-      return true;
     } else if (outside == 2 * BESIDE) {
       rows.remove(rows.size() - BESIDE);
     } else {

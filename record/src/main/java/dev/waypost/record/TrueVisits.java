@@ -7,120 +7,227 @@ import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What a [HindsightRun] has found for one device. It stays true whatever becomes of the published
 /// visits, so it can be compared with them again and again.
 ///
-/// @param firstMillis the time of the first position that counts
-/// @param lastMillis that of the last
-/// @param isFromStart whether the device had no position before the first
-/// @param endMillis until when it had none after the last, or [Splice#PRESENT]
+/// @param stretches in order, with a fault of the clock between each two
+/// @param untilMillis the last time of the job's period
 record TrueVisits(
-    String device,
-    List<Visit> visits,
-    long firstMillis,
-    long lastMillis,
-    boolean isFromStart,
-    long endMillis,
-    ErasedStretches erased) {
+    String device, List<Stretch> stretches, long untilMillis, ErasedStretches erased) {
+  /// What lies beyond an end of a stretch.
+  enum Edge {
+    /// No position.
+    WHOLE,
+    /// Positions that were not gathered.
+    CUT,
+    FAULT
+  }
 
-  /// @param isCutShort whether more of the track would settle more of the period
-  record Comparison(Findings findings, boolean isCutShort) {}
+  /// @param firstMillis the time of the first position that counts
+  /// @param lastMillis that of the last
+  /// @param decidedMillis see [TimelyRun#decidedMillis]
+  /// @param isRetired whether the device was gone at the end
+  /// @param isDecided whether no wait was left at the end
+  /// @param endsImported whether the last position is one that the live engine has not seen
+  record Stretch(
+      List<Visit> visits,
+      Edge start,
+      long firstMillis,
+      Edge end,
+      long lastMillis,
+      long decidedMillis,
+      boolean isRetired,
+      boolean isDecided,
+      boolean endsImported) {
+    /// Up to when both engines have decided.
+    private long latestMillis(@Nullable DeviceStatus live) {
+      if (live == null) {
+        return end == Edge.WHOLE && isRetired ? Splice.PRESENT : decidedMillis;
+      }
+      long liveMillis = Present.judgedMillis(live);
+      if (liveMillis <= lastMillis && !endsImported && !Present.isDecided(live)) {
+        return Math.min(decidedMillis, liveMillis);
+      }
+      return end == Edge.WHOLE && isDecided && liveMillis <= lastMillis
+          ? Splice.PRESENT
+          : decidedMillis;
+    }
+
+    private void writeTo(ByteWriter out) {
+      out.varint(visits.size());
+      visits.forEach(visit -> visit.writeTo(out));
+      out.text(start.name()).i64(firstMillis).text(end.name()).i64(lastMillis).i64(decidedMillis);
+      out.bool(isRetired).bool(isDecided).bool(endsImported);
+    }
+
+    private static Stretch readFrom(String device, ByteReader in) {
+      return new Stretch(
+          Stream.generate(() -> Visit.readFrom(device, in)).limit(in.count()).toList(),
+          Edge.valueOf(in.text()),
+          in.i64(),
+          Edge.valueOf(in.text()),
+          in.i64(),
+          in.i64(),
+          in.bool(),
+          in.bool(),
+          in.bool());
+    }
+  }
+
+  /// The outcome of one comparison.
+  static final class Comparison {
+    final Findings findings;
+
+    /// The stays that were left as they are, though the truth disputes them.
+    final List<Unjudged> unjudged = new ArrayList<>();
+
+    /// Whether more of the track would settle more of the period.
+    boolean needsEarlier;
+
+    boolean needsLater;
+
+    private Comparison(Findings findings) {
+      this.findings = findings;
+    }
+  }
 
   /// Finds the corrections of the period's visits, as they are in `present`.
-  Comparison compare(Recomputation job, Archive archive, Present present) throws IOException {
+  Comparison compare(Recomputation job, Archive archive, Present present)
+      throws IOException, UnreviewableException {
+    if (stretches.isEmpty()) {
+      var nothing = new Comparison(new Findings(present, List.of()));
+      nothing.needsEarlier = true;
+      return nothing;
+    }
+    Stretch last = stretches.getLast();
     Selection period =
         Selection.of(job.operator())
             .withDevice(device)
-            .between(Math.min(firstMillis, job.fromMillis()), endMillis);
+            .between(
+                firstMillis(job),
+                last.end == Edge.WHOLE
+                    ? Long.MAX_VALUE
+                    : Math.max(last.lastMillis + 1, job.toMillis()));
     List<Correction> versions =
         archive
             .visits()
             .newestVersions(
                 period, job.firstStampOf(period.fromMillis()), present.stamp(), Integer.MAX_VALUE);
-    Map<String, List<Visit>> published =
-        Review.byZone(erased.without(Review.published(archive, present, period, versions)));
-    Map<String, List<Visit>> truth = Review.byZone(erased.without(visits));
+    List<Visit> standing = erased.without(Review.published(archive, present, period, versions));
+    Map<String, List<Visit>> published = Review.byZone(standing);
     List<Recomputation> newer =
-        archive.recomputed().of(present.dossier()).stream()
+        archive.recomputed().overlapping(period).stream()
             .filter(other -> other.throughMillis() > job.throughMillis())
             .toList();
-    var zones = new TreeSet<>(truth.keySet());
-    published.keySet().stream().filter(job::hasZone).forEach(zones::add);
-    var findings = new Findings(present, versions);
-    long latest = decidedMillis(present.status());
-    long until = Math.min(job.toMillis() - 1, latest == Splice.PRESENT ? lastMillis : latest);
-    boolean isCutShort = !isFromStart && firstMillis >= job.fromMillis();
-    for (String zone : zones) {
-      List<Visit> theirs = published.getOrDefault(zone, List.of());
-      List<Visit> ours = yielding(truth.getOrDefault(zone, List.of()), theirs, zone, newer);
-      long earliest =
-          isFromStart && Splice.at(theirs, firstMillis - 1) == null ? firstMillis - 1 : firstMillis;
-      long after = Math.max(job.fromMillis() - 1, earliest);
-      if (after >= until) {
-        continue;
-      }
-      Splice splice = Splice.of(theirs, ours, earliest, after, until).reaching(until, latest);
-      isCutShort |= splice.afterMillis() > after && !isFromStart;
-      isCutShort |= splice.untilMillis() < until && endMillis != Splice.PRESENT;
-      findings.replace(splice.replaced(), splice.replacements());
+    var outcome = new Comparison(new Findings(present, versions).renewing());
+    var unobserved = new UnobservedTime(archive, present);
+    Map<String, List<Visit>> mended = new TreeMap<>(published);
+    mended.keySet().removeIf(zone -> !job.hasZone(zone));
+    for (Stretch stretch : stretches) {
+      outcome.needsEarlier |= stretch.start == Edge.CUT && stretch.firstMillis >= job.fromMillis();
+      outcome.needsLater |= stretch.end == Edge.CUT && stretch.decidedMillis < untilMillis;
+      Map<String, List<Visit>> truth =
+          Review.byZone(erased.restOf(stretch.visits, standing, unobserved));
+      truth.keySet().forEach(zone -> mended.putIfAbsent(zone, List.of()));
+      long latest = stretch.latestMillis(present.status());
+      mended.replaceAll(
+          (zone, theirs) ->
+              splice(
+                  job,
+                  stretch,
+                  theirs,
+                  yielding(truth.getOrDefault(zone, List.of()), theirs, zone, newer),
+                  latest,
+                  outcome));
     }
-    return new Comparison(findings, isCutShort);
+    mended.forEach(
+        (zone, ours) -> {
+          List<Visit> theirs = published.getOrDefault(zone, List.of());
+          outcome.findings.replace(without(theirs, ours), without(ours, theirs));
+        });
+    return outcome;
+  }
+
+  /// The published visits to one zone, with those of a stretch in their place.
+  private List<Visit> splice(
+      Recomputation job,
+      Stretch stretch,
+      List<Visit> theirs,
+      List<Visit> ours,
+      long decided,
+      Comparison outcome) {
+    long latest = stretch.end == Edge.FAULT ? Splice.clearOfFault(theirs, ours, decided) : decided;
+    boolean knowsAll =
+        stretch.start == Edge.WHOLE && Splice.at(theirs, stretch.firstMillis - 1) == null;
+    long earliest = knowsAll ? stretch.firstMillis - 1 : stretch.firstMillis;
+    long after = Math.max(job.fromMillis() - 1, earliest);
+    long wanted = Math.min(untilMillis, decided);
+    if (after >= wanted) {
+      return theirs;
+    }
+    long until = Math.min(wanted, latest);
+    Splice splice = Splice.of(theirs, ours, earliest, after, until).reaching(until, latest);
+    if (splice.afterMillis() > after) {
+      outcome.needsEarlier |= stretch.start == Edge.CUT;
+      Unjudged.Cause cause =
+          stretch.start == Edge.FAULT ? Unjudged.Cause.CLOCK : Unjudged.Cause.NOT_KEPT;
+      outcome.unjudged.add(job.unjudged(device, after, splice.afterMillis(), cause));
+    }
+    if (splice.untilMillis() < wanted) {
+      outcome.needsLater |= stretch.end == Edge.CUT;
+      Unjudged.Cause cause =
+          stretch.end == Edge.FAULT ? Unjudged.Cause.CLOCK : Unjudged.Cause.STAY_GOES_ON;
+      outcome.unjudged.add(job.unjudged(device, splice.untilMillis() + 1, wanted, cause));
+    }
+    return splice.result();
+  }
+
+  private static List<Visit> without(List<Visit> all, List<Visit> others) {
+    Set<Visit> unwanted = Set.copyOf(others);
+    return all.stream().filter(visit -> !unwanted.contains(visit)).toList();
   }
 
   /// What a newer recomputation has published stays.
-  private List<Visit> yielding(
+  private static List<Visit> yielding(
       List<Visit> ours, List<Visit> published, String zone, List<Recomputation> newer) {
     List<Visit> left = ours;
     for (Recomputation other : newer) {
       if (other.hasZone(zone)) {
-        left =
-            Splice.widely(
-                left, published, other.fromMillis() - 1, other.toMillis() - 1, lastMillis);
+        left = Splice.widely(left, published, other.fromMillis() - 1, other.toMillis() - 1);
       }
     }
     return left;
   }
 
-  /// Whether a position of this time would lie within what is compared.
-  boolean spans(Recomputation job, long millis) {
-    return millis >= Math.min(firstMillis, job.fromMillis())
-        && millis < (endMillis == Splice.PRESENT ? lastMillis : endMillis);
+  private long firstMillis(Recomputation job) {
+    return Math.min(stretches.getFirst().firstMillis, job.fromMillis());
   }
 
-  /// Up to when both engines have decided.
-  private long decidedMillis(@Nullable DeviceStatus live) {
-    long liveMillis = Present.judgedMillis(live);
-    long ours =
-        endMillis == Splice.PRESENT && live != null && liveMillis > lastMillis
-            ? lastMillis
-            : endMillis;
-    long both = Present.isDecided(live) ? ours : Math.min(ours, Math.max(0, liveMillis));
-    return both == Splice.PRESENT ? both : both - Review.DATED_BACK_MILLIS;
+  /// Whether a position of this time would lie within what is compared. There must be a stretch.
+  boolean spans(Recomputation job, long millis) {
+    return millis >= firstMillis(job) && millis < stretches.getLast().lastMillis;
   }
 
   void writeTo(ByteWriter out) {
-    out.text(device).varint(visits.size());
-    visits.forEach(visit -> visit.writeTo(out));
-    out.signed(firstMillis).signed(lastMillis).bool(isFromStart).i64(endMillis);
+    out.text(device).varint(stretches.size());
+    stretches.forEach(stretch -> stretch.writeTo(out));
+    out.i64(untilMillis);
     erased.writeTo(out);
   }
 
   static TrueVisits readFrom(ByteReader in) {
     String device = in.text();
-    List<Visit> visits =
-        Stream.generate(() -> Visit.readFrom(device, in)).limit(in.count()).toList();
     return new TrueVisits(
         device,
-        visits,
-        in.signed(),
-        in.signed(),
-        in.bool(),
+        Stream.generate(() -> Stretch.readFrom(device, in)).limit(in.count()).toList(),
         in.i64(),
         ErasedStretches.readFrom(in));
   }

@@ -10,24 +10,42 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
-/// A stretch of a device's history that came late and could not be judged, so that whoever sent it
-/// can be told. A shard keeps those of about the last day among its notes.
+/// A stretch of a device's history that could not be judged again, so that its operator can be
+/// told. A shard keeps those that reviews gave up in about the last day among its notes.
 ///
 /// @param fromMillis with `toMillis`, by the device's clock
-public record Unjudged(String operator, String device, long fromMillis, long toMillis) {
+/// @param cause null if release 0.4.0 gave it up
+public record Unjudged(
+    String operator, String device, long fromMillis, long toMillis, @Nullable Cause cause) {
+  /// The names are part of the formats.
+  public enum Cause {
+    CLOCK("its clock leapt, stuck or was set back"),
+    NOT_KEPT("retention has dropped its track or its zones of that time"),
+    TOO_MANY_POSITIONS("it has too many positions"),
+    TOO_MANY_VISITS("it has too many visits"),
+    STAY_GOES_ON("a stay that would change is still going on"),
+    FAILED("judging it failed, as the node's log shows");
+
+    public final String text;
+
+    Cause(String text) {
+      this.text = text;
+    }
+  }
+
   private static final String PREFIX = "unjudged/";
 
   /// Notes it as given up by the entry with this stamp, and forgets those of a day before.
   void noteIn(NavigableMap<String, byte[]> notes, long stamp) {
     notes.subMap(PREFIX, keyAt(stamp / 1000 - Limits.DAY)).clear();
-    notes.put(
-        keyAt(stamp / 1000) + operator + "\n" + device,
-        new ByteWriter()
-            .text(operator)
-            .text(device)
-            .signed(fromMillis)
-            .signed(toMillis)
-            .toByteArray());
+    var note = new ByteWriter();
+    writeTo(note);
+    notes.put(keyAt(stamp / 1000) + operator + "\n" + device, note.toByteArray());
+  }
+
+  /// As release 0.4.0 notes it.
+  static Unjudged withNoCause(Dossier dossier, long toMillis) {
+    return new Unjudged(dossier.operator(), dossier.device(), dossier.fromMillis(), toMillis, null);
   }
 
   /// Those of one operator, or of all, that were given up from a time on.
@@ -51,8 +69,24 @@ public record Unjudged(String operator, String device, long fromMillis, long toM
   }
 
   private static Unjudged fromBytes(byte[] note) {
-    var in = new ByteReader(note);
-    return new Unjudged(in.text(), in.text(), in.signed(), in.signed());
+    return readFrom(new ByteReader(note));
+  }
+
+  void writeTo(ByteWriter out) {
+    out.text(operator).text(device).signed(fromMillis).signed(toMillis);
+    if (cause != null) {
+      out.text(cause.name());
+    }
+  }
+
+  /// It must be the last thing to be read.
+  static Unjudged readFrom(ByteReader in) {
+    return new Unjudged(
+        in.text(),
+        in.text(),
+        in.signed(),
+        in.signed(),
+        in.hasMore() ? Cause.valueOf(in.text()) : null);
   }
 
   private static String keyAt(long millis) {

@@ -72,8 +72,8 @@ final class UnobservedTime {
         Window window = Window.read(archive, period, present.leadMillis());
         isSure &=
             window.period().fromMillis() <= Math.max(from, fromMillis)
-                && SavedTrack.of(window, Long.MIN_VALUE).soundFromMillis() < fromMillis;
-        follow(SavedTrack.despiteFaults(window), period, to == endMillis, run);
+                && SoundStretches.of(window, null).getLast().soundFromMillis() < fromMillis;
+        follow(SoundStretches.despiteFaults(window), period, to == endMillis, run);
         from = to;
       } catch (UnreviewableException.TooLong e) {
         spanMillis /= 2;
@@ -91,7 +91,10 @@ final class UnobservedTime {
     SavedTrack heard = isLast ? track.withoutOvertaken(unheard) : track.only(unheard.negate());
     for (SavedRow row : heard.rows()) {
       if (row.isIn(period)) {
-        run.add(row.position(), row.timeMillis(), present.catalogVersion());
+        run.add(
+            row.numbered(row.position().epoch(), row.seq()),
+            row.timeMillis(),
+            present.catalogVersion());
         run.alerts().clear();
       }
     }

@@ -4,8 +4,11 @@ package dev.waypost.record;
 sealed class UnreviewableException extends Exception {
   private static final long serialVersionUID = 1;
 
-  UnreviewableException(String why) {
-    super(why, null, false, false);
+  final Unjudged.Cause why;
+
+  UnreviewableException(Unjudged.Cause why) {
+    super(why.text, null, false, false);
+    this.why = why;
   }
 
   /// It has too many positions to be judged all at once.
@@ -13,7 +16,19 @@ sealed class UnreviewableException extends Exception {
     private static final long serialVersionUID = 1;
 
     TooLong() {
-      super("its track is too long");
+      super(Unjudged.Cause.TOO_MANY_POSITIONS);
+    }
+  }
+
+  /// What was taken from `restMillis` on may still be judged.
+  static final class InPart extends UnreviewableException {
+    private static final long serialVersionUID = 1;
+
+    final long restMillis;
+
+    InPart(Unjudged.Cause why, long restMillis) {
+      super(why);
+      this.restMillis = restMillis;
     }
   }
 }

@@ -37,13 +37,17 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
       List<SavedRow> rows = rowsOf(archive, period, stamp);
       long shown =
           rows.stream()
-              .filter(row -> row.hasFix() && row.isIn(period))
+              .filter(row -> row.hasFix() && !row.isImported() && row.isIn(period))
               .mapToLong(SavedRow::leadMillis)
               .max()
               .orElse(lead);
       if (stamp <= keptStamp) {
-        long from =
-            Math.max(period.fromMillis(), keptStamp / 1000 + shown + CLOCK_TOLERANCE_MILLIS);
+        // Late rows say nothing of when those came that have been dropped.
+        long keptFrom =
+            Math.max(
+                archive.keptFromMillis().applyAsLong(period.operator()),
+                keptStamp / 1000 + shown + CLOCK_TOLERANCE_MILLIS);
+        long from = Math.clamp(keptFrom, period.fromMillis(), period.toMillis());
         return new Window(period.between(from, period.toMillis()), keptStamp, true, rows);
       }
       if (shown <= lead + CLOCK_TOLERANCE_MILLIS / 2) {
@@ -76,6 +80,27 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
     return new Window(period, fromStamp, true, rows);
   }
 
+  /// For when nothing from this time on can be used.
+  Window until(long millis) {
+    return new Window(
+        period.between(
+            period.fromMillis(), Math.clamp(millis, period.fromMillis(), period.toMillis())),
+        fromStamp,
+        isLongest,
+        rows);
+  }
+
+  /// Those that were imported, or the others.
+  List<SavedRow> positions(boolean imported) {
+    return rows.stream().filter(row -> row.isPosition() && row.isImported() == imported).toList();
+  }
+
+  /// Whether a position with no time came from this moment on.
+  boolean hasUntimedSince(long millis) {
+    return rows.stream()
+        .anyMatch(row -> row.isPosition() && !row.isTimed() && row.arrivalMillis() >= millis);
+  }
+
   boolean holds(SavedRow row) {
     return row.isIn(period);
   }
@@ -86,6 +111,7 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
     return rows.size() > 1
         && rows.getLast().seq() == Position.ABSENT
         && rows.getLast().hasFix()
+        && !rows.getLast().isImported()
         && rows.getLast().timeMillis() < rows.getFirst().timeMillis()
         && rows.getLast().arrivalMillis() - rows.get(rows.size() - 2).arrivalMillis() >= SECOND;
   }

@@ -328,7 +328,13 @@ class AwkwardCorrectionTest {
     @Override
     public Archive archive() {
       var history = record.archive().history();
-      return new Archive(history, history.visits(), edits, record.archive().recomputed(), true);
+      return new Archive(
+          history,
+          history.visits(),
+          edits,
+          record.archive().recomputed(),
+          _ -> Long.MIN_VALUE,
+          true);
     }
 
     @Override

@@ -6,16 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Erasure;
+import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertLog;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Correction;
+import dev.waypost.store.Erased;
+import dev.waypost.store.Retention;
+import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
 import dev.waypost.store.Visit;
 import java.io.IOException;
@@ -28,12 +34,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /// An engine, its record and its owner's reviews, on a clock of the test's.
-final class LoneShard {
+final class LoneShard implements Reviewer.Host {
   private static final long SEGMENT_MILLIS = 20 * 60_000;
 
   final CatalogWriter zones;
+  final Path folder;
   final LocalRecord record;
   final Map<Reviewer.Outcome, Integer> reviews = new EnumMap<>(Reviewer.Outcome.class);
   final List<ReviewVerdict> verdicts = new ArrayList<>();
@@ -47,13 +55,15 @@ final class LoneShard {
   private final PositionBatch batch = new PositionBatch();
   private long nowMillis = Town.START_MILLIS;
   private long reviewedMillis;
+  private long keptFromMillis = Long.MIN_VALUE;
 
   LoneShard(CatalogWriter zones, Path folder) throws IOException {
     this.zones = zones;
+    this.folder = folder;
     engine = new Engine(zones.catalog());
     engine.recalls().expect();
     record = new LocalRecord(zones.catalog(), () -> engine, folder);
-    reviewer = new Reviewer(record);
+    reviewer = new Reviewer(this);
   }
 
   long nowMillis() {
@@ -96,6 +106,69 @@ final class LoneShard {
     tick(nowMillis);
   }
 
+  void edit(Zone zone) throws IOException {
+    zones.edit(nowMillis, zone.states());
+    tick(nowMillis);
+  }
+
+  void reclassify() throws IOException {
+    engine.reclassify(Town.OPERATOR, zones.catalog().version());
+    tick(nowMillis);
+  }
+
+  /// All at once, a second from now.
+  LoneShard send(List<Position> positions) throws IOException {
+    return deliver(positions.stream().map(each -> new Delivery(each, nowMillis + 1000)).toList());
+  }
+
+  void importHistory(List<Position> positions) throws IOException {
+    var batch = new PositionWriter();
+    positions.forEach(batch::add);
+    history()
+        .addImported(history().lastStamp() + 1, zones.catalog().version(), batch.toByteArray());
+    tick(nowMillis);
+  }
+
+  /// Its closed visits are not hidden, so none may overlap the period.
+  void erase(String device, long fromMillis, long toMillis) throws IOException {
+    var order = new Erasure("1", Town.OPERATOR, device, fromMillis, toMillis, nowMillis);
+    long stamp = history().lastStamp();
+    Dossiers.Ended ended = dossiers().erase(stamp, order, engine);
+    var logged =
+        new Erased.Logged(
+            order, stamp, stamp, Set.copyOf(ended.visits()), Map.of(), ended.judgedMillis());
+    history().setErased(new Erased(List.of(logged)));
+  }
+
+  /// Has retention drop the positions that were saved by a moment, as far as it can.
+  void dropPositions(long millis) throws IOException {
+    var order = new Retention(millis * 1000, 0, 0, Map.of());
+    history()
+        .expiring()
+        .latestMillis(SegmentId.Kind.POSITIONS, order)
+        .values()
+        .forEach(latest -> keptFromMillis = Math.max(keptFromMillis, latest + 1));
+    history().retain(history().lastStamp() + 1, order);
+    tick(nowMillis);
+  }
+
+  @Override
+  public Archive archive() {
+    Archive all = record.archive();
+    return new Archive(
+        all.history(), all.visits(), all.edits(), all.recomputed(), _ -> keptFromMillis, true);
+  }
+
+  @Override
+  public Dossiers dossiers() {
+    return record.dossiers();
+  }
+
+  @Override
+  public <T> T betweenEntries(Function<Reviewer.Moment, T> question) {
+    return record.betweenEntries(question);
+  }
+
   private void tick(long millis) throws IOException {
     if (millis / SEGMENT_MILLIS != nowMillis / SEGMENT_MILLIS) {
       history().cut();
@@ -115,6 +188,7 @@ final class LoneShard {
     }
     engine.apply(tick, batch.decode(rows.array(), 0, rows.size()), alerts);
     assertThat(engine.takeFaults()).isEmpty();
+    engine.takeReclassifications().forEach(record::reclassified);
     record.judged(tick, true, batch, alerts, from);
     rows.clear();
     if (reviewing && nowMillis - reviewedMillis >= 1000) {

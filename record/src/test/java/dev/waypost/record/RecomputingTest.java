@@ -1,5 +1,9 @@
 package dev.waypost.record;
 
+import static dev.waypost.record.Jobs.claim;
+import static dev.waypost.record.Jobs.note;
+import static dev.waypost.record.Jobs.offer;
+import static dev.waypost.record.Jobs.publish;
 import static dev.waypost.record.Town.OPERATOR;
 import static dev.waypost.record.Town.START_MILLIS;
 import static java.util.function.Predicate.not;
@@ -22,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -428,34 +431,6 @@ class RecomputingTest {
     try (Rejudging run = judge(shard, job)) {
       assertThat(publish(shard, run)).isEmpty();
     }
-  }
-
-  private static void note(LoneShard shard, Recomputation job) {
-    shard
-        .record
-        .dossiers()
-        .recomputing(shard.history().lastStamp(), new Recomputed.Note(job, false));
-  }
-
-  /// Returns the devices that have to be judged again.
-  private static Set<String> publish(LoneShard shard, Rejudging judged) throws IOException {
-    var publishing = new Publishing(judged);
-    while (publishing.nextClaim(0) != null) {
-      offer(shard, claim(shard, publishing));
-    }
-    return publishing.outdated();
-  }
-
-  private static List<Claims.Offer> claim(LoneShard shard, Publishing publishing)
-      throws IOException {
-    Claims.Claim claim = Objects.requireNonNull(publishing.nextClaim(shard.history().lastStamp()));
-    shard.record.notes.put(Claims.NOTE, claim.toBytes());
-    return publishing.offers(claim);
-  }
-
-  private static void offer(LoneShard shard, List<Claims.Offer> offers) throws IOException {
-    offers.forEach(shard.record.claims::offer);
-    shard.deliver(List.of());
   }
 
   private static List<String> docks(LoneShard shard) throws IOException {

@@ -6,6 +6,7 @@ import dev.waypost.model.AlertItems;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.AlertLog.Wanted;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -44,9 +45,54 @@ public final class ExpiringTimes {
   public Map<String, Long> latestMillis(SegmentId.Kind kind, Retention order) throws IOException {
     return switch (kind) {
       case POSITIONS -> latestMillis(positions, order, this::readPositions);
-      case ALERTS ->
-          latestMillis(alerts, order, (segment, latest) -> readVisits(segment, order, latest));
+      case ALERTS -> {
+        Map<String, Long> ends =
+            latestMillis(alerts, order, (segment, latest) -> readVisits(segment, order, latest));
+        for (Map.Entry<String, Long> end : ends.entrySet()) {
+          if (!end.getKey().equals(EVERY_OPERATOR)) {
+            end.setValue(correctedMillis(end.getKey(), end.getValue(), order));
+          }
+        }
+        yield ends;
+      }
     };
+  }
+
+  /// A visit goes with its first version, though a correction that stays may have given it a later
+  /// end than `latestMillis`. Returns the latest of all.
+  private long correctedMillis(String operator, long latestMillis, Retention order)
+      throws IOException {
+    long keptStamp =
+        alerts.view().segments().stream()
+            .map(Segment::id)
+            .filter(id -> order.changes(id) && !order.awaiting(id).contains(operator))
+            .mapToLong(id -> id.lastStamp() + 1)
+            .reduce(0, Math::max);
+    Selection edge = Selection.of(operator).between(latestMillis, latestMillis + 1);
+    String list = AlertRecords.correctionsOf(operator);
+    Map<String, Correction> newest = new HashMap<>();
+    AlertRecords.Visitor adder =
+        record -> {
+          Correction each = Correction.in(record);
+          if (each.visit().version() > 1 && edge.overlaps(each.firstMillis(), each.lastMillis())) {
+            newest.put(each.visit().episode(), each);
+          }
+          return true;
+        };
+    var from = new AlertPlace(keptStamp, 0, 0);
+    log.forEachPart(
+        keptStamp,
+        Wanted.visits(edge, list),
+        records -> records.forEach(records.list(list, edge), from, adder));
+    newest.values().removeIf(each -> each.kind() != Correction.Kind.STANDS);
+    if (!newest.isEmpty()) {
+      new VisitLog(log)
+          .newestVersions(edge, keptStamp, Long.MAX_VALUE, Integer.MAX_VALUE)
+          .forEach(kept -> newest.remove(kept.visit().episode()));
+    }
+    return newest.values().stream()
+        .mapToLong(each -> each.visit().endMillis())
+        .reduce(latestMillis, Math::max);
   }
 
   /// The stamp through which some of this kind of history has been dropped already, or 0.
@@ -166,6 +212,13 @@ public final class ExpiringTimes {
                   AlertPlace.START,
                   record -> {
                     group.wrap(record.bytes(), 0, record.bytes().length).next();
+                    if (group.isAttachment()) {
+                      Correction version = Correction.at(group);
+                      if (version.kind() == Correction.Kind.STANDS) {
+                        latest.add(operator, version.visit().endMillis());
+                      }
+                      return true;
+                    }
                     for (AlertItems item = group.items(); item.nextStay(); ) {
                       if (item.type() == Alert.Type.EXIT) {
                         latest.add(operator, item.timeMillis());

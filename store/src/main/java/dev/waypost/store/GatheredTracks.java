@@ -9,14 +9,17 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Brings together each device's positions of a period, which lie spread over many segments. It
 /// reads each segment once, in order, and keeps the tracks coded until they are asked for. For one
@@ -26,21 +29,21 @@ import java.util.function.Predicate;
 /// piece = blob device key | varint start of its segment | blob bits
 /// ```
 public final class GatheredTracks implements AutoCloseable {
-  /// The rows that were saved after a stamp and by a time, and that pass a test.
-  public record Saved(long sinceStamp, long throughMillis, Predicate<PositionCursor> counts) {}
+  /// An operator's rows that were saved after a stamp and by a time, and that pass a test.
+  public record Saved(
+      String operator, long sinceStamp, long throughMillis, Predicate<PositionCursor> counts) {}
 
   private record Piece(long afterStamp, CodedTrack coded) {}
 
   private final PositionArchive archive;
-  private final Selection period;
+  private final Function<String, @Nullable Selection> periods;
   private final SlotRange slots;
-  private final Predicate<String> isWanted;
   private final Saved saved;
   private final SlotPiles piles;
   private final boolean skipsSegments;
   private final int segments;
-  private final Set<String> withEarlierRows = new HashSet<>();
-  private final Set<String> withLaterRows = new HashSet<>();
+  private final Map<String, Long> earlierMillis = new HashMap<>();
+  private final Map<String, Long> laterMillis = new HashMap<>();
   private final PositionWriter decoded = new PositionWriter();
   private final ByteWriter record = new ByteWriter();
   private TrackCodec codec = new TrackCodec(0);
@@ -48,17 +51,18 @@ public final class GatheredTracks implements AutoCloseable {
   private long readStamp;
 
   /// It leaves out erased rows, and closes `piles`.
+  ///
+  /// @param periods gives each device's, or null for one that is not wanted
   public GatheredTracks(
       PositionArchive archive,
-      Selection period,
+      Function<String, @Nullable Selection> periods,
       SlotRange slots,
-      Predicate<String> isWanted,
       Saved saved,
       SlotPiles piles) {
     this.archive = archive;
-    this.period = period;
+    this.periods = periods;
     this.slots = slots;
-    this.isWanted = isWanted;
+
     this.saved = saved;
     this.piles = piles;
     skipsSegments = !archive.isInOldestSegment(saved.sinceStamp);
@@ -73,15 +77,23 @@ public final class GatheredTracks implements AutoCloseable {
     }
     readStamp =
         archive.readSegment(
-            readStamp, period.operator(), slots, stamp -> coded -> sift(new Piece(stamp, coded)));
+            readStamp, saved.operator(), slots, stamp -> coded -> sift(new Piece(stamp, coded)));
     return true;
   }
 
-  public void readAll() throws IOException {
-    boolean more = true;
-    while (more) {
-      more = readSegment();
-    }
+  /// The devices that have positions outside their periods.
+  public Stream<String> heardOutside() {
+    return Stream.concat(earlierMillis.keySet().stream(), laterMillis.keySet().stream());
+  }
+
+  /// Whether it leaves any older segment unread.
+  public boolean skipsSegments() {
+    return skipsSegments;
+  }
+
+  /// The track of a device that has no row in its period.
+  public Track emptyTrackOf(String device) {
+    return new Track(device);
   }
 
   /// From 0 to 1.
@@ -92,26 +104,31 @@ public final class GatheredTracks implements AutoCloseable {
   private boolean sift(Piece piece) throws IOException {
     CodedTrack coded = piece.coded;
     String device = DeviceKey.device(coded.key(), 0);
-    if (!isWanted.test(device)) {
+    Selection period = periods.apply(device);
+    if (period == null) {
       return true;
     }
-    var times = new LongSummaryStatistics();
-    boolean[] isRetired = {false};
+    var earlier = new LongSummaryStatistics();
+    var within = new LongSummaryStatistics();
+    var later = new LongSummaryStatistics();
+    boolean[] hasEvent = {false};
     decode(
         piece,
         row -> {
-          isRetired[0] |= row.event() == ClusterEvent.RETIRED;
+          hasEvent[0] |= row.event() != ClusterEvent.NONE;
           if (row.event() == ClusterEvent.NONE) {
-            times.accept(PositionArchive.takenAtMillis(row));
+            long millis = PositionArchive.takenAtMillis(row);
+            (millis < period.fromMillis() ? earlier : millis < period.toMillis() ? within : later)
+                .accept(millis);
           }
         });
-    if (times.getMin() < period.fromMillis()) {
-      withEarlierRows.add(device);
+    if (earlier.getCount() > 0) {
+      earlierMillis.merge(device, earlier.getMax(), Math::max);
     }
-    if (times.getMax() >= period.toMillis()) {
-      withLaterRows.add(device);
+    if (later.getCount() > 0) {
+      laterMillis.merge(device, later.getMin(), Math::min);
     }
-    if (isRetired[0] || period.overlaps(times.getMin(), times.getMax())) {
+    if (hasEvent[0] || within.getCount() > 0) {
       record.clear();
       record.blob(coded.key()).varint(piece.afterStamp);
       record.blob(coded.bits(), coded.offset(), coded.length());
@@ -162,8 +179,7 @@ public final class GatheredTracks implements AutoCloseable {
       var coded =
           new CodedTrack(CodedTrack.rankOf(key, 0), key, in.array(), in.skip(length), length);
       tracks
-          .computeIfAbsent(
-              DeviceKey.device(key, 0), device -> new Track(device, new ArrayList<>(), Set.of()))
+          .computeIfAbsent(DeviceKey.device(key, 0), Track::new)
           .pieces
           .add(new Piece(afterStamp, coded));
     }
@@ -178,18 +194,10 @@ public final class GatheredTracks implements AutoCloseable {
   /// One device's rows of the period, imported ones too, and those that were saved beside them.
   public final class Track {
     private final String device;
-    private final List<Piece> pieces;
-    private final Set<Long> leftOut;
+    private final List<Piece> pieces = new ArrayList<>();
 
-    private Track(String device, List<Piece> pieces, Set<Long> leftOut) {
-      this.pieces = pieces;
-      this.leftOut = leftOut;
+    private Track(String device) {
       this.device = device;
-    }
-
-    /// Without the rows of these times.
-    public Track without(Set<Long> times) {
-      return new Track(device, pieces, times);
     }
 
     public String device() {
@@ -197,28 +205,32 @@ public final class GatheredTracks implements AutoCloseable {
     }
 
     public Selection period() {
-      return period.withDevice(device);
+      return Objects.requireNonNull(periods.apply(device)).withDevice(device);
     }
 
     /// Whether no earlier position is kept.
     public boolean isFromStart() {
-      return !skipsSegments && !withEarlierRows.contains(device);
+      return !skipsSegments && !earlierMillis.containsKey(device);
     }
 
     /// Whether no later one had been saved.
     public boolean isToEnd() {
-      return !withLaterRows.contains(device);
+      return !laterMillis.containsKey(device);
+    }
+
+    /// The time of the last position that was met before the period, or else the period's start.
+    public long earlierMillis() {
+      return earlierMillis.getOrDefault(device, period().fromMillis());
+    }
+
+    /// That of the first after the period, or else the period's end.
+    public long laterMillis() {
+      return laterMillis.getOrDefault(device, period().toMillis());
     }
 
     /// In order of arrival.
     public void forEach(Consumer<PositionCursor> taker) {
-      Consumer<PositionCursor> sifting =
-          row -> {
-            if (leftOut.isEmpty() || !leftOut.contains(row.timeMillis())) {
-              taker.accept(row);
-            }
-          };
-      pieces.forEach(piece -> decode(piece, sifting));
+      pieces.forEach(piece -> decode(piece, taker));
     }
   }
 }

@@ -99,13 +99,15 @@ public final class PositionArchive {
   public boolean forEachSince(
       String operator, String device, long stamp, Predicate<PositionCursor> taker)
       throws IOException {
+    return forEachSavedSince(operator, device, stamp, row -> row.isImported() || taker.test(row));
+  }
+
+  /// The same, with the imported rows.
+  public boolean forEachSavedSince(
+      String operator, String device, long stamp, Predicate<PositionCursor> taker)
+      throws IOException {
     Selection track = Selection.of(operator).withDevice(device);
-    return scan(
-            new Scan(track, SlotRange.ALL, Place.START, row -> row.isImported() || taker.test(row)),
-            stamp,
-            track,
-            null)
-        == null;
+    return scan(new Scan(track, SlotRange.ALL, Place.START, taker), stamp, track, null) == null;
   }
 
   /// Visits an operator's tracks in the first segment that ends after a stamp, and returns its last

@@ -6,6 +6,7 @@ import dev.waypost.record.Archive;
 import dev.waypost.record.Dossiers;
 import dev.waypost.record.Recomputed;
 import dev.waypost.record.Reviewer;
+import dev.waypost.store.SegmentId;
 import java.util.function.Function;
 
 /// A shard as the `record` module sees it, for as long as it stays in one generation of the
@@ -18,7 +19,15 @@ public record ShardHost(Shard shard, EditIndex edits) implements Reviewer.Host {
         KeptAmendments.visitsOf(shard),
         edits,
         new Recomputed(shard.notes()),
+        this::keptFromMillis,
         true);
+  }
+
+  private long keptFromMillis(String operator) {
+    var dropped = new DroppedPeriods(shard.history(), shard.notes());
+    return Math.max(
+        dropped.completeFromMillis(SegmentId.Kind.POSITIONS, operator),
+        dropped.completeFromMillis(SegmentId.Kind.ALERTS, operator));
   }
 
   @Override

@@ -181,6 +181,7 @@ final class VanShard {
                 shard.history().visits(),
                 new EditIndex(zones.catalog()),
                 new Recomputed(shard.notes()),
+                _ -> Long.MIN_VALUE,
                 true);
           }
 

@@ -78,6 +78,7 @@ public final class Judge {
   /// Judges a position if it is plain that no alert can come of it, and returns whether it did.
   public boolean believeIfUneventful(Device device, Fix fix, Place place) {
     setView(device, fix);
+    UnseenSilence.amidDates(world, device, fix, edits);
     if ((device.flags() & (Device.PLACED | UNUSUAL)) != Device.PLACED
         || (isRevisedForAll(device, device.operator()) && mayMeetEdit(device))
         || jobs.areRevised(device, view)
@@ -98,6 +99,7 @@ public final class Judge {
     float noiseMeters = place.noiseMeters;
     Operator operator = device.operator();
     setView(device, fix);
+    UnseenSilence.amidDates(world, device, fix, edits);
     boolean wasTentative = device.has(Device.TENTATIVE);
     boolean hasLeft = wasTentative && borderline.review(device, fix, place, decidedSeq, flags);
     transitions.at(fix, noiseMeters, decidedSeq, flags);

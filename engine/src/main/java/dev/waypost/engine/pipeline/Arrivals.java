@@ -139,8 +139,8 @@ public final class Arrivals {
   private void setVersion(long inForce) {
     version = world.undatedBy(inForce);
     lastEditMillis = version == 0 ? 0 : world.catalog.editTimeMillis(version);
-    if (world.undatedLimit != Long.MAX_VALUE) {
-      lastEditMillis = Long.MIN_VALUE; // The limit was chosen for these very rows.
+    if (pipeline.meetsEditsAtOnce) {
+      lastEditMillis = Long.MIN_VALUE;
     }
   }
 

@@ -38,6 +38,11 @@ public final class Pipeline {
   public final DeviceTable table;
   public final Timers timers;
   public final Digest digest = new Digest();
+
+  /// Whether a position meets even the undated edits that were made after its time. Only a `Rerun`
+  /// sets this, for a recording, whose device seems to keep that run's time.
+  public boolean meetsEditsAtOnce;
+
   final Transitions transitions;
   final LateVisits lateVisits;
   final Judge judge;

@@ -301,7 +301,8 @@ public final class Device extends DeviceRow {
     return lastDateBy(viewTimeMillis());
   }
 
-  private long lastDateBy(long millis) {
+  /// The latest date up to this of a revision that it knows of.
+  public long lastDateBy(long millis) {
     return Math.max(
         world.lastDates.of(operator(), viewVersion(), millis),
         world.jobs.lastDate(this, viewVersion(), millis));

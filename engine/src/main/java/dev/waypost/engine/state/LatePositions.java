@@ -8,6 +8,7 @@ import dev.waypost.model.CloseCall;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,17 +22,19 @@ public final class LatePositions {
   private final List<ClockDoubt> doubted = new ArrayList<>();
   private final List<Mending> mended = new ArrayList<>();
   private final List<CloseCall> closeCalls = new ArrayList<>();
+  private final World world;
   private final boolean wanted;
 
   /// They are not wanted of a world that only tries things out.
-  LatePositions(boolean wanted) {
-    this.wanted = wanted;
+  LatePositions(World world) {
+    this.world = world;
+    wanted = !world.aside;
   }
 
   /// `fix` has the time that it was sent with.
   public void add(Device device, Fix fix) {
     if (wanted
-        && fix.ownTime
+        && (fix.ownTime || world.has(Provision.LATE_POSITIONS_WITH_NO_TIME_ARE_REVIEWED))
         && !isWild(device, fix)
         && !isJudged(device, fix)
         && Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {

@@ -98,7 +98,7 @@ public final class World {
     this.spill = spill;
     rows = new Rows(new EpisodeRows(spill, !aside), catalog.horizon().version());
     meter = new Meter(this);
-    late = new LatePositions(!aside);
+    late = new LatePositions(this);
     jobs = new JobZones(this);
     edits = EditLog.of(catalog);
     lastDates = real == null ? new LastDates(() -> edits) : real.lastDates;

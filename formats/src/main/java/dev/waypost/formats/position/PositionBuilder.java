@@ -237,6 +237,9 @@ public final class PositionBuilder {
       return;
     }
     long timeMillis = timeMillis();
+    if (timeMillis == ABSENT && options.isHistory()) {
+      throw new MalformedException("history needs a time in every row");
+    }
     Rules rules = loggedMillis == ABSENT ? Rules.V3 : rules();
     Hindrance hindrance = loggedMillis == ABSENT ? Hindrance.NONE : hindrance();
     boolean invalid = isInvalid();

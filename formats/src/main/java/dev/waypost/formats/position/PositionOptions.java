@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 ///   already has a device under just this other spelling, which it then keeps. Null where ids come
 ///   from a program, and are exact
 /// @param exactIds whether a file's ids are as exact as a program's
+/// @param isHistory whether the rows are imported, so that their arrival cannot stand for a time
 public record PositionOptions(
     String operator,
     boolean onlyThatOperator,
@@ -24,7 +25,8 @@ public record PositionOptions(
     Map<PositionField, String> columns,
     TimeReader times,
     @Nullable BiPredicate<String, String> hasDevice,
-    boolean exactIds) {
+    boolean exactIds,
+    boolean isHistory) {
   public static final PositionOptions DEFAULT = withDefaultOperator(Ids.DEFAULT_OPERATOR);
 
   /// For the operator that a key or a flag names, if one does.
@@ -34,33 +36,46 @@ public record PositionOptions(
 
   /// For rows that must all be one operator's.
   public static PositionOptions forOperator(String operator) {
-    return new PositionOptions(operator, true, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false);
+    return new PositionOptions(
+        operator, true, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false, false);
   }
 
   /// For an administrator, whose rows may name any operator.
   public static PositionOptions withDefaultOperator(String operator) {
     return new PositionOptions(
-        operator, false, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false);
+        operator, false, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false, false);
   }
 
   public PositionOptions withDevice(@Nullable String newDevice) {
     return new PositionOptions(
-        operator, onlyThatOperator, newDevice, columns, times, hasDevice, exactIds);
+        operator, onlyThatOperator, newDevice, columns, times, hasDevice, exactIds, isHistory);
   }
 
   public PositionOptions withColumns(Map<PositionField, String> newColumns) {
     return new PositionOptions(
-        operator, onlyThatOperator, device, Map.copyOf(newColumns), times, hasDevice, exactIds);
+        operator,
+        onlyThatOperator,
+        device,
+        Map.copyOf(newColumns),
+        times,
+        hasDevice,
+        exactIds,
+        isHistory);
   }
 
   public PositionOptions withTimes(TimeReader newTimes) {
     return new PositionOptions(
-        operator, onlyThatOperator, device, columns, newTimes, hasDevice, exactIds);
+        operator, onlyThatOperator, device, columns, newTimes, hasDevice, exactIds, isHistory);
+  }
+
+  public PositionOptions asHistory(boolean history) {
+    return new PositionOptions(
+        operator, onlyThatOperator, device, columns, times, hasDevice, exactIds, history);
   }
 
   public PositionOptions withExactIds(boolean exact) {
     return new PositionOptions(
-        operator, onlyThatOperator, device, columns, times, hasDevice, exact);
+        operator, onlyThatOperator, device, columns, times, hasDevice, exact, isHistory);
   }
 
   /// For the operator that a key or a source names, if one does.
@@ -95,6 +110,6 @@ public record PositionOptions(
   /// Reads the input as a file that a person may have edited, or with null as a program's message.
   public PositionOptions asFile(@Nullable BiPredicate<String, String> newHasDevice) {
     return new PositionOptions(
-        operator, onlyThatOperator, device, columns, times, newHasDevice, exactIds);
+        operator, onlyThatOperator, device, columns, times, newHasDevice, exactIds, isHistory);
   }
 }

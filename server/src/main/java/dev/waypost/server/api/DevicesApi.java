@@ -107,9 +107,7 @@ public record DevicesApi(ClusterQueries queries, Readers readers) {
 
   record Retired(String operator, String device, boolean retired) {}
 
-  record Settled(boolean settled, long waiting, @Nullable List<Stretch> unjudged) {}
-
-  record Stretch(String operator, String device, String from, String to) {}
+  record Settled(boolean settled, long waiting, @Nullable List<ShownUnjudged> unjudged) {}
 
   public void addTo(Routes routes) {
     routes.add(GET, "/v1/devices", Scope.READ, this::list);
@@ -206,17 +204,11 @@ public record DevicesApi(ClusterQueries queries, Readers readers) {
     call.json(new Settled(waiting == 0, waiting, seconds == 0 ? null : unjudged(call, seconds)));
   }
 
-  private List<Stretch> unjudged(Call call, int seconds) {
+  private List<ShownUnjudged> unjudged(Call call, int seconds) {
     return queries
         .unjudged(call.operatorOrAll(), System.currentTimeMillis() - 1000L * seconds)
         .stream()
-        .map(
-            each ->
-                new Stretch(
-                    each.operator(),
-                    each.device(),
-                    TimeReader.format(each.fromMillis()),
-                    TimeReader.format(each.toMillis())))
+        .map(ShownUnjudged::of)
         .toList();
   }
 

@@ -1,11 +1,11 @@
 package dev.waypost.server.api;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.waypost.cluster.recompute.Job;
 import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.formats.value.TimeReader;
 import dev.waypost.record.Recomputation;
 import dev.waypost.record.Rejudging;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,12 +23,18 @@ record ShownRecomputation(
     String state,
     @Nullable Boolean applying,
     double progress,
-    @JsonUnwrapped Rejudging.Counts counts,
+    long positions,
+    long added,
+    long changed,
+    long removed,
+    long unjudgedDevices,
+    List<ShownUnjudged> unjudged,
     @Nullable String waitingFor,
     @Nullable String error) {
 
   static ShownRecomputation of(Recomputations.Progress progress) {
     Job job = progress.job();
+    Rejudging.Counts counts = progress.counts();
     Recomputation order = job.order();
     return new ShownRecomputation(
         job.id(),
@@ -41,7 +47,12 @@ record ShownRecomputation(
         job.isUnderWay() ? "running" : job.state().name().toLowerCase(Locale.ROOT),
         job.state() == Job.State.APPLYING ? Boolean.TRUE : null,
         Math.floor(100 * progress.share()) / 100,
-        progress.counts(),
+        counts.positions(),
+        counts.added(),
+        counts.changed(),
+        counts.removed(),
+        counts.unjudgedDevices(),
+        counts.unjudged().stream().map(ShownUnjudged::of).toList(),
         progress.obstacle(),
         job.error());
   }

@@ -137,7 +137,8 @@ public record UploadApi(
     PositionOptions options =
         PositionOptions.actingFor(call.operatorOrAll(), call.caller().ignoresOperator())
             .asFile(spellings::isKnown)
-            .withExactIds(Params.flag(call, "exact_ids"));
+            .withExactIds(Params.flag(call, "exact_ids"))
+            .asHistory(Params.flag(call, "history"));
     byte[] body = call.body();
     if (Arrays.mismatch(body, ZIP_MARK) == ZIP_MARK.length) {
       throw Problem.badRequest("this is a ZIP archive: unpack it, or save a spreadsheet as CSV");

@@ -1,0 +1,59 @@
+package dev.waypost.record;
+
+import dev.waypost.engine.tick.Limits;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/// Sifts imported history, which may repeat itself and the positions that came live.
+final class ImportedRows {
+  /// An export may round a place by this much.
+  private static final double SAME_PLACE_METERS = 2;
+
+  private static final Comparator<SavedRow> BY_TIME =
+      Comparator.comparingLong(SavedRow::timeMillis);
+
+  private ImportedRows() {}
+
+  /// Those that repeat no live position. Another system's export may have another counter or none,
+  /// and times in whole seconds or minutes. Both lists are in order of time.
+  static List<SavedRow> beside(List<SavedRow> live, List<SavedRow> imported) {
+    return imported.stream().filter(row -> row.hasFix() && !repeatsAny(row, live)).toList();
+  }
+
+  private static boolean repeatsAny(SavedRow row, List<SavedRow> live) {
+    long millis = row.timeMillis();
+    long reach = millis % Limits.MINUTE == 0 ? Limits.MINUTE : Limits.SECOND;
+    int found =
+        Collections.binarySearch(
+            live, row.takenAt(millis - Math.max(Limits.SECOND - 1, reach / 2)), BY_TIME);
+    return live.subList(found < 0 ? ~found : found, live.size()).stream()
+        .takeWhile(other -> other.timeMillis() < millis + reach)
+        .anyMatch(
+            other ->
+                Math.abs(other.timeMillis() - millis) < Limits.SECOND
+                    || other.metersTo(row) < SAME_PLACE_METERS);
+  }
+
+  /// One row for each place that a time has. It stands for the last import that brought it, since
+  /// that says which zones it meets.
+  static List<SavedRow> eachOnce(List<SavedRow> sorted) {
+    List<SavedRow> rows = new ArrayList<>();
+    Map<Long, SavedRow> byPlace = new LinkedHashMap<>();
+    for (int i = 0; i < sorted.size(); i++) {
+      SavedRow row = sorted.get(i);
+      byPlace.merge(
+          ((long) row.position().latE7() << Integer.SIZE) + row.position().lonE7(),
+          row,
+          (one, other) -> one.number() > other.number() ? one : other);
+      if (i + 1 == sorted.size() || sorted.get(i + 1).timeMillis() > row.timeMillis()) {
+        rows.addAll(byPlace.values());
+        byPlace.clear();
+      }
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.waypost.record;
+
+import static dev.waypost.model.Position.ABSENT;
+
+import dev.waypost.model.Position;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Gives a track one counter where imported positions follow live ones. An export has another
+/// counter or none, which the engine would take for a fault of the device.
+final class Numbering {
+  private @Nullable SavedRow lastLive;
+  private long lastSeq;
+
+  /// What is added to the live counter, since imported positions have taken more or fewer numbers.
+  private long shift;
+
+  /// To be asked for each row in turn.
+  Position of(List<SavedRow> rows, int at) {
+    SavedRow row = rows.get(at);
+    SavedRow live = lastLive;
+    long seq = row.seq();
+    boolean counts = live != null && live.seq() != ABSENT;
+    if (live != null && row.isImported()) {
+      lastSeq = counts ? lastSeq + rise(rows, at) : ABSENT;
+      return row.numbered(live.position().epoch(), lastSeq);
+    }
+    if (!row.isImported()) {
+      if (live == null || !counts || seq <= live.seq()) {
+        shift = 0;
+      } else if (lastSeq != live.seq() + shift) {
+        shift = lastSeq + rise(rows, at) - seq;
+      }
+      seq += shift;
+      lastLive = row;
+      lastSeq = seq;
+    }
+    return row.numbered(row.position().epoch(), seq);
+  }
+
+  /// A step that is some times as long as those beside it has so many positions missing.
+  private static long rise(List<SavedRow> rows, int at) {
+    long usualMillis = Math.max(stepMillis(rows, at - 1), stepMillis(rows, at + 1));
+    return usualMillis == 0
+        ? 1
+        : Math.max(1, Math.round((double) stepMillis(rows, at) / usualMillis));
+  }
+
+  private static long stepMillis(List<SavedRow> rows, int at) {
+    return at < 1 || at >= rows.size()
+        ? 0
+        : rows.get(at).timeMillis() - rows.get(at - 1).timeMillis();
+  }
+}

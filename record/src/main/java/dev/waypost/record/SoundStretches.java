@@ -1,0 +1,105 @@
+package dev.waypost.record;
+
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Position;
+import dev.waypost.record.ClockFaults.Fault;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Puts a window's positions in the order in which they were taken. Their own times give that
+/// order, so the track is cut wherever something shows those to be unsound.
+final class SoundStretches {
+  /// So few positions between two faults are taken to be part of one.
+  private static final int FEWEST_BETWEEN = 16;
+
+  private static final Comparator<SavedRow> AS_TAKEN =
+      Comparator.comparingLong(SavedRow::timeMillis)
+          .thenComparingLong(SavedRow::seq)
+          .thenComparing(row -> !row.hasFix())
+          .thenComparingInt(SavedRow::number);
+
+  private SoundStretches() {}
+
+  /// In order. There is one more than there are faults, so the first or the last may be empty.
+  ///
+  /// @param doubt where the live engine did not go by the device's times
+  static List<SavedTrack> of(Window window, ClockDoubts.@Nullable Doubt doubt) {
+    List<SavedRow> live = live(window);
+    List<SavedRow> imported = ImportedRows.beside(live, sorted(window.positions(true)));
+    List<Fault> faults = new ArrayList<>(ClockFaults.in(imported, window::holds));
+    if (live.stream().anyMatch(SavedRow::isTimed)) {
+      faults.addAll(ClockFaults.in(live, window::holds));
+    }
+    live.removeIf(row -> !window.holds(row));
+    if (doubt != null) {
+      faults.add(faultOf(doubt, live));
+    }
+    faults.sort(Comparator.comparingLong(Fault::fromMillis));
+    List<SavedRow> rows = eachOnce(live);
+    rows.addAll(ImportedRows.eachOnce(imported));
+    List<SavedRow> events = window.rows().stream().filter(row -> !row.isPosition()).toList();
+    return cut(SavedTrack.whole(sorted(rows), events), faults);
+  }
+
+  /// All that came live in the order of their times, sound or not.
+  static SavedTrack despiteFaults(Window window) {
+    List<SavedRow> live = live(window);
+    live.removeIf(row -> !window.holds(row));
+    return SavedTrack.whole(eachOnce(live), List.of());
+  }
+
+  private static List<SavedRow> live(Window window) {
+    return sorted(LoneTimes.mended(UntimedRows.placed(window.positions(false))));
+  }
+
+  private static List<SavedRow> sorted(List<SavedRow> rows) {
+    List<SavedRow> sorted = new ArrayList<>(rows);
+    sorted.sort(AS_TAKEN);
+    return sorted;
+  }
+
+  /// It reaches to the latest time of those that had come by then.
+  private static Fault faultOf(ClockDoubts.Doubt doubt, List<SavedRow> sorted) {
+    long lastMillis =
+        sorted.stream()
+            .filter(row -> row.hasFix() && row.arrivalMillis() <= doubt.stamp() / 1000)
+            .mapToLong(SavedRow::timeMillis)
+            .reduce(doubt.fromMillis(), Math::max);
+    return new Fault(doubt.fromMillis(), Math.min(lastMillis, doubt.toMillis()));
+  }
+
+  private static List<SavedRow> eachOnce(List<SavedRow> sorted) {
+    List<SavedRow> rows = new ArrayList<>();
+    for (SavedRow row : sorted) {
+      SavedRow last = rows.isEmpty() ? null : rows.getLast();
+      if ((last == null || !row.isCopyOf(last))
+          && (row.hasFix() || (last != null && fits(last, row)))) {
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  /// Whether a position with no fix has its place in the sequence where its time puts it.
+  private static boolean fits(SavedRow last, SavedRow row) {
+    return row.seq() == Position.ABSENT
+        ? row.timeMillis() - last.timeMillis() <= Limits.CLOCK_TOLERANCE_MILLIS
+        : row.countsOnFrom(last);
+  }
+
+  private static List<SavedTrack> cut(SavedTrack whole, List<Fault> faults) {
+    List<SavedTrack> stretches = new ArrayList<>();
+    long after = Long.MIN_VALUE;
+    for (Fault fault : faults) {
+      SavedTrack before = whole.between(after, fault.fromMillis());
+      if (stretches.isEmpty() || before.rows().size() >= FEWEST_BETWEEN) {
+        stretches.add(before);
+      }
+      after = Math.max(after, fault.toMillis());
+    }
+    stretches.add(whole.between(after, Long.MAX_VALUE));
+    return stretches;
+  }
+}

@@ -1,0 +1,252 @@
+package dev.waypost.record;
+
+import dev.waypost.engine.Rerun;
+import dev.waypost.engine.query.DeviceStatus;
+import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.zone.Horizon;
+import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Amendment;
+import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Position;
+import dev.waypost.model.Reclassification;
+import dev.waypost.record.TimelyRun.Ending;
+import dev.waypost.record.Timetable.Turn;
+import dev.waypost.store.Visit;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// Judges a sound stretch of one device's saved track again, by its [Timetable], and repeats what
+/// the cluster did to the device meanwhile. Reviews and recomputations both use it.
+final class TrackRun {
+  private static final int MOST_ALERTS = 150_000;
+
+  /// In so long the sweep reaches even the devices that have been silent for hours.
+  private static final long SWEEP_MILLIS = Limits.MINUTE;
+
+  private final Archive archive;
+  private final Present present;
+  private final String operator;
+  private final String device;
+  private final Timekeeping timekeeping;
+  private final long foreseenVersion;
+  private final Numbering numbering = new Numbering();
+  private final List<SavedRow> events = new ArrayList<>();
+  private Rerun run;
+  private Seam seam = Seam.NONE;
+  private @Nullable Timetable timetable;
+  private @Nullable Turn last;
+
+  /// The device's [Pace] as the live engine had it, while the track is a recording.
+  private long pace = Pace.UNKNOWN;
+
+  private long doubtMillis = Long.MIN_VALUE;
+  private boolean lacksZones;
+
+  /// @param foreseenVersion the dated revisions up to this one count as if saved in time
+  TrackRun(Archive archive, Present present, Timekeeping timekeeping, long foreseenVersion) {
+    this.archive = archive;
+    this.present = present;
+    this.timekeeping = timekeeping;
+    this.foreseenVersion = foreseenVersion;
+    operator = present.dossier().operator();
+    device = present.dossier().device();
+    run = newRun();
+  }
+
+  private Rerun newRun() {
+    var fresh = new Rerun(archive.edits(), operator, device, archive.hasTrueClock());
+    fresh.foresee(foreseenVersion);
+    return fresh;
+  }
+
+  /// Takes the stretch, or its next part. That must have a position.
+  void play(SavedTrack track) throws IOException, UnreviewableException {
+    List<SavedRow> rows = track.rows();
+    List<SavedRow> bounds = track.firstArrivals();
+    Horizon horizon = archive.edits().catalog().horizon();
+    if (timetable == null) {
+      DeviceStatus status = present.status();
+      timetable =
+          new Timetable(
+              archive.edits().catalog(),
+              timekeeping,
+              bounds,
+              status == null || status.keepsTime(),
+              run.firstEditMillis());
+      events.addAll(track.events());
+    }
+    for (int i = 0; i < rows.size(); i++) {
+      Turn turn = timetable.next(rows.get(i), bounds.get(i));
+      List<SavedRow> due =
+          events.isEmpty() ? List.of() : events.stream().filter(turn::follows).toList();
+      events.removeAll(due);
+      if (last != null && goesBack(last, turn)) {
+        startOver(rows.subList(Math.max(0, i - Review.REMEMBERED_POSITIONS), i), last, turn);
+      }
+      if (last != null) {
+        await(last, turn, due);
+      }
+      lacksZones |=
+          !turn.row().isImported()
+              && horizon.isAfter(ZoneView.at(turn.knownVersion(), turn.cameMillis()));
+      add(numbering.of(rows, i), turn);
+    }
+  }
+
+  /// Whether some position met revisions that the catalog may no longer have.
+  boolean lacksZones() {
+    return lacksZones;
+  }
+
+  /// Whether a position meets older zones than the one before, as after imported history. Two
+  /// imports whose positions alternate both meet the newer.
+  private boolean goesBack(Turn before, Turn turn) {
+    return turn.version() < run.version()
+        && (turn.source() == Timetable.Source.HISTORY
+            ? turn.millis() - before.millis() > Limits.LONG_SILENCE_MILLIS
+            : before.source() == Timetable.Source.HISTORY)
+        && run.hasUndatedEditsBetween(turn.version(), run.version());
+  }
+
+  /// No engine goes back to older zones, so another takes over, warmed up on the last positions.
+  private void startOver(List<SavedRow> recent, Turn before, Turn turn) {
+    run.engine().finish(run.alerts());
+    List<Visit> earlier = visits();
+    run = newRun();
+    run.setRecorded(true);
+    long leadMillis = before.row().timeMillis() - before.millis();
+    for (SavedRow row : recent) {
+      if (row.isImported() == before.row().isImported()) {
+        run.add(
+            row.numbered(row.position().epoch(), row.seq()),
+            row.timeMillis() - leadMillis,
+            turn.version());
+      }
+    }
+    seam =
+        new Seam(
+            earlier, before.row().timeMillis(), turn.row().timeMillis(), OpenVisits.of(status()));
+  }
+
+  /// Lets the time between two positions pass, if anything happened in it.
+  private void await(Turn before, Turn turn, List<SavedRow> due) {
+    if (due.isEmpty()
+        && !run.hasEditsBetween(run.version(), Math.max(turn.version(), turn.knownVersion()))) {
+      return;
+    }
+    if (!before.isRecorded()) {
+      pass(due, 0, turn.millis(), turn.version());
+      return;
+    }
+    long lagMillis = before.cameMillis() - before.millis();
+    long cameMillis = turn.cameInOrder() ? turn.row().arrivalMillis() : turn.cameMillis();
+    long untilMillis = Math.min(turn.millis(), cameMillis - lagMillis);
+    run.pause(
+        lagMillis, pace, () -> pass(due, lagMillis, untilMillis, turn.version()), turn.millis());
+  }
+
+  /// @param lagMillis how far the run's clock is behind the cluster's
+  private void pass(List<SavedRow> due, long lagMillis, long untilMillis, long version) {
+    for (SavedRow event : due) {
+      run.advanceTo(Math.min(event.arrivalMillis() - lagMillis, untilMillis), event.version());
+      if (event.event() == ClusterEvent.RETIRED) {
+        retire();
+      } else {
+        Position noted = event.position();
+        var order =
+            new Reclassification(
+                DeviceKey.of(operator, device),
+                noted.receivedAtMillis(),
+                noted.timeMillis(),
+                noted.floor());
+        run.engine().repeat(order, run.alerts());
+      }
+    }
+    run.advanceTo(untilMillis, version);
+  }
+
+  private void retire() {
+    run.engine().retire(operator, device);
+    run.advanceTo(Long.MIN_VALUE, 0);
+  }
+
+  private void add(Position position, Turn turn) throws UnreviewableException {
+    run.foresee(turn.knownVersion());
+    run.setRecorded(turn.isRecorded() || (last != null && last.isRecorded()));
+    if (!run.add(position, turn.millis(), turn.version())) {
+      doubtMillis = turn.row().timeMillis();
+    }
+    if (run.alerts().alerts() > MOST_ALERTS) {
+      throw new UnreviewableException(Unjudged.Cause.TOO_MANY_VISITS);
+    }
+    long stepMillis = last == null ? 0 : turn.millis() - last.millis();
+    pace = Pace.join(pace, Pace.of(turn.row().timeMillis(), turn.cameMillis()), stepMillis);
+    last = turn;
+  }
+
+  /// Ends the run at a moment of the cluster's. It must have been given a position.
+  TimelyRun end(Ending ending, long nowMillis, long version) {
+    long decidedMillis = run.decidedMillis();
+    if (ending != Ending.CUT) {
+      fallSilent(Objects.requireNonNull(last), nowMillis, version);
+    }
+    if (ending == Ending.END_OF_FILE) {
+      run.engine().finish(run.alerts());
+    }
+    if (!run.engine().takeDoubtedClocks().isEmpty()) {
+      doubtMillis = Objects.requireNonNull(last).row().timeMillis();
+    }
+    DeviceStatus status = status();
+    List<Visit> visits = visits();
+    long givenUpMillis = run.unobservedMillis();
+    run.engine().finish(run.alerts());
+    return new TimelyRun(
+        visits, status, doubtMillis, run.unobservedMillis() - givenUpMillis, decidedMillis);
+  }
+
+  /// The silence after the last position is as long as the live engine has seen it to be.
+  private void fallSilent(Turn turn, long nowMillis, long version) {
+    if (turn.row().isImported() && present.status() == null && events.isEmpty()) {
+      // The device has never been live, so nothing else could end its last stay.
+      run.engine().finish(run.alerts());
+      retire();
+    } else if (turn.isRecorded()) {
+      run.endRecording(turn.cameMillis(), pace);
+      pass(events, 0, nowMillis, version);
+    } else {
+      long cameMillis = turn.row().isImported() ? turn.millis() : turn.row().arrivalMillis();
+      long lagMillis = cameMillis - turn.millis();
+      pass(events, lagMillis, nowMillis - lagMillis, version);
+      if (nowMillis - cameMillis >= Limits.LONG_SILENCE_MILLIS && lagMillis > SWEEP_MILLIS) {
+        run.skipTo(nowMillis - SWEEP_MILLIS);
+        run.advanceTo(nowMillis, version);
+      }
+    }
+  }
+
+  private @Nullable DeviceStatus status() {
+    return run.engine().queries().device(operator, device).orElse(null);
+  }
+
+  private List<Visit> visits() {
+    Map<String, Visit> byEpisode = new LinkedHashMap<>();
+    for (Alert alert : run.alerts().cursor().drain()) {
+      if (alert.type() == Alert.Type.EXIT) {
+        byEpisode.put(alert.episode(), Visit.endedBy(alert));
+      }
+    }
+    OpenVisits.of(status()).forEach(open -> byEpisode.put(open.episode(), open));
+    for (Amendment amendment : run.engine().takeAmendments()) {
+      byEpisode.computeIfPresent(amendment.episode(), (_, visit) -> visit.with(amendment));
+    }
+    return seam.joinedTo(List.copyOf(byEpisode.values()));
+  }
+}

@@ -1,0 +1,244 @@
+package dev.waypost.record;
+
+import static dev.waypost.engine.tick.Limits.DAY;
+import static dev.waypost.engine.tick.Limits.MINUTE;
+import static dev.waypost.record.Town.OPERATOR;
+import static dev.waypost.record.Town.START_MILLIS;
+import static dev.waypost.record.Van.DOCK;
+import static dev.waypost.record.Van.exported;
+import static dev.waypost.record.Van.minute;
+import static dev.waypost.record.Van.trip;
+import static dev.waypost.record.Van.without;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Position;
+import dev.waypost.store.Visit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A recomputation gives what the live engine would have, with the right zones and all positions.
+class RecomputingAsLiveTest {
+  @TempDir Path folder;
+  private Van van;
+  private LoneShard shard;
+
+  @BeforeEach
+  void start() throws IOException {
+    van = new Van(folder);
+    shard = van.shard;
+  }
+
+  @Test
+  void oneWildDateChangesNothing() throws IOException {
+    List<Position> rows = trip(200, 120, 150);
+    rows.set(30, Story.copy(rows.get(30), 31, minute(30) + 1024 * 7 * DAY));
+    van.upload(rows.subList(0, 80));
+    shard.edit(DOCK);
+    van.upload(rows.subList(80, 200));
+    findsNothing("120 to 150");
+  }
+
+  @Test
+  void aBacklogThatCameAfterALivePositionKeepsTheZonesOfItsTime() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(40, 10, 20);
+    van.drive(rows.subList(0, 5));
+    shard.passUntil(minute(25));
+    shard.edit(Zone.deletion(OPERATOR, "dock"));
+    van.drive(rows.subList(30, 31));
+    shard.send(rows.subList(5, 30));
+    van.drive(rows.subList(31, 40));
+    findsNothing("10 to 20");
+  }
+
+  @Test
+  void aRetirementKeepsItsMoment() throws IOException {
+    shard.edit(DOCK.withEffectiveUntil(minute(20)));
+    van.drive(trip(20, 5));
+    shard.settle().retire(Story.DEVICE);
+    findsNothing("5 to 20");
+  }
+
+  @Test
+  void anEditBetweenTwoUploadsKeepsItsExit() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = Van.asleep(trip(1100, 2, 1080), 12, 1080);
+    shard.passUntil(START_MILLIS + 3 * DAY);
+    shard.send(rows.subList(0, 12)).edit(Zone.deletion(OPERATOR, "dock"));
+    findsNothing("2 to 11");
+    van.upload(rows.subList(12, rows.size()));
+    findsNothing("2 to 11");
+  }
+
+  @Test
+  void aReclassificationIsRepeated() throws IOException {
+    List<Position> rows = Van.asleep(trip(60, 5, 40), 20, 40);
+    van.drive(rows.subList(0, 20));
+    shard.passUntil(minute(30));
+    shard.edit(DOCK);
+    shard.reclassify();
+    van.drive(rows.subList(20, 40));
+    findsNothing("30 to 40");
+  }
+
+  @Test
+  void aDeviceThatWasRetiredSinceThePreviewKeepsItsVisit() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(60, 5, 40);
+    van.drive(rows.subList(0, 20));
+    Recomputation job = van.job();
+    van.drive(rows.subList(20, 60));
+    shard.retire(Story.DEVICE);
+    Jobs.apply(shard, job);
+    assertThat(van.visits()).containsExactly("5 to 40");
+  }
+
+  @Test
+  void theLastMinutesOfADeviceThatGoesOnReportingAreApplied() throws IOException {
+    List<Position> rows = trip(22, 16, 18);
+    van.drive(rows.subList(0, 21));
+    shard.edit(DOCK.withEffectiveAt(minute(0)));
+    Recomputation job = van.job();
+    van.drive(rows.subList(21, 22));
+    Jobs.apply(shard, job);
+    assertThat(van.visits()).containsExactly("16 to 18");
+  }
+
+  @Test
+  void aVisitWhoseTimesStayGetsTheCorrectedRevision() throws IOException {
+    shard.edit(DOCK);
+    van.upload(trip(30, 5, 15));
+    shard.edit(
+        Zone.of(OPERATOR, "dock", Town.box(-150, -150, 150, 150)).withEffectiveAt(minute(0)));
+    van.recompute();
+    assertThat(shard.visits()).map(Visit::revision).containsExactly(2);
+    findsNothing("5 to 15");
+  }
+
+  @Test
+  void aDeviceThatSleptThroughThePeriodIsJudged() throws IOException {
+    van.drive(Van.asleep(trip(14_420, 5, 14_410), 20, 14_400));
+    shard.edit(DOCK.withEffectiveAt(minute(7_000)).withEffectiveUntil(minute(7_100)));
+    Jobs.apply(shard, Jobs.begin(shard, minute(6_900), minute(7_200)));
+    assertThat(van.visits()).containsExactly("7000 to 7100");
+  }
+
+  @Test
+  void soIsOneThatIsStillAsleep() throws IOException {
+    shard.edit(DOCK.withEffectiveAt(minute(70_000)).withEffectiveUntil(minute(70_100)));
+    van.drive(trip(20, 5));
+    shard.passUntil(minute(70_050));
+    shard.passUntil(minute(71_000));
+    assertThat(van.visits()).containsExactly("70000 to 70100");
+    shard.edit(Zone.of(OPERATOR, "dock", Town.box(900, 900, 950, 950)).withEffectiveAt(minute(0)));
+    Jobs.apply(shard, Jobs.begin(shard, minute(69_000), minute(71_000)));
+    assertThat(van.visits()).isEmpty();
+  }
+
+  @Test
+  void soIsOneThatSendsNoTime() throws IOException {
+    shard.deliver(
+        trip(30, 5, 15).stream()
+            .map(row -> new Delivery(Story.copy(row, row.seq(), Position.ABSENT), row.timeMillis()))
+            .toList());
+    shard.edit(DOCK.withEffectiveAt(minute(0)));
+    gives("5 to 15");
+  }
+
+  @Test
+  void historyMeetsTheZonesOfItsImportAndLivePositionsKeepTheirs() throws IOException {
+    van.drive(trip(30, 5, 15));
+    shard.edit(DOCK);
+    shard.importHistory(exported(trip(30, 5, 15), millis -> millis - 30 * MINUTE));
+    gives("-25 to -15");
+  }
+
+  @Test
+  void historyThatIsImportedAgainMeetsTheNewZones() throws IOException {
+    shard.passUntil(START_MILLIS + DAY);
+    shard.importHistory(trip(30, 5, 15));
+    shard.edit(DOCK);
+    shard.importHistory(trip(30, 5, 15));
+    gives("5 to 15");
+  }
+
+  @Test
+  void twoFixesInOneSecondAreNoFaultHoweverOftenTheyAreImported() throws IOException {
+    shard.edit(DOCK);
+    shard.passUntil(START_MILLIS + DAY);
+    for (int imports = 0; imports < 3; imports++) {
+      shard.importHistory(exported(trip(60, 5, 15, 30, 50), millis -> millis + 7_000));
+      shard.importHistory(
+          List.of(
+              Position.of(
+                      OPERATOR,
+                      Story.DEVICE,
+                      Position.ABSENT,
+                      minute(40) + 7_000,
+                      Town.lat(60),
+                      Town.lon(0))
+                  .withAccuracy(120)));
+      gives("5 to 15", "30 to 50");
+    }
+  }
+
+  @Test
+  void norAreTimesInWholeMinutes() throws IOException {
+    shard.edit(DOCK);
+    shard.passUntil(START_MILLIS + DAY);
+    shard.importHistory(
+        IntStream.range(0, 360)
+            .mapToObj(
+                i ->
+                    Position.of(
+                        OPERATOR,
+                        Story.DEVICE,
+                        Position.ABSENT,
+                        minute(i / 6),
+                        Town.lat(i % 7),
+                        Town.lon(120 * Math.max(0, Math.max(60 - i, i - 179)))))
+            .toList());
+    gives("10 to 30");
+  }
+
+  @Test
+  void norIsAnExportOfLivePositionsInWholeSeconds() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(120, 5, 15, 70, 100);
+    rows.replaceAll(row -> Story.copy(row, row.seq(), row.timeMillis() + 400));
+    van.upload(without(rows.subList(60, 120), 20, 21));
+    shard.importHistory(exported(rows, millis -> millis - 400));
+    gives("5 to 15", "70 to 100");
+    assertThat(shard.visits()).allMatch(visit -> visit.unobservedMillis() == 0);
+  }
+
+  @Test
+  void bothSidesOfAClockThatWasSetBackAreJudgedAndTheFaultIsNamed() throws IOException {
+    List<Position> rows = trip(200, 5, 15, 150, 160);
+    rows.replaceAll(
+        row -> Story.copy(row, row.seq(), row.timeMillis() - (row.seq() > 100 ? 5 * MINUTE : 0)));
+    van.upload(rows);
+    shard.edit(DOCK.withEffectiveAt(minute(0)));
+    assertThat(van.recompute())
+        .containsExactly(
+            new Unjudged(OPERATOR, Story.DEVICE, minute(95), minute(99), Unjudged.Cause.CLOCK));
+    assertThat(van.visits()).containsExactly("5 to 15", "145 to 155");
+  }
+
+  private void gives(String... visits) throws IOException {
+    van.recompute();
+    findsNothing(visits);
+  }
+
+  private void findsNothing(String... visits) throws IOException {
+    shard.settle();
+    assertThat(van.visits()).containsExactly(visits);
+    assertThat(Jobs.preview(shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
+  }
+}

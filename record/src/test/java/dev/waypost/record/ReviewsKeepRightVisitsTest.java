@@ -1,0 +1,209 @@
+package dev.waypost.record;
+
+import static dev.waypost.engine.tick.Limits.DAY;
+import static dev.waypost.engine.tick.Limits.HOUR;
+import static dev.waypost.engine.tick.Limits.MINUTE;
+import static dev.waypost.record.Town.OPERATOR;
+import static dev.waypost.record.Town.START_MILLIS;
+import static dev.waypost.record.Van.DOCK;
+import static dev.waypost.record.Van.exported;
+import static dev.waypost.record.Van.minute;
+import static dev.waypost.record.Van.trip;
+import static dev.waypost.record.Van.without;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A review changes only what its late positions change.
+class ReviewsKeepRightVisitsTest {
+  @TempDir Path folder;
+  private Van van;
+  private LoneShard shard;
+
+  @BeforeEach
+  void start() throws IOException {
+    van = new Van(folder);
+    shard = van.shard;
+  }
+
+  @Test
+  void aDatedRevisionWaitsForItsDateInARecordingThatSleeps() throws IOException {
+    shard.edit(DOCK.withEffectiveUntil(minute(600)));
+    List<Position> rows = Van.asleep(trip(320, 12, 260, 270, 280), 22, 250);
+    van.upload(without(rows, 6, 7));
+    van.upload(rows.subList(6, 7));
+    assertThat(van.visits()).containsExactly("12 to 260", "270 to 280");
+  }
+
+  @Test
+  void positionsThatWereHeldUpKeepTheBackdatedRevisionThatJudgedThem() throws IOException {
+    List<Position> rows = trip(70, 20, 26);
+    van.drive(rows.subList(0, 10));
+    shard.passUntil(minute(30));
+    shard.edit(DOCK.withEffectiveAt(minute(12)));
+    shard.send(rows.subList(10, 30));
+    van.drive(rows.subList(55, 70));
+    shard.send(rows.subList(30, 55)).settle();
+    assertThat(van.visits()).containsExactly("20 to 26");
+  }
+
+  @Test
+  void aRowOfAnOldReleaseMeetsTheEditsOfItsSecond() throws IOException {
+    long version = shard.zones.edit(START_MILLIS + 300, List.of(DOCK));
+    var saved = new PositionWriter();
+    saved.add(trip(1).getFirst().withReceivedAt(START_MILLIS));
+    PositionCursor row = saved.cursor();
+    row.next();
+    assertThat(SavedRow.at(row, 0, shard.zones.catalog()).version()).isEqualTo(version);
+  }
+
+  @Test
+  void aStuckClockInAnImportTakesNoLiveVisit() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(100, 10, 20, 30, 40);
+    van.upload(without(without(rows, 70, 80), 5, 6));
+    shard.importHistory(
+        IntStream.range(0, 8)
+            .mapToObj(
+                i ->
+                    Position.of(
+                        OPERATOR,
+                        Story.DEVICE,
+                        Position.ABSENT,
+                        minute(72),
+                        Town.lat(0),
+                        Town.lon(500 + 100 * i)))
+            .toList());
+    van.recompute();
+    van.upload(rows.subList(5, 6));
+    assertThat(van.visits()).containsExactly("10 to 20", "30 to 40");
+  }
+
+  @Test
+  void aStayKeepsItsStartInImportedHistory() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(21, 0, 5);
+    van.drive(without(rows, 7, 8));
+    shard.importHistory(exported(trip(8, 2), millis -> millis - 12 * HOUR));
+    van.recompute();
+    shard.send(rows.subList(7, 8)).settle();
+    assertThat(van.visits()).containsExactly("-718 to 5");
+  }
+
+  @Test
+  void aZoneThatWasDeletedSinceARecomputationStaysDeleted() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(22, 10);
+    van.drive(without(rows, 4, 5));
+    van.recompute();
+    shard.passUntil(minute(22));
+    shard.edit(Zone.deletion(OPERATOR, "dock"));
+    shard.settle().send(rows.subList(4, 5)).settle();
+    assertThat(van.visits()).containsExactly("10 to 22");
+  }
+
+  @Test
+  void aBacklogFromBeforeWhatIsKeptIsNamedAndDoublesNothing() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(70, 3, 13, 20, 30, 37, 47);
+    van.drive(without(rows, 25, 33));
+    shard.passUntil(START_MILLIS + 10 * DAY);
+    List<String> before = van.visits();
+    shard.dropPositions(START_MILLIS + 3 * DAY);
+    shard.send(rows.subList(25, 33)).settle();
+    assertThat(van.visits()).hasSameSizeAs(before);
+    assertThat(Unjudged.since(shard.record.notes, OPERATOR, 0))
+        .map(Unjudged::cause)
+        .containsExactly(Unjudged.Cause.NOT_KEPT);
+  }
+
+  @Test
+  void anImportedVisitIsNotDoubledWhenItsPositionsComeLive() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(40, 10, 20);
+    van.drive(rows.subList(0, 6));
+    shard.passUntil(minute(40));
+    shard.importHistory(exported(rows.subList(0, 30), millis -> millis));
+    van.recompute();
+    shard.send(rows.subList(6, 40)).settle().checkFeed();
+    assertThat(van.visits()).containsExactly("10 to 20");
+  }
+
+  @Test
+  void theStayThatBeginsAfterAnErasureIsAVisitLikeAnyOther() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(600, 60, 480, 490, 540);
+    van.upload(rows.subList(0, 420));
+    shard.erase(Story.DEVICE, minute(60), minute(300));
+    van.upload(without(rows.subList(420, 600), 55, 75));
+    assertThat(Jobs.preview(shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
+    van.upload(rows.subList(475, 495));
+    assertThat(van.visits()).containsExactly("420 to 480", "490 to 540");
+    assertThat(shard.visits()).allMatch(visit -> visit.unobservedMillis() == 0);
+  }
+
+  @Test
+  void soIsOneThatBeginsAtTheFirstPositionAfterIt() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = Van.asleep(trip(540, 360, 390, 420, 480), 60, 360);
+    van.upload(without(rows, 85, 125));
+    shard.erase(Story.DEVICE, minute(-120), minute(240));
+    van.upload(rows.subList(85, 125));
+    assertThat(van.visits()).containsExactly("360 to 390", "420 to 480");
+  }
+
+  @Test
+  void aClockThatWasSetBackSinceDoesNotStopIt() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(200, 5, 15, 45, 55);
+    rows.replaceAll(
+        row -> Story.copy(row, row.seq(), row.timeMillis() - (row.seq() > 150 ? 5 * MINUTE : 0)));
+    van.upload(without(rows, 12, 48));
+    van.upload(rows.subList(12, 48));
+    assertThat(van.visits()).containsExactly("5 to 15", "45 to 55");
+  }
+
+  @Test
+  void latePositionsWithNoTimeAreSpreadOverTheirGap() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(70, 5, 15, 45, 55);
+    rows.replaceAll(row -> Story.copy(row, row.seq(), Position.ABSENT));
+    shard.deliver(
+        without(rows, 12, 48).stream()
+            .map(row -> new Delivery(row, minute(row.seq() - 1)))
+            .toList());
+    shard.send(rows.subList(12, 48)).settle();
+    assertThat(van.visits()).containsExactly("5 to 15", "45 to 55");
+    assertThat(Jobs.preview(shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
+  }
+
+  @Test
+  void aLoneWrongTimeIsNoLatePosition() throws IOException {
+    shard.edit(DOCK);
+    shard.passUntil(minute(200));
+    for (int i = 0; i < 30; i++) {
+      long millis = i == 20 ? minute(32) : minute(5L * i);
+      shard.send(
+          List.of(
+              Position.of(
+                  OPERATOR,
+                  Story.DEVICE,
+                  Position.ABSENT,
+                  millis,
+                  Town.lat(i % 7),
+                  Town.lon(Math.max(0, i - 11) * 1500))));
+    }
+    shard.settle();
+    assertThat(van.visits()).containsExactly("0 to 60");
+  }
+}

@@ -1,0 +1,228 @@
+package dev.waypost.record;
+
+import static dev.waypost.engine.tick.Limits.DAY;
+import static dev.waypost.engine.tick.Limits.HOUR;
+import static dev.waypost.engine.tick.Limits.MINUTE;
+import static dev.waypost.record.Town.OPERATOR;
+import static dev.waypost.record.Town.START_MILLIS;
+
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.shape.Ground;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+
+/// A seeded trip through the [Town] with sleeps of hours, and what the operator does meanwhile:
+/// edits with and without dates, job zones, reclassifications and a retirement.
+final class Story {
+  static final String DEVICE = "van";
+
+  enum Kind {
+    LIVE,
+    /// Its day is uploaded three days later, and the operator acts between two uploads.
+    RECORDING
+  }
+
+  @FunctionalInterface
+  private interface Deed {
+    void doTo(LoneShard shard) throws IOException;
+  }
+
+  /// Something that the operator does some time after a position has come.
+  private record Act(int after, long waitMillis, String name, Deed deed) {}
+
+  final Kind kind;
+  final List<Position> positions = new ArrayList<>();
+
+  /// Revisions with dates within the trip, each of a zone that no [Act] touches.
+  final List<Zone> dated = new ArrayList<>();
+
+  final Random random;
+  private final List<Act> acts = new ArrayList<>();
+  private final List<Integer> sleeps = new ArrayList<>();
+  private final long pauseMillis;
+  private final long quietMillis;
+
+  Story(int seed) {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    kind = Kind.values()[random.nextInt(Kind.values().length)];
+    drive();
+    for (int i = random.nextInt(4); i > 0; i--) {
+      dated.add(datedZone(i));
+    }
+    for (int i = random.nextInt(4); i > 0; i--) {
+      edit();
+    }
+    if (random.nextInt(5) == 0) {
+      int after = restingPlace();
+      acts.add(new Act(after, waitAfter(after), "retire", shard -> shard.retire(DEVICE)));
+    }
+    acts.sort(Comparator.comparingInt(Act::after).thenComparingLong(Act::waitMillis));
+    pauseMillis = random.nextBoolean() ? 1_000 : 40_000;
+    quietMillis = random.nextBoolean() ? MINUTE : 3 * HOUR;
+  }
+
+  private void drive() {
+    List<Position> trip = Town.trip(DEVICE, random);
+    long sleptMillis = 0;
+    for (int i = 0; i < trip.size(); i++) {
+      Position was = trip.get(i);
+      if (i > 8
+          && i + 8 < trip.size()
+          && isNear(trip.get(i - 6), was)
+          && random.nextInt(trip.size()) < 3) {
+        sleptMillis += random.nextLong(10 * MINUTE, 5 * HOUR);
+        sleeps.add(i - 1);
+      }
+      positions.add(copy(was, was.seq(), was.timeMillis() + sleptMillis));
+    }
+  }
+
+  private static boolean isNear(Position one, Position other) {
+    return Ground.meters(one.lonE7(), one.latE7(), other.lonE7(), other.latE7()) < 10;
+  }
+
+  static Position copy(Position was, long seq, long millis) {
+    return Position.of(OPERATOR, DEVICE, seq, millis, was.latE7() / 1e7, was.lonE7() / 1e7)
+        .withAccuracy(was.accuracyDm() / 10.0);
+  }
+
+  /// The last position before a sleep, or the last of all.
+  private int restingPlace() {
+    int which = random.nextInt(sleeps.size() + 1);
+    return which < sleeps.size() ? sleeps.get(which) : positions.size() - 1;
+  }
+
+  private int anyPlace() {
+    return random.nextBoolean() ? restingPlace() : random.nextInt(positions.size());
+  }
+
+  private long stepAfter(int index) {
+    return index + 1 == positions.size()
+        ? MINUTE
+        : positions.get(index + 1).timeMillis() - positions.get(index).timeMillis();
+  }
+
+  private long waitAfter(int index) {
+    return random.nextLong(1, kind == Kind.RECORDING ? 3 * MINUTE : stepAfter(index) - 500);
+  }
+
+  private Shape round(int index) {
+    Position at = positions.get(index);
+    return Shape.circle(at.lonE7() / 1e7, at.latE7() / 1e7, random.nextInt(60, 300));
+  }
+
+  private Zone datedZone(int number) {
+    int index = anyPlace();
+    long millis = positions.get(index).timeMillis() + random.nextLong(stepAfter(index));
+    String known = List.of("depot", "customer", "toll").get(number - 1);
+    Zone fresh = Zone.of(OPERATOR, "job-" + number, round(index));
+    Zone job =
+        random.nextBoolean()
+            ? fresh
+            : fresh.withRules(ZoneRules.DEFAULT.withOnlyDevices(List.of(DEVICE)));
+    return switch (random.nextInt(5)) {
+      case 0 -> Zone.deletion(OPERATOR, known).withEffectiveAt(millis);
+      case 1 -> Zone.of(OPERATOR, known, round(index)).withEffectiveAt(millis);
+      case 2 -> job.withEffectiveAt(START_MILLIS - HOUR).withEffectiveUntil(millis);
+      default ->
+          job.withEffectiveAt(millis)
+              .withEffectiveUntil(millis + random.nextLong(MINUTE, 3 * HOUR));
+    };
+  }
+
+  private void edit() {
+    int after = anyPlace();
+    long waitMillis = waitAfter(after);
+    String id = random.nextBoolean() ? "district" : "yard";
+    Zone zone =
+        random.nextInt(3) == 0 ? Zone.deletion(OPERATOR, id) : Zone.of(OPERATOR, id, round(after));
+    acts.add(
+        new Act(
+            after,
+            waitMillis,
+            (zone.deleted() ? "delete " : "draw ") + id,
+            shard -> shard.edit(zone)));
+    if (random.nextInt(4) == 0) {
+      acts.add(new Act(after, waitMillis + 100, "reclassify", LoneShard::reclassify));
+    }
+  }
+
+  long lastMillis() {
+    return positions.getLast().timeMillis();
+  }
+
+  /// A few stretches of the trip. What the operator does falls between positions that came in time,
+  /// since it would else be done to a device in another place.
+  List<Position> someStretches() {
+    var chosen = new BitSet();
+    for (int i = random.nextInt(1, 4); i > 0; i--) {
+      int from = random.nextInt(positions.size());
+      chosen.set(from, from + 1 + random.nextInt(new int[] {1, 10, 200}[random.nextInt(3)]));
+    }
+    acts.forEach(act -> chosen.clear(Math.max(0, act.after - 10), act.after + 10));
+    chosen.clear(positions.size() - 10, Integer.MAX_VALUE);
+    return chosen.stream().mapToObj(positions::get).toList();
+  }
+
+  /// Tells it to a new shard, but for some positions.
+  ///
+  /// @param known the dated revisions that are saved beforehand
+  LoneShard tell(Path folder, List<Zone> known, List<Position> withheld) throws IOException {
+    CatalogWriter zones = Town.zones();
+    known.forEach(zone -> zones.edit(START_MILLIS - 1_000, zone.states()));
+    var shard = new LoneShard(zones, Files.createTempDirectory(folder, "shard"));
+    shard.passUntil(kind == Kind.RECORDING ? START_MILLIS + 3 * DAY : 0);
+    Set<Position> unsent = Set.copyOf(withheld);
+    int sent = 0;
+    long heardMillis = 0;
+    for (Act act : acts) {
+      if (sent <= act.after) {
+        send(shard, positions.subList(sent, act.after + 1), unsent);
+        sent = act.after + 1;
+        heardMillis = shard.nowMillis();
+      }
+      shard.passUntil(heardMillis + act.waitMillis);
+      act.deed.doTo(shard);
+    }
+    send(shard, positions.subList(sent, positions.size()), unsent);
+    shard.passUntil(shard.nowMillis() + quietMillis);
+    return shard.settle();
+  }
+
+  private void send(LoneShard shard, List<Position> some, Set<Position> unsent) throws IOException {
+    List<Position> rows = some.stream().filter(each -> !unsent.contains(each)).toList();
+    if (kind == Kind.RECORDING) {
+      shard.passUntil(shard.nowMillis() + pauseMillis);
+      shard.send(rows.stream().map(each -> each.withFloor(each.seq())).toList());
+    } else {
+      shard.deliver(Delivery.timely(rows));
+    }
+  }
+
+  @Override
+  public String toString() {
+    IntFunction<Long> time = index -> positions.get(index).timeMillis() - START_MILLIS;
+    return "%s%s to %d, sleeps %s, acts %s"
+        .formatted(
+            kind,
+            positions.getFirst().seq() == Position.ABSENT ? " with no seq" : "",
+            time.apply(positions.size() - 1),
+            sleeps.stream().map(index -> time.apply(index) + "-" + time.apply(index + 1)).toList(),
+            acts.stream()
+                .map(act -> act.name + " at " + time.apply(act.after) + "+" + act.waitMillis)
+                .toList());
+  }
+}
