@@ -3,6 +3,7 @@ package dev.waypost.catalog;
 import static dev.waypost.catalog.CatalogRecords.reader;
 
 import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Traces;
 import dev.waypost.model.ByteReader;
@@ -18,6 +19,7 @@ final class CarriedVersion {
   private final CatalogWriter writer;
   private final IntList numbers = new IntArrayList(1);
   private final List<OperatorSettings> settings = new ArrayList<>(0);
+  private long version;
 
   CarriedVersion(Journal journal, CatalogWriter writer) {
     this.journal = journal;
@@ -28,7 +30,7 @@ final class CarriedVersion {
   EditOutcome apply(RecordTable table, long place) {
     long address = table.address(place);
     ByteReader in = open(address);
-    long version = in.varint();
+    version = in.varint();
     long timeMillis = in.i64();
     int parts = in.count();
     var outcome =
@@ -62,6 +64,10 @@ final class CarriedVersion {
       int number = in.count();
       if (number == CatalogSnapshot.SETTINGS_ITEM) {
         settings.add(OperatorSettings.readFrom(in.text(), in));
+        Horizon horizon = writer.catalog().horizon();
+        if (horizon.traced() && version == horizon.version()) {
+          writer.catalog().operator(settings.getLast().name()).noteWholeFrom(in.i64());
+        }
       } else {
         numbers.add(number);
         in.skip(zones.add(address + in.position()));

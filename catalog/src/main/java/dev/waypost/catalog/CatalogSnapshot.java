@@ -28,7 +28,8 @@ import java.util.Map;
 /// item      revision's number  zone, as in a stage  |  0  operator  strict:1  default accuracy
 /// ```
 ///
-/// If the horizon is traced, [Traces] follow each zone whose number is above 1.
+/// If the horizon is traced, [Traces] follow each zone whose number is above 1, and in the
+/// horizon's own version [ZoneCatalog#wholeFromMillis] follows each operator.
 ///
 /// A carried record, which may be signed, makes one version. The bytes depend on nothing but the
 /// store's records and the horizon, so a node can go on from where it, or any other, had got to.
@@ -123,10 +124,16 @@ final class CatalogSnapshot {
         addRevision(r);
       }
     }
+    boolean isTracedHorizon = horizon.traced() && version == horizon.version();
+    Map<String, Long> passed = isTracedHorizon ? lastPassedDates() : Map.of();
     for (OperatorSettings saved : settingsOf(version, newest)) {
       makeRoom(0);
       items.varint(SETTINGS_ITEM).text(saved.name());
       saved.writeTo(items);
+      if (isTracedHorizon) {
+        long earlier = catalog.wholeFromMillis(saved.name());
+        items.i64(Math.max(earlier, passed.getOrDefault(saved.name(), Long.MIN_VALUE)));
+      }
     }
     EditOutcome outcome = source.outcome(version);
     ByteWriter out = new ByteWriter().u8(CatalogRecords.CARRIED).varint(version);
@@ -134,6 +141,17 @@ final class CatalogSnapshot {
     out.varint(outcome.changed()).varint(outcome.unchanged()).varint(outcome.currentRevision());
     byte[] record = withItems(out);
     emit(source.editor(version).map(by -> CatalogRecords.signed(by, record)).orElse(record));
+  }
+
+  /// By operator, the latest `effective_at` that the horizon has passed.
+  private Map<String, Long> lastPassedDates() {
+    Map<String, Long> dates = new HashMap<>();
+    for (int r = 0, end = revisions.endOf(horizon.version()); r < end; r++) {
+      if (revisions.dated(r) && revisions.effectiveMillis(r) <= horizon.timeMillis()) {
+        dates.merge(revisions.operator(r), revisions.effectiveMillis(r), Math::max);
+      }
+    }
+    return dates;
   }
 
   private void addRevision(int revision) throws IOException {

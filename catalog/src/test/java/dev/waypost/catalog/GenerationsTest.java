@@ -25,6 +25,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,19 @@ class GenerationsTest {
     assertThat(node.save(3000, table.toArray(Zone[]::new)).changed()).isZero();
     assertThatThrownBy(node.stage(3000, table.subList(0, 1))::requireClearOfDroppedHistory)
         .hasMessageContaining("zone dock is dated before");
+  }
+
+  @Test
+  void anOperatorsPastIsWholeBackToTheLastOfItsOwnDatesThatAHorizonHasPassed() throws IOException {
+    node.save(1000, A.withEffectiveUntil(1500L), Zone.of("zeta", "yard", A.shape()));
+    node.compactAt(2000);
+    node.save(3000, Zone.of("zeta", "yard", B.shape()));
+    node.compactAt(4000);
+    node.store().checkpoint(4000);
+    node.reopen();
+
+    assertThat(Stream.of("acme", "zeta", "new").map(node.store().catalog()::wholeFromMillis))
+        .containsExactly(1500L, Long.MIN_VALUE, Long.MIN_VALUE);
   }
 
   @Test

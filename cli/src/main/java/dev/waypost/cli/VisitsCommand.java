@@ -110,7 +110,11 @@ final class VisitsCommand implements Callable<Integer> {
           .http()
           .get(
               HttpApi.path(
-                  "/v1/zones/" + HttpApi.escape(id), "operator", operator.name(), "revision", "1"));
+                  "/v1/zones/" + HttpApi.escape(id) + "/revisions",
+                  "operator",
+                  operator.name(),
+                  "brief",
+                  "true"));
     }
   }
 }

@@ -165,6 +165,14 @@ public final class ZoneCatalog {
     tiles.clear();
   }
 
+  /// The time from which an operator's dated revisions apply as they did before any compaction.
+  public long wholeFromMillis(String operator) {
+    OperatorZones own = operator(operator);
+    return (horizon().traced() || !own.exists(horizon().version()))
+        ? own.wholeFromMillis()
+        : horizon().timeMillis();
+  }
+
   void save(Image.Out out) {
     versions.save(out);
     revisions.save(out);
@@ -176,6 +184,9 @@ public final class ZoneCatalog {
     all.forEach(
         operator -> operator.save(out.fields().text(operator.name()).varint(operator.number())));
     summaries.save(out.fields());
+    if (horizon().traced()) {
+      all.forEach(operator -> out.fields().text(operator.name()).i64(operator.wholeFromMillis()));
+    }
   }
 
   void load(Image.In in) {
@@ -184,13 +195,17 @@ public final class ZoneCatalog {
     grid.load(in);
     zoneLists.load(in);
     jobs.load(in);
-    for (int count = in.fields().count(); count > 0; count--) {
+    int count = in.fields().count();
+    for (int i = 0; i < count; i++) {
       var operator = new OperatorZones(in.fields().text(), in.fields().count(), zoneLists);
       operator.load(in.fields());
       operators.put(operator.name(), operator);
       operatorNumbers.accumulateAndGet(operator.number(), Math::max);
     }
     summaries.load(in.fields(), this);
+    for (int i = 0; i < count && horizon().traced(); i++) {
+      operator(in.fields().text()).noteWholeFrom(in.fields().i64());
+    }
   }
 
   EditSummaries summaries() {

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.Serial;
 import java.nio.file.Path;
 
-/// A segment's file or object is missing, cut short or fails a checksum. Nothing was read from the
-/// bad part.
+/// A segment's file or object is missing, cut short, unreadable or fails a checksum. Nothing was
+/// read from the bad part.
 public final class DamagedSegmentException extends IOException {
   @Serial private static final long serialVersionUID = 1;
 

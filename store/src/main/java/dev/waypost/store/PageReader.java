@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -46,7 +47,13 @@ final class PageReader implements Closeable {
   private record OnDisk(Path file, FileChannel channel) implements Source {
     @Override
     public int read(ByteBuffer into, long offset) throws IOException {
-      return channel.read(into, offset);
+      try {
+        return channel.read(into, offset);
+      } catch (ClosedChannelException e) {
+        throw e;
+      } catch (IOException e) {
+        throw damaged("the disk cannot read it: " + e.getMessage());
+      }
     }
 
     @Override

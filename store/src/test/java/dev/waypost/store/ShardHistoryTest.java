@@ -351,6 +351,24 @@ class ShardHistoryTest {
     assertHoldsTraffic(bad);
   }
 
+  /// A folder can be opened like a file, and every read of it fails.
+  @Test
+  void aSegmentThatTheDiskCannotReadIsDamaged() throws IOException {
+    ShardHistory history = filled("a", 150);
+    history.checkpoint().join();
+    SegmentId segment = history.segments().getFirst();
+    Path file = history.folder().file(segment);
+    Files.delete(file);
+    Files.createDirectory(file);
+    for (int i = 0; Files.size(file) < PageReader.PAGE_BYTES; i++) {
+      Files.createFile(file.resolve("x".repeat(200) + i));
+    }
+
+    history.scrub(segment);
+
+    assertThat(history.damaged()).containsExactly(segment);
+  }
+
   @Test
   void aSegmentOfANewerFormatIsRefusedAndNotTakenForDamage() throws IOException {
     ShardHistory history = filled("a", 150);

@@ -267,7 +267,7 @@ public final class Erasures {
     List<String> ids = question.orders.stream().map(Erasure::id).toList();
     Map<String, String> reasons = shedding.held(ids);
     reasons.replaceAll((_, group) -> "its replica of " + group + " has yet to be rewritten");
-    Optional<String> copy = leftovers.awaited();
+    Optional<String> copy = leftovers.awaited(question.orders);
     if (copy.isPresent()) {
       return all(question, copy.get());
     }

@@ -11,7 +11,9 @@ import dev.waypost.cluster.membership.joining.NeighbourCalls;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedRows;
+import dev.waypost.cluster.shard.ErasedRows;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Erasure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,11 +34,11 @@ public record Leftovers(
 
   /// Says which copy has yet to go by itself, if any has. Such a copy keeps its objects in the
   /// archive, so no node may have one when that is swept.
-  Optional<String> awaited() throws IOException {
+  Optional<String> awaited(List<Erasure> orders) throws IOException {
     if (archive.isSendingStale()) {
       return Optional.of("it is still sending an old segment to the archive");
     }
-    if (!new DroppedRows(raft).files().isEmpty()) {
+    if (new ErasedRows(orders).mayBeIn(new DroppedRows(raft))) {
       return Optional.of("it has yet to save positions that it dropped from a log");
     }
     if (!shards.missedHalves().isEmpty()) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /// How much of an operator's past can be judged again.
 ///
 /// @param historyFromMillis from when on retention has dropped no position or visit
-/// @param zonesFromMillis from when on the catalog has all revisions
+/// @param zonesFromMillis from when on the catalog knows which of the operator's revisions applied
 /// @param throughMillis all that has been acknowledged was logged by then
 public record KeptPast(long historyFromMillis, long zonesFromMillis, long throughMillis) {
   static final Method<String, KeptPast> METHOD =
@@ -21,7 +21,7 @@ public record KeptPast(long historyFromMillis, long zonesFromMillis, long throug
         Math.max(
             dropped.completeFromMillis(SegmentId.Kind.POSITIONS, operator),
             dropped.completeFromMillis(SegmentId.Kind.ALERTS, operator)),
-        shard.zones().horizon().timeMillis(),
+        shard.zones().wholeFromMillis(operator),
         shard.withEngine(
             _ ->
                 Math.max(

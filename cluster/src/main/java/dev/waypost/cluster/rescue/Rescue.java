@@ -9,6 +9,7 @@ import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedHistory;
 import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.cluster.shard.DroppedRows.Lot;
+import dev.waypost.cluster.shard.ErasedRows;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Origin;

@@ -465,13 +465,15 @@ class MembershipTest {
     assertThat(Founding.of(cluster.start(0).control(0).view()).clusterId()).isNotEqualTo(id);
   }
 
-  @Test
-  void aWipedMemberRejoinsOnlyWithTheBackupThatItsClusterBeganFrom() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWipedMemberRejoinsOnlyWithTheBackupThatItsClusterBeganFrom(boolean hasJoin)
+      throws IOException {
     cluster.restoreFrom("first");
     String id = cluster.start(0, 1, 2).awaitHealthy().id();
     cluster.stop(0);
     DurableFiles.deleteTree(cluster.folder(0));
-    cluster.alone = Set.of(0);
+    cluster.alone = hasJoin ? Set.of() : Set.of(0);
 
     cluster.restoreFrom("drill");
     try (DataFolder folder = DataFolder.lock(cluster.folder(0));

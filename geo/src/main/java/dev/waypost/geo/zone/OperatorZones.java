@@ -26,6 +26,7 @@ public final class OperatorZones {
 
   private volatile long firstVersion = Long.MAX_VALUE;
   private volatile long lastEditVersion;
+  private volatile long wholeFromMillis = Long.MIN_VALUE;
 
   /// That of [#dates], here for every position to read.
   private volatile long lastEffectiveMillis = Long.MIN_VALUE;
@@ -139,6 +140,15 @@ public final class OperatorZones {
 
   public void noteOwnMargin() {
     ownMargins = true;
+  }
+
+  /// In a generation that is [Horizon#traced]: the latest `effective_at` that a horizon has passed.
+  public long wholeFromMillis() {
+    return wholeFromMillis;
+  }
+
+  public void noteWholeFrom(long millis) {
+    wholeFromMillis = millis;
   }
 
   public ZoneUsage usage() {

@@ -182,7 +182,11 @@ public final class Discovery {
     CompletableFuture.anyOf(insider, CompletableFuture.allOf(calls)).join();
     try {
       if (insider.isDone()) {
-        mirror.adopt(firstView.fetchFrom(insider.join()));
+        ControlView view = firstView.fetchFrom(insider.join());
+        if (backupId != null && !backupId.isEmpty() && hasMemberHere(view)) {
+          requireSameBackup(view, insider.join());
+        }
+        mirror.adopt(view);
         return "";
       }
       if (rejoin(unasked, mayFound)) {
@@ -210,15 +214,8 @@ public final class Discovery {
     ObjectStore restore = config.restore();
     for (Address caller : callers) {
       ControlView view = firstView.fetchFrom(caller);
-      if (view.members().stream().map(Member::address).anyMatch(self.address()::equals)) {
-        if (restore != null && !Backup.read(restore).id().equals(Founding.of(view).backupId())) {
-          throw new IOException(
-              "the running cluster at "
-                  + caller
-                  + " has a member at this address, and did not begin from this backup. To rejoin"
-                  + " it, start without --restore. To restore, use another address or remove that"
-                  + " member first");
-        }
+      if (hasMemberHere(view)) {
+        requireSameBackup(view, caller);
         mirror.adopt(view);
         return true;
       }
@@ -232,6 +229,22 @@ public final class Discovery {
               .formatted(callers.iterator().next(), self.address()));
     }
     return false;
+  }
+
+  private boolean hasMemberHere(ControlView view) {
+    return view.members().stream().map(Member::address).anyMatch(self.address()::equals);
+  }
+
+  private void requireSameBackup(ControlView view, Address from) throws IOException {
+    ObjectStore restore = config.restore();
+    if (restore != null && !Backup.read(restore).id().equals(Founding.of(view).backupId())) {
+      throw new IOException(
+          "the running cluster at "
+              + from
+              + " has a member at this address, and did not begin from this backup. To rejoin"
+              + " it, start without --restore. To restore, stop all its nodes first, or use other"
+              + " addresses");
+    }
   }
 
   private String tryToFound(Collection<Greeting> replies, boolean mayFound) throws IOException {

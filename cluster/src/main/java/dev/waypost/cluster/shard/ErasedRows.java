@@ -1,6 +1,5 @@
-package dev.waypost.cluster.rescue;
+package dev.waypost.cluster.shard;
 
-import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -12,7 +11,8 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Set;
 
-/// Which dropped rows some erasures would have taken, had those rows stayed in their logs.
+/// Which rows some erasures would have taken, had those rows been in their shards' logs since they
+/// came.
 public final class ErasedRows {
   private final Erased erased;
 
@@ -24,12 +24,16 @@ public final class ErasedRows {
                 .toList());
   }
 
-  boolean has(PositionCursor row) {
-    long millis = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
+  /// For a row that says when it was logged.
+  public boolean has(PositionCursor row) {
+    return has(row, row.loggedAtMillis());
+  }
+
+  public boolean has(PositionCursor row, long cameMillis) {
+    long stated = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
+    long millis = stated == Position.ABSENT ? cameMillis : stated;
     return erased.of(row.array(), row.offset()).stream()
-        .map(Erased.Logged::order)
-        .filter(order -> order.overlaps(millis, millis))
-        .anyMatch(order -> Math.min(millis, row.loggedAtMillis()) < order.orderedMillis());
+        .anyMatch(erasure -> erasure.covers(millis, millis, cameMillis));
   }
 
   /// A dropped checkpoint counts unread, since it has a shard's whole history.
