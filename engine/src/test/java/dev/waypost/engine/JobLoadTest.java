@@ -72,6 +72,35 @@ class JobLoadTest {
     trip.sleep(Duration.ofMinutes(5)).stay(IN, 3).expect("enter A 4");
   }
 
+  @Test
+  void aPositionIsNotComparedWithJobsThatAreFarAway() {
+    save(
+        200_000,
+        i ->
+            job(
+                "job-" + i,
+                Shape.circle(20 + i % 500 * 0.01, 40 + i / 500 * 0.01, 50),
+                List.of(TRUCK)));
+    trip.edit(job("A", A, List.of(TRUCK)));
+    List<Position> track = Trip.join(trip.record(FAR, 50_000), trip.record(IN, 5));
+    trip.wallMillis = trip.timeMillis;
+
+    assertThat(cpuOf(() -> trip.send(track))).isLessThan(MOST_CPU);
+    trip.expect("enter A 50001");
+  }
+
+  @Test
+  void zonesThatEachNameManyTrucksAreSavedWithLittleGarbage() {
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    save(2_000, i -> job("job-" + i, Shape.circle(20, 40 + i * 0.01, 50), TRUCKS));
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - before) / (2_000L * TRUCKS.size()))
+        .as("bytes for each device that is named, of which reading a zone's list takes 3,000")
+        .isLessThan(1_500);
+  }
+
   private void hearAllTrucks() {
     trip.send(
         TRUCKS.stream()

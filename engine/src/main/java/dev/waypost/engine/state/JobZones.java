@@ -32,6 +32,9 @@ public final class JobZones {
   private final ZoneView present = new ZoneView();
   private final IntList near = new IntList();
 
+  /// How many of those are over for the device.
+  private int overNear;
+
   JobZones(World world) {
     this.world = world;
     revisions = world.revisions;
@@ -53,6 +56,15 @@ public final class JobZones {
     if (list != null) {
       update(device, list);
     }
+  }
+
+  /// Fills [#near] with those that may concern the device on its way to a place.
+  private IntList concerning(Device device, int latE7, int lonE7) {
+    device.view(own);
+    return device.has(UNSETTLED)
+        ? near(
+            device, own, Integer.MIN_VALUE, Integer.MIN_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE)
+        : nearStep(device, own, latE7, lonE7);
   }
 
   /// False if the step from the device's place to this one is plainly clear of them all.
@@ -129,12 +141,7 @@ public final class JobZones {
     if (!device.has(Device.JOBS)) {
       return false;
     }
-    device.view(own);
-    if (device.has(UNSETTLED)) {
-      near(device, own, Integer.MIN_VALUE, Integer.MIN_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
-    } else {
-      nearStep(device, own, device.placeLatE7(), device.placeLonE7());
-    }
+    concerning(device, device.placeLatE7(), device.placeLonE7());
     for (int i = 0; i < near.size(); i++) {
       int revision = near.get(i);
       if (differs(revision, view) || (device.has(Device.PINS) && begins(revision, view))) {
@@ -205,17 +212,14 @@ public final class JobZones {
   /// later one. It may add some that cannot.
   private IntList near(Device device, ZoneView view, int west, int south, int east, int north) {
     JobList list = list(device, view);
-    boolean anyOver = false;
-    near.clear();
-    for (int i = 0; i < list.size(); i++) {
-      if (list.meets(i, west, south, east, north)) {
-        near.add(list.revision(i));
-        anyOver |=
-            JobList.successor(list.revision(i), device.view(own), revisions) != Revisions.NONE;
-      }
+    list.meeting(west, south, east, north, near);
+    overNear = 0;
+    for (int i = 0; i < near.size(); i++) {
+      overNear +=
+          JobList.successor(near.get(i), device.view(own), revisions) == Revisions.NONE ? 0 : 1;
     }
-    if (anyOver) {
-      keep(device, list);
+    if (overNear > 0) {
+      keep(device, list, overNear);
     }
     return near;
   }
@@ -233,11 +237,21 @@ public final class JobZones {
   private JobList update(Device device, JobList list) {
     int[] newer = world.catalog.jobs().between(device.key(), list.version, world.version);
     JobList whole = list.with(newer, world.version, revisions);
-    keep(device, whole);
+    keep(device, whole, newer.length + 1);
     return whole;
   }
 
-  private void keep(Device device, JobList list) {
-    device.rows.jobs[device.index()] = list.from(device.view(own), revisions);
+  private void keep(Device device, JobList list, int perhapsOver) {
+    JobList kept = list.isStaleAfter(perhapsOver) ? list.from(device.view(own), revisions) : list;
+    long bytesBefore = heapBytes(device);
+    device.rows.jobs[device.index()] = kept;
+    if (!world.aside) {
+      device.operator().tally.countJobs(kept.heapBytes() - bytesBefore);
+    }
+  }
+
+  static long heapBytes(Device device) {
+    JobList list = device.rows.jobs[device.index()];
+    return list == null ? 0 : list.heapBytes();
   }
 }

@@ -30,6 +30,7 @@ public final class Tally {
     keyBytes += device.has(Device.LONG_KEY) ? sign * (device.key().length + 24L) : 0;
     countOverflow(device, sign);
     countWatches(device, sign);
+    countJobs(sign * JobZones.heapBytes(device));
   }
 
   /// The same for what its [Watches] keep beyond a bare pulse.

@@ -81,18 +81,15 @@ public final class DeviceJobs {
 
   private int newest(byte[] key) {
     return newest.find(
-        hash(key),
-        0,
-        (link, _) ->
-            revisions.placeOf(revision(link), key) == place(link)
-                && revisions.operator(revision(link)).equals(DeviceKey.operator(key, 0)));
+        hash(key), 0, (link, _) -> revisions.namesAt(revision(link), place(link), key));
   }
 
-  /// A revision's links follow one another, in the order of its devices.
+  /// A revision's links follow one another, in the order of its devices. Their count fits a byte.
   private int place(int link) {
+    int revision = revision(link);
     int first = link;
-    while (first > 1 && revision(first - 1) == revision(link)) {
-      first--;
+    for (int step = Integer.highestOneBit(Byte.MAX_VALUE); step > 0; step /= 2) {
+      first -= first > step && revision(first - step) == revision ? step : 0;
     }
     return link - first;
   }

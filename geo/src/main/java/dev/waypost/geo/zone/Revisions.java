@@ -14,10 +14,10 @@ import dev.waypost.geo.memory.Memory;
 import dev.waypost.geo.memory.Region;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.shape.ShapeCursor;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.List;
 
 /// Every revision of every zone, by handle. Safe to read from any thread.
@@ -246,25 +246,32 @@ public final class Revisions {
     if (!namesDevices(revision)) {
       return List.of();
     }
-    String operator = operator(revision);
-    return devices(revision).stream()
-        .map(id -> DeviceKey.of(operator, new String(id, UTF_8)))
-        .toList();
+    byte[] operator = operator(revision).getBytes(UTF_8);
+    var key = new ByteWriter();
+    List<byte[]> keys = devices(revision);
+    keys.replaceAll(
+        id -> {
+          key.clear();
+          DeviceKey.write(key, operator, id, 0, id.length);
+          return key.toByteArray();
+        });
+    return keys;
   }
 
   /// Where a device of its operator stands in its `only_devices`, or -1.
   ///
   /// @param key a [DeviceKey] at offset 0
   public int placeOf(int revision, byte[] key) {
-    List<byte[]> ids = devices(revision);
-    int from = DeviceKey.deviceOffset(key, 0);
-    for (int place = 0; place < ids.size(); place++) {
-      byte[] id = ids.get(place);
-      if (Arrays.equals(id, 0, id.length, key, from, DeviceKey.length(key, 0))) {
-        return place;
-      }
-    }
-    return -1;
+    MemorySegment memory = memoryOf(revision);
+    return ZoneCodec.placeOf(memory, recordIn(memory, revision), key, 0);
+  }
+
+  /// Whether a device, of any operator, is the one at a place of its `only_devices`.
+  boolean namesAt(int revision, int place, byte[] key) {
+    MemorySegment memory = memoryOf(revision);
+    long record = recordIn(memory, revision);
+    return ZoneCodec.placeOf(memory, record, key, place) == place
+        && ZoneCodec.hasOperatorOf(memory, record, key);
   }
 
   private List<byte[]> devices(int revision) {

@@ -13,6 +13,7 @@ import dev.waypost.geo.memory.Layouts;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.shape.ShapeCursor;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -163,6 +164,41 @@ public final class ZoneCodec {
       at += length;
     }
     return ids;
+  }
+
+  /// Where a device of the record's operator stands in its `only_devices`, or -1.
+  ///
+  /// @param key a [DeviceKey] at offset 0
+  /// @param fromPlace the first place to look at
+  static int placeOf(MemorySegment memory, long record, byte[] key, int fromPlace) {
+    int from = DeviceKey.deviceOffset(key, 0);
+    int wanted = DeviceKey.deviceLength(key, 0);
+    long at = operatorAddress(memory, record) + operatorLength(memory, record);
+    int count = memory.get(BYTE, at++);
+    for (int place = 0; place < count; place++) {
+      int length = Byte.toUnsignedInt(memory.get(BYTE, at++)) + 1;
+      if (place >= fromPlace && length == wanted && holds(memory, at, key, from, length)) {
+        return place;
+      }
+      at += length;
+    }
+    return -1;
+  }
+
+  /// Whether a [DeviceKey] at offset 0 is of the record's operator.
+  static boolean hasOperatorOf(MemorySegment memory, long record, byte[] key) {
+    int length = operatorLength(memory, record);
+    return length == DeviceKey.operatorLength(key, 0)
+        && holds(memory, operatorAddress(memory, record), key, DeviceKey.HEADER_BYTES, length);
+  }
+
+  private static boolean holds(MemorySegment memory, long at, byte[] bytes, int from, int length) {
+    for (int i = length - 1; i >= 0; i--) {
+      if (memory.get(BYTE, at + i) != bytes[from + i]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public static int length(MemorySegment memory, long record) {
