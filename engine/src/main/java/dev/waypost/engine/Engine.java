@@ -103,7 +103,7 @@ public final class Engine implements ShardEngine {
     int size = out.size();
     int alerts = out.alerts();
     world.alerts = out;
-    new CatalogChange(pipeline, survivors).catchUp();
+    new CatalogChange(pipeline, survivors).catchUp(size);
     world.count(Counter.ALERTS, out.alerts() - alerts);
     pipeline.digest.addAlerts(out.array(), size, out.size() - size);
   }

@@ -8,6 +8,7 @@ import static java.time.Duration.ofHours;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Delay;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,13 @@ class LateBacklogTest {
         .containsExactlyElementsOf(onTime.stream().map(Alert::id).toList());
     assertThat(trip.status().episodes()).isEmpty();
     assertThat(trip.count(Counter.LATE)).isEqualTo(80);
+  }
+
+  @Test
+  void aWholeBacklogIsReadWhileTheClockStandsStill() {
+    List<Position> backlog = missAVisit();
+    trip.delays = Map.of(Trip.OPERATOR, Delay.LEAST);
+    trip.send(backlog).expect("enter A 11 late", "linger A 71 late", "exit A 81 late");
   }
 
   @Test

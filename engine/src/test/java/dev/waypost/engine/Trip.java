@@ -19,6 +19,7 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
@@ -266,6 +267,10 @@ final class Trip {
 
   List<String> waits() {
     return status().waits().stream().map(DeviceStatus.Wait::reason).toList();
+  }
+
+  AlertCursor groups() {
+    return out.cursor();
   }
 
   List<Alert> alerts() {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /// device's noise called for, up to 255: the exit margin was the wider of that and the zone's. It
 /// is 0 for other alerts. `doubtfulMillis` is how much longer the stay was, if a clock that seemed
 /// to be set right during it was right all along. `notice` is there for the types that are no step
-/// of a visit. A `silent` or `resumed` has the empty `zone`, and revision 0.
+/// of a visit. A `silent` or `resumed` has the empty `zone`, and revision 0. `trace` is there only
+/// for [AlertCursor#tracedAlerts].
 public record Alert(
     Type type,
     String operator,
@@ -32,7 +33,8 @@ public record Alert(
     long unobservedMillis,
     int noiseMeters,
     long doubtfulMillis,
-    @Nullable Notice notice) {
+    @Nullable Notice notice,
+    @Nullable ZoneTrace trace) {
   public static final int ZONE_EDIT = 1;
   public static final int FIRST_SEEN = 2;
   public static final int PRESUMED = 4;
@@ -68,6 +70,50 @@ public record Alert(
     public boolean isNotice() {
       return compareTo(LINGER) > 0;
     }
+  }
+
+  /// With no trace.
+  public Alert(
+      Type type,
+      String operator,
+      String device,
+      String zone,
+      int revision,
+      String episode,
+      long epoch,
+      long seq,
+      long decidedSeq,
+      long timeMillis,
+      int latE7,
+      int lonE7,
+      int flags,
+      long enteredAtMillis,
+      long lastInsideAtMillis,
+      long unobservedMillis,
+      int noiseMeters,
+      long doubtfulMillis,
+      @Nullable Notice notice) {
+    this(
+        type,
+        operator,
+        device,
+        zone,
+        revision,
+        episode,
+        epoch,
+        seq,
+        decidedSeq,
+        timeMillis,
+        latE7,
+        lonE7,
+        flags,
+        enteredAtMillis,
+        lastInsideAtMillis,
+        unobservedMillis,
+        noiseMeters,
+        doubtfulMillis,
+        notice,
+        null);
   }
 
   /// An enter, exit or linger.

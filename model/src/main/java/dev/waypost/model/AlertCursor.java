@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /// Walks the groups that [AlertWriter] wrote. Stepping over a group decodes only its key.
 public final class AlertCursor {
@@ -58,9 +60,19 @@ public final class AlertCursor {
 
   /// Decodes this group's alerts, in the order that users see.
   public List<Alert> alerts() {
+    return decode(AlertItems::toAlert);
+  }
+
+  /// The same, each with its [ZoneTrace].
+  public List<Alert> tracedAlerts() {
+    Map<Notice.OpenZone, byte[]> dropped = items().droppedZones();
+    return decode(item -> item.toAlert(new ZoneTrace(item.openingRevision(), dropped)));
+  }
+
+  private List<Alert> decode(Function<AlertItems, Alert> decoder) {
     List<Alert> alerts = new ArrayList<>();
     for (AlertItems item = items(); item.next(); ) {
-      alerts.add(item.toAlert());
+      alerts.add(decoder.apply(item));
     }
     alerts.sort(Alert.WITHIN_POSITION);
     return alerts;

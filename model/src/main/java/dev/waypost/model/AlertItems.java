@@ -3,6 +3,7 @@ package dev.waypost.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Walks the alerts of one group in stored order, without allocating. Indexes and filters use it to
@@ -112,6 +113,7 @@ public final class AlertItems {
   public void beginCopy(AlertWriter out) {
     out.beginGroup(in.array(), groupOffset, epoch, seq, decidedSeq, timeMillis, latE7, lonE7);
     out.setNoise(noiseMeters);
+    out.setDroppedZones(droppedZones());
     if (hasDoubtfulTime()) {
       out.doubtTime();
     }
@@ -136,11 +138,15 @@ public final class AlertItems {
     return hasDoubts() && in.array()[doubtsOffset] != 0;
   }
 
+  private ByteReader doubts() {
+    return new ByteReader(in.array(), doubtsOffset + 1, groupEnd - doubtsOffset - 1);
+  }
+
   private long doubtfulMillis() {
     if (passed > stays || !hasDoubts()) {
       return 0;
     }
-    ByteReader doubts = new ByteReader(in.array(), doubtsOffset + 1, groupEnd - doubtsOffset - 1);
+    ByteReader doubts = doubts();
     long millis = 0;
     while (doubts.hasMore() && doubts.count() < passed) {
       millis = doubts.varint();
@@ -167,7 +173,7 @@ public final class AlertItems {
           zoneLength,
           revision,
           flags,
-          (int) (revision - revisionsSince),
+          openingRevision(),
           epoch - epochsSince,
           seq - seqsSince,
           enteredAtMillis(),
@@ -222,7 +228,27 @@ public final class AlertItems {
     return Alert.rank(type(), flags());
   }
 
+  int openingRevision() {
+    return (int) (revision - revisionsSince);
+  }
+
+  /// See [ZoneTrace#dropped].
+  Map<Notice.OpenZone, byte[]> droppedZones() {
+    if (count > 0 && hasDoubts()) {
+      for (ByteReader doubts = doubts(); doubts.hasMore(); doubts.varint()) {
+        if (doubts.count() == count) {
+          return ZoneTrace.readDropped(doubts);
+        }
+      }
+    }
+    return Map.of();
+  }
+
   public Alert toAlert() {
+    return toAlert(null);
+  }
+
+  Alert toAlert(@Nullable ZoneTrace trace) {
     String operator = DeviceKey.operator(in.array(), groupOffset);
     String device = DeviceKey.device(in.array(), groupOffset);
     String zone = zone();
@@ -235,12 +261,7 @@ public final class AlertItems {
         notice != null
             ? noticeEpisode
             : AlertIds.episode(
-                operator,
-                device,
-                zone,
-                (int) (revision - revisionsSince),
-                epoch - epochsSince,
-                seq - seqsSince),
+                operator, device, zone, openingRevision(), epoch - epochsSince, seq - seqsSince),
         epoch,
         seq,
         decidedSeq,
@@ -253,6 +274,7 @@ public final class AlertItems {
         unobservedMillis,
         type() == Alert.Type.EXIT ? noiseMeters : 0,
         doubtfulMillis(),
-        notice);
+        notice,
+        trace);
   }
 }

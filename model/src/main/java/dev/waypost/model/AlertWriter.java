@@ -2,6 +2,11 @@ package dev.waypost.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
 /// Encodes alerts for [AlertCursor]. The alerts of one device at one position share a group, which
 /// stands alone, so groups can be copied, filtered and regrouped as bytes.
 ///
@@ -18,6 +23,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 /// doubts: u8 the time is doubtful
 ///        | where an exit or linger has other doubtful ms than the last, or than 0: varint its
 ///          index, varint those
+///        | if it names revisions that the catalog has dropped: varint the number of items
+///          | varint those revisions | for each: text zone id, varint revision, bytes its state
 /// ```
 ///
 /// Type 3 is a [Notice]. It is alone in its group, is counted as an enter, and ends with its
@@ -83,6 +90,7 @@ public final class AlertWriter {
   private final ByteWriter doubts = new ByteWriter();
   private long doubtfulMillis;
   private boolean doubtfulTime;
+  private Map<Notice.OpenZone, byte[]> droppedZones = Map.of();
   private int noiseMeters;
   private int groupOffset;
   private int lengthOffset;
@@ -116,6 +124,7 @@ public final class AlertWriter {
     doubts.clear();
     doubtfulMillis = 0;
     doubtfulTime = false;
+    droppedZones = Map.of();
     noiseMeters = 0;
     lengthOffset = out.raw(key, keyOffset, DeviceKey.length(key, keyOffset)).size();
     out.i32(0)
@@ -193,6 +202,11 @@ public final class AlertWriter {
     doubtfulTime = true;
   }
 
+  /// Gives the open group its [ZoneTrace#dropped].
+  public void setDroppedZones(Map<Notice.OpenZone, byte[]> zones) {
+    droppedZones = zones;
+  }
+
   /// Closes the group. One with no items leaves no trace.
   public void endGroup() {
     if (stays.count + enters.count == 0) {
@@ -201,8 +215,11 @@ public final class AlertWriter {
       out.u8(noiseMeters).varint(stays.count).varint(enters.count);
       out.raw(stays.bytes.array(), 0, stays.bytes.size());
       out.raw(enters.bytes.array(), 0, enters.bytes.size());
-      if (doubtfulTime || doubts.size() > 0) {
+      if (doubtfulTime || doubts.size() > 0 || !droppedZones.isEmpty()) {
         out.bool(doubtfulTime).raw(doubts.array(), 0, doubts.size());
+      }
+      if (!droppedZones.isEmpty()) {
+        ZoneTrace.writeDropped(droppedZones, out.varint((long) stays.count + enters.count));
       }
       alerts += stays.count + enters.count;
       out.patchI32(lengthOffset, out.size() - lengthOffset - Integer.BYTES);
@@ -213,6 +230,28 @@ public final class AlertWriter {
   public static void attach(byte[] key, ByteWriter body, ByteWriter out) {
     out.raw(key).i32(EMPTY_GROUP_BYTES + body.size());
     out.raw(new byte[EMPTY_GROUP_BYTES]).raw(body.array(), 0, body.size());
+  }
+
+  /// Gives each of the groups from an offset on the [ZoneTrace#dropped] that its alerts call for.
+  public void setDroppedZonesFrom(
+      int offset, Function<List<Alert>, Map<Notice.OpenZone, byte[]>> zonesOf) {
+    byte[] groups = Arrays.copyOfRange(out.array(), offset, out.size());
+    out.truncate(offset);
+    for (AlertCursor group = AlertCursor.over(groups); group.next(); ) {
+      Map<Notice.OpenZone, byte[]> zones = zonesOf.apply(group.tracedAlerts());
+      if (zones.isEmpty()) {
+        out.raw(groups, group.offset(), group.length());
+        continue;
+      }
+      alerts -= group.count();
+      AlertItems item = group.items();
+      item.beginCopy(this);
+      while (item.next()) {
+        item.copyTo(this);
+      }
+      setDroppedZones(zones);
+      endGroup();
+    }
   }
 
   /// Adds whole groups that hold `count` alerts.

@@ -60,6 +60,13 @@ public enum Provision {
   /// them by device. Before, it kept every later date of that zone.
   JOB_DATES_BY_DEVICE(Rules.V5),
 
+  /// A late backlog that is whole is read at once, also while its operator's clock stands still.
+  WHOLE_BACKLOG_IS_READ_AT_ONCE(Rules.V5),
+
+  /// An alert carries the properties of the revisions that it names, if a compaction drops them
+  /// first.
+  ALERTS_CARRY_DROPPED_ZONES(Rules.V5),
+
   /// A `silent` names its zones' revisions that are in force, not those that its device last met.
   SILENCE_NAMES_PRESENT_REVISIONS(Rules.V5),
 

@@ -33,6 +33,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -204,6 +205,9 @@ public final class LateVisits implements Timeline.OutageListener {
     if (!outage.seemedWhole && LateOrder.mayBeWhole(outage, rhythm)) {
       world.meter.chargeWork(device, Effort.ofOrdering(outage.late));
       outage.seemedWhole = LateOrder.isWhole(outage, rhythm);
+      if (outage.seemedWhole && world.has(Provision.WHOLE_BACKLOG_IS_READ_AT_ONCE)) {
+        outage.firstUnreadAt = Math.min(outage.firstUnreadAt, device.now());
+      }
       outage.firstUnreadAt -= outage.seemedWhole ? Limits.LONGEST_WAIT_MILLIS : 0;
     }
     device.outages().refresh();

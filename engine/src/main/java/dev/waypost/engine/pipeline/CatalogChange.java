@@ -4,6 +4,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.Provision;
 import java.util.function.Consumer;
 
 /// Readies every device for the next generation of the catalog. All state that holds a handle must
@@ -22,13 +23,20 @@ public final class CatalogChange {
 
   /// Leaves no episode or tentative under a revision that is dropped. That raises alerts only for a
   /// device that those edits have yet to reach.
-  public void catchUp() {
+  ///
+  /// @param alertsOffset where the alerts of this change begin
+  public void catchUp(int alertsOffset) {
     forEachDevice(
         device -> {
           if (horizon.isAfter(device.view(view)) || !device.survives(survivors)) {
             catchUp(device);
           }
         });
+    if (pipeline.world.has(Provision.ALERTS_CARRY_DROPPED_ZONES)) {
+      var dropped = new DroppedZones(pipeline.world, survivors);
+      pipeline.world.alerts.setDroppedZonesFrom(alertsOffset, dropped::namedBy);
+      forEachDevice(dropped::keepFor);
+    }
   }
 
   private void catchUp(Device device) {

@@ -22,6 +22,7 @@ import dev.waypost.model.Provision;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Raises `silent` for a device that shows no [Sign] of life for too long, and `resumed` at the
@@ -263,14 +264,14 @@ public final class Vigil {
     boolean noFix = pulse.noFixAt >= pulse.aliveAt + limit / 2;
     var silence = new Notice.Silence(false, last.timeMillis, noFix, openZones(device));
     setAlarm(device, pulse, new Pulse.Alarm(episode, last.timeMillis + limit, silence));
-    log(device, last, episode, last.timeMillis + limit, silence);
+    log(device, last, episode, last.timeMillis + limit, silence, Map.of());
   }
 
   private void resume(Device device, Pulse pulse, Pulse.Alarm alarm) {
     setAlarm(device, pulse, null);
     boolean sameClock = pulse.timeMillis >= alarm.silence().sinceMillis();
     long millis = sameClock ? Math.max(pulse.timeMillis, alarm.timeMillis()) : pulse.timeMillis;
-    log(device, pulse, alarm.episode(), millis, alarm.silence().ended());
+    log(device, pulse, alarm.episode(), millis, alarm.silence().ended(), alarm.droppedZones());
   }
 
   private static void setAlarm(Device device, Pulse pulse, Pulse.@Nullable Alarm alarm) {
@@ -304,10 +305,17 @@ public final class Vigil {
         : open.revision(pair);
   }
 
-  private void log(Device device, Pulse at, String episode, long millis, Notice notice) {
+  private void log(
+      Device device,
+      Pulse at,
+      String episode,
+      long millis,
+      Notice notice,
+      Map<Notice.OpenZone, byte[]> droppedZones) {
     world.alerts.beginGroup(
         device.key(), 0, device.epoch(), at.seq, at.seq, millis, at.latE7, at.lonE7);
     world.alerts.notice("", 0, episode, Alert.PRESUMED, notice);
+    world.alerts.setDroppedZones(droppedZones);
     world.alerts.endGroup();
   }
 }

@@ -4,12 +4,42 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Notice;
+import dev.waypost.model.ZoneTrace;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// A device's last sign of life. Moments that end in `At` are by its operator's clock.
 public final class Pulse {
   /// A `silent` alert that no `resumed` has followed.
-  public record Alarm(String episode, long timeMillis, Notice.Silence silence) {}
+  ///
+  /// @param droppedZones the [ZoneTrace#dropped] of its `resumed`
+  public record Alarm(
+      String episode,
+      long timeMillis,
+      Notice.Silence silence,
+      Map<Notice.OpenZone, byte[]> droppedZones) {
+    public Alarm(String episode, long timeMillis, Notice.Silence silence) {
+      this(episode, timeMillis, silence, Map.of());
+    }
+
+    /// Dropped zones come first, behind an empty text where the episode would be.
+    void writeTo(ByteWriter out) {
+      if (!droppedZones.isEmpty()) {
+        ZoneTrace.writeDropped(droppedZones, out.text(""));
+      }
+      silence.writeTo(out.text(episode).signed(timeMillis));
+    }
+
+    static Alarm readFrom(ByteReader in) {
+      String first = in.text();
+      Map<Notice.OpenZone, byte[]> dropped = first.isEmpty() ? ZoneTrace.readDropped(in) : Map.of();
+      return new Alarm(
+          first.isEmpty() ? in.text() : first,
+          in.signed(),
+          (Notice.Silence) Notice.readFrom(in),
+          dropped);
+    }
+  }
 
   /// When its last live, usable position came.
   public long aliveAt;
@@ -65,7 +95,7 @@ public final class Pulse {
     out.signed(unsureAt).signed(unsureMillis).bool(doubted).varint(since);
     out.signed(namedEra).signed(namedSeq).varint(ties).bool(alarm != null);
     if (alarm != null) {
-      alarm.silence.writeTo(out.text(alarm.episode).signed(alarm.timeMillis));
+      alarm.writeTo(out);
     }
   }
 
@@ -89,7 +119,7 @@ public final class Pulse {
     pulse.namedSeq = in.signed();
     pulse.ties = in.count();
     if (in.bool()) {
-      pulse.alarm = new Alarm(in.text(), in.signed(), (Notice.Silence) Notice.readFrom(in));
+      pulse.alarm = Alarm.readFrom(in);
     }
     return pulse;
   }

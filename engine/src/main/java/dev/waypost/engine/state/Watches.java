@@ -18,7 +18,11 @@ public final class Watches {
         haste == null ? 0 : bytesOf(haste.fast().stream()) + bytesOf(haste.alerted().stream());
     return pulse == null || pulse.alarm == null
         ? bytes
-        : bytes + bytesOf(pulse.alarm.silence().zones().stream().map(Notice.OpenZone::id));
+        : bytes
+            + bytesOf(pulse.alarm.silence().zones().stream().map(Notice.OpenZone::id))
+            + pulse.alarm.droppedZones().values().stream()
+                .mapToLong(state -> 160L + state.length)
+                .sum();
   }
 
   private static long bytesOf(Stream<String> names) {

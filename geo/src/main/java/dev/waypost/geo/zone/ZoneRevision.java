@@ -1,6 +1,7 @@
 package dev.waypost.geo.zone;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A zone as it was saved.
 ///
@@ -16,5 +17,43 @@ public record ZoneRevision(Zone zone, int number, long version, long editTimeMil
   /// 0 for no history.
   public static int lastNumber(List<ZoneRevision> history) {
     return history.isEmpty() ? 0 : history.getLast().number();
+  }
+
+  /// Of a zone's history, the state that describes an alert or a visit: the revision that it names
+  /// or, for a deletion, the one which that ended. If a compaction has dropped it, the oldest that
+  /// is kept stands for it. Null if there is none.
+  ///
+  /// @param insideMillis when the device was last in the zone
+  public static @Nullable ZoneRevision describing(
+      List<ZoneRevision> all, int number, long insideMillis) {
+    if (all.isEmpty() || lastNumber(all) < number) {
+      return null;
+    }
+    List<ZoneRevision> upTo = upTo(all, Math.max(number, all.getFirst().number()));
+    ZoneRevision own = upTo.getLast();
+    if (!own.zone().deleted()) {
+      return own;
+    }
+    // A device may have met later revisions before a backdated deletion was saved.
+    Long effective = own.zone().effectiveAtMillis();
+    long until =
+        effective == null
+            ? own.editTimeMillis()
+            : Math.max(effective - 1, Math.min(insideMillis, own.editTimeMillis()));
+    ZoneRevision shape = null;
+    for (ZoneRevision earlier : upTo.reversed()) {
+      if (!earlier.zone().deleted()) {
+        shape = earlier;
+        if (earlier.isDueBy(until)) {
+          break;
+        }
+      }
+    }
+    return shape;
+  }
+
+  public boolean isDueBy(long millis) {
+    Long effective = zone.effectiveAtMillis();
+    return effective == null || effective <= millis;
   }
 }
