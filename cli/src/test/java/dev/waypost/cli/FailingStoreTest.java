@@ -1,12 +1,15 @@
 package dev.waypost.cli;
 
 import static dev.waypost.cli.InProcessNodes.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.objects.BucketStore;
 import dev.waypost.cluster.objects.ObjectStore;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.fleet.local.FreePorts;
+import dev.waypost.store.SegmentId;
 import dev.waypost.testing.S3Server;
 import dev.waypost.testing.StoreProxy;
 import dev.waypost.testing.StoreProxy.Fault;
@@ -14,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -104,6 +108,31 @@ class FailingStoreTest {
       proxy.setFaults(_ -> Fault.NONE);
       await().until(() -> nodes.get(job).get("state").asText().equals("done"));
       assertThat(nodes.get(job).get("positions").asInt()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  @Timeout(180)
+  void aQuietSinksSavedPlaceMovesPastWhatIsArchived(@TempDir Path folder) throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.call("POST", "sinks", nodes.unusedWebhook(", 'types': ['linger']"));
+      nodes.putZone("yard", "'tags': []");
+      nodes.park("van");
+      await().until(() -> !nodes.get("alerts").get("alerts").isEmpty());
+      nodes.call("PUT", "retention", "{'archive': '%s', 'keep_local_s': 1}".formatted(url));
+      Shard shard = nodes.ownerOf("van");
+      Callable<Long> archivedThrough =
+          () ->
+              shard.history().segments().stream()
+                  .filter(id -> id.isArchived() && id.kind() == SegmentId.Kind.ALERTS)
+                  .mapToLong(SegmentId::lastStamp)
+                  .reduce(0, Math::max);
+      long stamp = await().until(archivedThrough, through -> through > 0);
+
+      await()
+          .until(
+              () -> shard.notes().get("sinks-mark"),
+              mark -> mark != null && Long.parseLong(new String(mark, UTF_8)) >= stamp);
     }
   }
 

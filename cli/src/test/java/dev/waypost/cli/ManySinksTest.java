@@ -2,6 +2,7 @@ package dev.waypost.cli;
 
 import static dev.waypost.cli.InProcessNodes.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,14 +10,18 @@ import dev.waypost.cluster.Node;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.sink.Sinks;
+import dev.waypost.store.Retention;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +58,24 @@ class ManySinksTest {
 
       // As release 0.3.0 asks.
       assertThat(namedBy(node, Map.of()).at("/s7/slots").asInt()).isEqualTo(SlotRange.SLOTS);
+    }
+  }
+
+  @Test
+  void retentionGoesOnHoweverManyOperatorsSinksAreBehind(@TempDir Path folder) throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.park("van");
+      Shard shard = nodes.ownerOf("van");
+      Map<String, Long> behind =
+          IntStream.range(0, 10_000)
+              .boxed()
+              .collect(toMap(i -> new UUID(0, i).toString(), _ -> 1L));
+      long all = shard.history().lastStamp() + 60_000_000;
+
+      shard.retain(new Retention(all, 0, all, behind)).join();
+      shard.retain(new Retention(all, 0, all, behind)).join();
+
+      assertThat(nodes.get("positions?format=json").get("positions")).isEmpty();
     }
   }
 

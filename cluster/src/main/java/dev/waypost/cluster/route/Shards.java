@@ -286,6 +286,14 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     return group != null && group.isCaughtUp();
   }
 
+  /// Asks a majority whether a replica here leads its shard.
+  public CompletableFuture<Boolean> confirmOwner(Shard shard) {
+    RaftGroup group = raft.group(shard.group());
+    return group == null
+        ? CompletableFuture.completedFuture(false)
+        : group.barrier().thenApply(_ -> group.isLeader());
+  }
+
   public @Nullable Shard local(String group) {
     ShardMachine machine = machines.get(group);
     return machine == null ? null : machine.shard();

@@ -25,6 +25,14 @@ public final class Checkpoints {
   private static final long LEAST_POSITIONS = 1_000_000;
   private static final long MOST_POSITIONS = 3_200_000;
 
+  /// The unfinished segments of a node's shards share one part of its heap in this many.
+  private static final int HEAP_PARTS = 3;
+
+  private static final long POSITION_BYTES = 40;
+
+  /// Shorter segments would cost more in checkpoints than any heap gains.
+  private static final long FEWEST_POSITIONS = 50_000;
+
   private volatile long splitStamp;
   private volatile long markedStamp;
   private volatile long savedStamp;
@@ -46,12 +54,22 @@ public final class Checkpoints {
   /// Shards fill at the same rate, and would otherwise all write their checkpoints together.
   private double stretch = ThreadLocalRandom.current().nextDouble(0.4, 1.1);
 
-  void onApplied(ShardState state, boolean needsCheckpoint, long tookNanos) {
+  /// How many positions a shard may have on the heap before they go into a segment.
+  static long roomForPositions(long heapBytes, int groupsHere) {
+    return Math.max(
+        FEWEST_POSITIONS, heapBytes / HEAP_PARTS / Math.max(1, groupsHere) / POSITION_BYTES);
+  }
+
+  /// @param room see [#roomForPositions]
+  void onApplied(ShardState state, boolean needsCheckpoint, long tookNanos, long room) {
     markedStamp = needsCheckpoint ? state.ledger().stamp() : markedStamp;
     workNanos += tookNanos;
     long wantedPositions = state.engine().count(Counter.DEVICES) * POSITIONS_PER_DEVICE;
     long open = state.history().openPositions();
-    ripe = open >= stretch * Math.clamp(wantedPositions, LEAST_POSITIONS, MOST_POSITIONS);
+    ripe =
+        open
+            >= stretch
+                * Math.min(room, Math.clamp(wantedPositions, LEAST_POSITIONS, MOST_POSITIONS));
     cuts = ripe || open >= LEAST_POSITIONS;
   }
 

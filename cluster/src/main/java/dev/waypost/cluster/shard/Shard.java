@@ -115,7 +115,7 @@ public final class Shard {
   }
 
   public CompletableFuture<Void> retain(Retention retention) {
-    return log(new Command.Retain(retention));
+    return logInPieces(new Command.Retain(retention));
   }
 
   /// Stops waiting for the silent devices of an edit. A null operator means all of them.
@@ -158,9 +158,16 @@ public final class Shard {
 
   public CompletableFuture<Void> log(Command command) {
     Ownership now = owner;
-    return now == null
-        ? failedFuture(new NotLeaderException("this node does not own " + group))
-        : now.log(command);
+    if (now == null) {
+      return failedFuture(new NotLeaderException("this node does not own " + group));
+    }
+    return now.log(command);
+  }
+
+  /// For a command of any size that is given again if it comes to nothing, as it may: see [Pieces].
+  public CompletableFuture<Void> logInPieces(Command command) {
+    return CompletableFuture.allOf(
+        Pieces.of(command).stream().map(this::log).toArray(CompletableFuture<?>[]::new));
   }
 
   long count(Counter counter) {

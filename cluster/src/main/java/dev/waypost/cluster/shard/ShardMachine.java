@@ -423,7 +423,12 @@ public final class ShardMachine implements Machine {
                   (int) state.engine().count(Counter.DEVICES),
                   checkpointBytes));
       node.cores().speed().onApplied(tookNanos, length);
-      checkpoints.onApplied(state, effects.needsCheckpoint(), tookNanos);
+      checkpoints.onApplied(
+          state,
+          effects.needsCheckpoint(),
+          tookNanos,
+          Checkpoints.roomForPositions(
+              Runtime.getRuntime().maxMemory(), node.raft().groups().size()));
       node.metrics().apply.record(tookNanos, NANOSECONDS);
       if (effects.needsCheckpoint() && !entry.rules().isBeforeV4() && standsBy(current)) {
         ending.keep(index, state.engine().capture());

@@ -53,7 +53,7 @@ public final class Recaller implements Chore.Task {
       }
       exits.forEach(answer -> commands.add(new Command.RuleOut(answer)));
       return CompletableFuture.allOf(
-          commands.stream().map(shard::log).toArray(CompletableFuture<?>[]::new));
+          commands.stream().map(shard::logInPieces).toArray(CompletableFuture<?>[]::new));
     }
   }
 

@@ -88,7 +88,7 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
       json.writeStartObject();
       json.writeArrayFieldStart("alerts");
       for (var group = AlertCursor.over(page.groups()); group.next(); ) {
-        for (Alert alert : group.alerts()) {
+        for (Alert alert : group.tracedAlerts()) {
           AlertJson.write(alert, details.of(alert), json);
         }
       }
@@ -131,7 +131,7 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
       throws IOException {
     String separator = "";
     for (var group = AlertCursor.over(page.groups()); group.next(); ) {
-      for (Alert alert : group.alerts()) {
+      for (Alert alert : group.tracedAlerts()) {
         json.writeRaw(separator);
         json.writeRaw("data: ");
         AlertJson.write(alert, details.of(alert), json);

@@ -2,6 +2,7 @@ package dev.waypost.server.sink;
 
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.formats.zone.GeoJson;
+import dev.waypost.model.Alert;
 import org.jspecify.annotations.Nullable;
 
 /// A node's [ZoneDetails], from its copy of the catalog.
@@ -15,5 +16,10 @@ public final class CatalogDetails implements ZoneDetails {
   @Override
   public @Nullable String of(String operator, String zone, int revision, long insideMillis) {
     return properties.of(operator, zone, revision, insideMillis);
+  }
+
+  @Override
+  public @Nullable String of(Alert alert) {
+    return alert.hasZone() ? properties.of(alert, alert.zone(), alert.revision()) : null;
   }
 }

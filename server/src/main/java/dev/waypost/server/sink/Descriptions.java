@@ -3,17 +3,19 @@ package dev.waypost.server.sink;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneRevision;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Notice;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/// Finds the state of a zone that describes an alert or a visit, and keeps what is made of it. This
-/// is the one rule for the tags of sinks, those of filters and `include=zone`. Safe for any thread.
-///
-/// That state is the revision which is named or, for a deletion, the one that it ended. If a
-/// compaction has dropped it, the oldest that is kept stands for it.
+/// Finds the state of a zone that is [ZoneRevision#describing] an alert or a visit, and keeps what
+/// is made of it. This is the one rule for the tags of sinks, those of filters and `include=zone`.
+/// Safe for any thread.
 final class Descriptions<T> {
   private static final int CACHED_CHARS = 16 << 20;
   private static final int CHARS_PER_ENTRY = 100;
@@ -38,6 +40,17 @@ final class Descriptions<T> {
     this.make = make;
   }
 
+  /// For a revision that an alert names, which may carry what the catalog no longer has.
+  @Nullable T of(Alert alert, String zone, int number) {
+    byte[] carried =
+        alert.trace() == null
+            ? null
+            : alert.trace().dropped().get(new Notice.OpenZone(zone, number));
+    return carried == null
+        ? of(alert.operator(), zone, number, alert.lastInsideAtMillis())
+        : make.apply(ZoneCodec.decode(MemorySegment.ofArray(carried), 0));
+  }
+
   /// Null if the catalog has nothing that describes it. May block.
   ///
   /// @param insideMillis when the device was last in the zone
@@ -49,48 +62,15 @@ final class Descriptions<T> {
       return made;
     }
     List<ZoneRevision> all = histories.revisions(operator, zone, number);
-    ZoneRevision found = describing(all, number, insideMillis);
+    ZoneRevision found = ZoneRevision.describing(all, number, insideMillis);
     if (found == null) {
       return null;
     }
     made = make.apply(found.zone());
-    if (found.equals(describing(all, number, Long.MIN_VALUE))
-        && found.equals(describing(all, number, Long.MAX_VALUE))) {
+    if (found.equals(ZoneRevision.describing(all, number, Long.MIN_VALUE))
+        && found.equals(ZoneRevision.describing(all, number, Long.MAX_VALUE))) {
       known.put(wanted, made);
     }
     return made;
-  }
-
-  private static @Nullable ZoneRevision describing(
-      List<ZoneRevision> all, int number, long insideMillis) {
-    if (all.isEmpty() || ZoneRevision.lastNumber(all) < number) {
-      return null;
-    }
-    List<ZoneRevision> upTo = ZoneRevision.upTo(all, Math.max(number, all.getFirst().number()));
-    ZoneRevision own = upTo.getLast();
-    if (!own.zone().deleted()) {
-      return own;
-    }
-    // A device may have met later revisions before a backdated deletion was saved.
-    Long effective = own.zone().effectiveAtMillis();
-    long until =
-        effective == null
-            ? own.editTimeMillis()
-            : Math.max(effective - 1, Math.min(insideMillis, own.editTimeMillis()));
-    ZoneRevision shape = null;
-    for (ZoneRevision earlier : upTo.reversed()) {
-      if (!earlier.zone().deleted()) {
-        shape = earlier;
-        if (isDueBy(earlier, until)) {
-          break;
-        }
-      }
-    }
-    return shape;
-  }
-
-  static boolean isDueBy(ZoneRevision revision, long millis) {
-    Long effective = revision.zone().effectiveAtMillis();
-    return effective == null || effective <= millis;
   }
 }

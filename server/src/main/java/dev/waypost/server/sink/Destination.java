@@ -10,6 +10,9 @@ interface Destination extends AutoCloseable {
   interface Listener {
     void failed(Backoff.Failure failure);
 
+    /// Called just before each request, which it may hold back.
+    default void beforeSending() throws InterruptedException {}
+
     /// The receiver has these, whatever becomes of the rest.
     default void taken(List<Alert> alerts) {}
   }

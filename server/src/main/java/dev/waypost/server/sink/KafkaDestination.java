@@ -78,6 +78,7 @@ final class KafkaDestination implements Destination {
       Producer<byte[], byte[]> current = producer();
       List<Future<RecordMetadata>> sent = new ArrayList<>(alerts.size());
       for (Alert alert : alerts) {
+        listener.beforeSending();
         var record =
             new ProducerRecord<>(
                 settings.topic(),

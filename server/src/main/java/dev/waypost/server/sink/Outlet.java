@@ -99,6 +99,11 @@ final class Outlet implements AutoCloseable {
           }
 
           @Override
+          public void beforeSending() throws InterruptedException {
+            listener.beforeSending();
+          }
+
+          @Override
           public void taken(List<Alert> some) {
             delivered.addAndGet(some.size());
             listener.taken(some);

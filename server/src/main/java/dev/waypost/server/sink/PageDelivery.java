@@ -5,6 +5,7 @@ import dev.waypost.model.AlertCursor;
 import dev.waypost.store.AlertLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,6 +40,7 @@ final class PageDelivery implements AutoCloseable {
   private record Loaded(AlertLog.Page page, List<Alert> wanted) {}
 
   private final Outlet outlet;
+  private final OwnerLease ownership;
   private final Consumer<Backoff.Failure> onFailure;
   private final PageRoom.Lease pageLease;
   private final PageRoom.Lease takenLease;
@@ -52,8 +54,9 @@ final class PageDelivery implements AutoCloseable {
   /// keeps its id.
   private int limit;
 
-  PageDelivery(Outlet outlet, Consumer<Backoff.Failure> onFailure) {
+  PageDelivery(Outlet outlet, OwnerLease ownership, Consumer<Backoff.Failure> onFailure) {
     this.outlet = outlet;
+    this.ownership = ownership;
     this.onFailure = onFailure;
     pageLease = outlet.newLease();
     takenLease = outlet.newLease();
@@ -82,8 +85,10 @@ final class PageDelivery implements AutoCloseable {
     long fitting = pageLease.resize(limit * USUAL_ALERT_BYTES, failing) / USUAL_ALERT_BYTES;
     while (true) {
       AlertLog.Page page = source.read(Math.clamp(fitting, 1, limit));
-      List<Alert> wanted =
-          AlertCursor.over(page.groups()).drain().stream().filter(outlet::wants).toList();
+      List<Alert> wanted = new ArrayList<>();
+      for (AlertCursor group = AlertCursor.over(page.groups()); group.next(); ) {
+        group.tracedAlerts().stream().filter(outlet::wants).forEach(wanted::add);
+      }
       long needed =
           BYTES_PER_STORED_BYTE * page.groups().length
               + wanted.stream().mapToLong(outlet::heapBytes).sum();
@@ -151,6 +156,11 @@ final class PageDelivery implements AutoCloseable {
     @Override
     public void failed(Backoff.Failure failure) {
       onFailure.accept(failure);
+    }
+
+    @Override
+    public void beforeSending() throws InterruptedException {
+      ownership.await();
     }
 
     @Override

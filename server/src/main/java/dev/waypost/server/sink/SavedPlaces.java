@@ -23,7 +23,14 @@ record SavedPlaces(NavigableMap<String, byte[]> notes, SlotRange slots) {
   ///
   /// @param movedStamp it has read nothing new after this stamp; 0 if it has read nothing at all
   /// @param busy whether it may have alerts to deliver
-  record Standing(Sink sink, LanePlace place, long movedStamp, boolean busy) {}
+  record Standing(Sink sink, LanePlace place, long movedStamp, boolean busy) {
+    /// As if it had read something at a stamp, if it is past that, so that its place is saved.
+    Standing movedTo(long stamp) {
+      return stamp > movedStamp && place.isPast(stamp)
+          ? new Standing(sink, place, stamp, busy)
+          : this;
+    }
+  }
 
   /// What to log: first all of `places`, and only once they have been saved, `mark`.
   ///

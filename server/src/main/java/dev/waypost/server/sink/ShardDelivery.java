@@ -7,6 +7,7 @@ import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.sink.SavedPlaces.Standing;
+import dev.waypost.store.SegmentId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class ShardDelivery {
   private static final Duration ROUND = Duration.ofMillis(250);
 
   private static final Duration IDLE_LOOK = Duration.ofSeconds(30);
+  private static final Duration ARCHIVE_LOOK = Duration.ofSeconds(1);
   private static final int NOTES_AT_ONCE = 1_000;
 
   /// A replica, for as long as it leads without a break and has these slots.
@@ -46,6 +48,7 @@ final class ShardDelivery {
 
   private final Shard shard;
   private final Ownership owner;
+  private final OwnerLease lease;
   private final SavedPlaces saved;
   private final BooleanSupplier mayFollow;
   private final Map<String, SinkLane> bySink = new HashMap<>();
@@ -59,15 +62,23 @@ final class ShardDelivery {
   /// Lanes have been woken for all alerts up to here.
   private volatile long toldStamp;
 
+  /// The alerts up to here are known to be in the archive.
+  private long archivedStamp;
+
   private long controlVersion;
   private boolean stopped;
 
   /// @param outlets all that the control tables have at `controlVersion`
   /// @param mayFollow as in [SavedPlaces#plan]
   ShardDelivery(
-      Owned owned, Collection<Outlet> outlets, long controlVersion, BooleanSupplier mayFollow) {
+      Owned owned,
+      OwnerLease lease,
+      Collection<Outlet> outlets,
+      long controlVersion,
+      BooleanSupplier mayFollow) {
     shard = owned.shard;
     owner = owned.owner;
+    this.lease = lease;
     this.mayFollow = mayFollow;
     this.controlVersion = controlVersion;
     saved = new SavedPlaces(shard.notes(), owned.slots);
@@ -100,7 +111,7 @@ final class ShardDelivery {
   }
 
   private synchronized void add(Outlet outlet, Standing from, boolean mustLook) {
-    var lane = new SinkLane(outlet, shard, from, this::noteChange);
+    var lane = new SinkLane(outlet, shard, lease, from, this::noteChange);
     bySink.put(lane.sink().id(), lane);
     byOperator.computeIfAbsent(lane.sink().operator(), _ -> new ArrayList<>(1)).add(lane);
     if (mustLook) {
@@ -191,8 +202,25 @@ final class ShardDelivery {
   }
 
   private synchronized void awaitChange() throws InterruptedException {
-    while (changed.isEmpty()) {
-      wait();
+    for (noteArchived(); changed.isEmpty(); noteArchived()) {
+      wait(ARCHIVE_LOOK.toMillis());
+    }
+  }
+
+  /// Quiet sinks too have their places saved past what is archived, or the next owner could deliver
+  /// nothing to them without the archive.
+  private synchronized void noteArchived() {
+    if (bySink.isEmpty()) {
+      return;
+    }
+    long through =
+        shard.history().segments().stream()
+            .filter(id -> id.isArchived() && id.kind() == SegmentId.Kind.ALERTS)
+            .mapToLong(SegmentId::lastStamp)
+            .reduce(0, Math::max);
+    if (through > archivedStamp) {
+      archivedStamp = through;
+      changed.addAll(bySink.keySet());
     }
   }
 
@@ -207,7 +235,9 @@ final class ShardDelivery {
       version = controlVersion;
       for (String id : unsettled) {
         Optional.ofNullable(bySink.get(id))
-            .ifPresentOrElse(lane -> standings.add(lane.standing(toldStamp)), () -> absent.add(id));
+            .ifPresentOrElse(
+                lane -> standings.add(lane.standing(toldStamp).movedTo(archivedStamp)),
+                () -> absent.add(id));
       }
     }
     try {
@@ -268,7 +298,7 @@ final class ShardDelivery {
       long lagMillis = Math.max(0, nowMillis - lane.oldestWaitingStamp() / 1000);
       return new Outlet.Status(lagMillis / 1000.0, lane.error(), saved.slots().size());
     } catch (IOException e) {
-      return new Outlet.Status(0, e.getMessage(), 0);
+      return new Outlet.Status(lane.busyFor().toMillis() / 1000.0, e.getMessage(), 0);
     }
   }
 

@@ -27,11 +27,13 @@ final class SinkLane {
 
   private final Outlet outlet;
   private final Shard shard;
+  private final OwnerLease ownership;
   private final Consumer<String> onMoved;
   private volatile LanePlace place;
   private volatile @Nullable String error;
   private volatile @Nullable Waiting waiting;
   private volatile boolean stopped;
+  private volatile long wokenNanos;
   private @Nullable Thread thread;
   private long movedStamp;
   private boolean busy;
@@ -40,9 +42,11 @@ final class SinkLane {
   /// It is idle until it is woken.
   ///
   /// @param onMoved is given the sink's id whenever it has passed some alerts
-  SinkLane(Outlet outlet, Shard shard, Standing from, Consumer<String> onMoved) {
+  SinkLane(
+      Outlet outlet, Shard shard, OwnerLease ownership, Standing from, Consumer<String> onMoved) {
     this.outlet = outlet;
     this.shard = shard;
+    this.ownership = ownership;
     this.onMoved = onMoved;
     place = from.place();
     movedStamp = from.movedStamp();
@@ -60,6 +64,7 @@ final class SinkLane {
     if (!busy) {
       place = standing(toldStamp).place();
       busy = true;
+      wokenNanos = System.nanoTime();
       if (sink().pausedBecause() == null && !stopped) {
         thread = Thread.ofVirtual().name("sink").start(this::run);
       }
@@ -86,6 +91,11 @@ final class SinkLane {
 
   synchronized boolean isBusy() {
     return busy;
+  }
+
+  /// For how long a busy lane has been so.
+  Duration busyFor() {
+    return Duration.ofNanos(System.nanoTime() - wokenNanos);
   }
 
   /// The stamp of its oldest undelivered alert, or the greatest long if there is none. A lane that
@@ -125,7 +135,7 @@ final class SinkLane {
   }
 
   private void run() {
-    try (var pages = new PageDelivery(outlet, failure -> error = failure.getMessage())) {
+    try (var pages = new PageDelivery(outlet, ownership, failure -> error = failure.getMessage())) {
       for (boolean more = true; more && !stopped; ) {
         more = step(pages) || staysBusy();
       }

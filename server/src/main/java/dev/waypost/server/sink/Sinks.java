@@ -200,10 +200,21 @@ public final class Sinks implements AutoCloseable {
           _ ->
               new ShardDelivery(
                   shard,
+                  leaseOn(shard),
                   outlets.values(),
                   view.version(),
                   () -> !Level.isBeforeV4(node.control().view())));
     }
+  }
+
+  private OwnerLease leaseOn(Owned owned) {
+    Shard shard = owned.shard();
+    return new OwnerLease(
+        () ->
+            node.shards()
+                .confirmOwner(shard)
+                .thenApply(leads -> leads && owned.owner().equals(shard.owner())),
+        System::nanoTime);
   }
 
   /// Closes these sinks' outlets, and opens those that a view has.

@@ -55,6 +55,7 @@ final class WebhookClients implements AutoCloseable {
   private final List<HttpClient> clients = new ArrayList<>();
   private final Map<String, BitSet> takenByHost = new HashMap<>();
   private final Semaphore seats = new Semaphore(MOST_REQUESTS, true);
+  private final Semaphore turnsToHang = new Semaphore(MOST_REQUESTS / 2, true);
   private final SpareSenders spareSenders = new SpareSenders();
 
   WebhookClients(Vertx vertx) {
@@ -73,6 +74,12 @@ final class WebhookClients implements AutoCloseable {
 
   SpareSenders spareSenders() {
     return spareSenders;
+  }
+
+  /// Taken besides a seat by a request to a receiver that hangs, so that those leave half to
+  /// others.
+  Semaphore turnsToHang() {
+    return turnsToHang;
   }
 
   Seat seatFor(String name) throws InterruptedException {

@@ -36,10 +36,20 @@ final class WebhookConnections {
   /// The status has settled the matter. The body is awaited only to keep the connection.
   private static final int BODY_WAIT_MILLIS = 250;
 
+  /// A receiver hangs if its last try failed after this long.
+  private static final int HANG_SECONDS = 2;
+
+  /// Asked just before a request goes out, which may be long after it was ready.
+  @FunctionalInterface
+  interface Headers {
+    Map<String, String> now() throws InterruptedException;
+  }
+
   private final URI url;
   private final SinkNetworks networks;
   private final WebhookClients clients;
   private volatile @Nullable InetAddress preferred;
+  private volatile boolean hangs;
 
   WebhookConnections(URI url, SinkNetworks networks, WebhookClients clients) {
     this.url = url;
@@ -49,10 +59,34 @@ final class WebhookConnections {
 
   /// Returns the head of the answer. Its body is dropped as it comes, and never shown: it could be
   /// anything.
-  HttpClientResponse post(Map<String, String> headers, byte[] body)
+  HttpClientResponse post(Headers headers, byte[] body)
       throws Backoff.Failure, InterruptedException {
-    try (WebhookClients.Seat seat = clients.seatFor(url.getHost())) {
-      return post(seat.client, headers, body);
+    while (true) {
+      boolean hasTurn = hangs;
+      if (hasTurn) {
+        clients.turnsToHang().acquire();
+      }
+      try (WebhookClients.Seat seat = clients.seatFor(url.getHost())) {
+        // It may have been found to hang while this waited.
+        if (hasTurn || !hangs) {
+          return postTimed(seat.client, headers.now(), body);
+        }
+      } finally {
+        clients.turnsToHang().release(hasTurn ? 1 : 0);
+      }
+    }
+  }
+
+  private HttpClientResponse postTimed(HttpClient client, Map<String, String> headers, byte[] body)
+      throws Backoff.Failure, InterruptedException {
+    long startNanos = System.nanoTime();
+    boolean taken = false;
+    try {
+      HttpClientResponse answer = post(client, headers, body);
+      taken = answer.statusCode() / 100 == 2;
+      return answer;
+    } finally {
+      hangs = !taken && System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(HANG_SECONDS);
     }
   }
 

@@ -155,7 +155,7 @@ final class WebhookDestination implements Destination {
         List<Alert> request = strand.subList(from, Math.min(strand.size(), from + requestAlerts()));
         places.acquire();
         try {
-          send(request);
+          send(request, listener);
         } finally {
           places.release();
         }
@@ -169,7 +169,8 @@ final class WebhookDestination implements Destination {
     }
   }
 
-  private void send(List<Alert> request) throws Backoff.Failure, InterruptedException {
+  private void send(List<Alert> request, Listener listener)
+      throws Backoff.Failure, InterruptedException {
     byte[] body =
         settings.batch() == 0
             ? AlertJson.toBytes(request.getFirst(), details.of(request.getFirst()))
@@ -178,7 +179,7 @@ final class WebhookDestination implements Destination {
         settings.batch() == 0
             ? request.getFirst().id()
             : "batch_" + HexFormat.of().formatHex(AlertIds.sha256().digest(body), 0, 16);
-    post(id, body);
+    post(id, body, listener);
   }
 
   private byte[] batchOf(List<Alert> alerts) {
@@ -197,8 +198,15 @@ final class WebhookDestination implements Destination {
     return body.toByteArray();
   }
 
-  private void post(String id, byte[] body) throws Backoff.Failure, InterruptedException {
-    HttpClientResponse response = connections.post(headers(id, body), body);
+  private void post(String id, byte[] body, Listener listener)
+      throws Backoff.Failure, InterruptedException {
+    HttpClientResponse response =
+        connections.post(
+            () -> {
+              listener.beforeSending();
+              return headers(id, body);
+            },
+            body);
     if (response.statusCode() / 100 != 2) {
       throw new Backoff.Failure(
           "the endpoint answered " + response.statusCode(),

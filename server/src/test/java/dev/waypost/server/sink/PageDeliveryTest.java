@@ -15,13 +15,16 @@ import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,17 @@ class PageDeliveryTest {
   private final PageRoom room = new PageRoom(ROOM_BYTES);
   private final ExecutorService lanes = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore failures = new Semaphore(0);
+
+  private volatile CompletableFuture<Boolean> owns = CompletableFuture.completedFuture(true);
+  private final Semaphore questions = new Semaphore(0);
+  private final AtomicLong nanos = new AtomicLong();
+  private final OwnerLease ownership =
+      new OwnerLease(
+          () -> {
+            questions.release();
+            return owns;
+          },
+          nanos::get);
 
   @AfterEach
   void close() {
@@ -101,6 +115,25 @@ class PageDeliveryTest {
     assertThat(taken).hasSize(300).doesNotHaveDuplicates();
   }
 
+  @Test
+  void anOwnerThatWasFrozenSendsNothingUntilItKnowsThatItStillIsOne() throws Exception {
+    var requests = new AtomicInteger();
+    Handler<HttpServerRequest> freezesTheSender =
+        request -> {
+          if (requests.incrementAndGet() == 1) {
+            owns = CompletableFuture.completedFuture(false);
+            nanos.addAndGet(OwnerLease.LASTS.toNanos());
+          }
+          answer(request, requests.get() == 1 ? 503 : 204);
+        };
+    Future<?> lane = lane(outlet("acme", 0, 1, freezesTheSender), 1, _ -> {});
+
+    assertThat(questions.tryAcquire(4, 20, TimeUnit.SECONDS)).isTrue();
+    assertThat(requests).hasValue(1);
+    owns = CompletableFuture.completedFuture(true);
+    lane.get();
+  }
+
   private static void answer(HttpServerRequest request, int status) {
     request.end().onSuccess(_ -> request.response().setStatusCode(status).end());
   }
@@ -131,7 +164,7 @@ class PageDeliveryTest {
   private Future<?> lane(Outlet outlet, int alerts, IntConsumer onRead) {
     return lanes.submit(
         () -> {
-          try (var pages = new PageDelivery(outlet, _ -> failures.release())) {
+          try (var pages = new PageDelivery(outlet, ownership, _ -> failures.release())) {
             for (int done = 0; done < alerts; ) {
               int from = done;
               PageDelivery.Source source =

@@ -119,7 +119,7 @@ class WebhookRequestsTest {
         .await();
     var connections =
         new WebhookConnections(webhook.url(), networks("loopback", "127.0.0.2"), clients);
-    assertThatThrownBy(() -> connections.post(Map.of("X-Key", "s3cret"), new byte[1]))
+    assertThatThrownBy(() -> connections.post(() -> Map.of("X-Key", "s3cret"), new byte[1]))
         .hasMessage("the endpoint's answer is not well-formed HTTP");
   }
 
@@ -175,6 +175,30 @@ class WebhookRequestsTest {
   }
 
   @Test
+  void receiversThatHangTakeTurnsAndLeaveSeatsToOthers() throws Exception {
+    var requests = new Semaphore(0);
+    vertx
+        .createHttpServer()
+        .requestHandler(
+            request -> {
+              requests.release();
+              vertx.setTimer(2_100, _ -> request.response().setStatusCode(504).end());
+            })
+        .listen(port, "127.0.0.2")
+        .await();
+    var slow = new WebhookConnections(webhook.url(), networks("loopback", "127.0.0.2"), clients);
+    slow.post(Map::of, new byte[1]);
+    assertThat(clients.turnsToHang().drainPermits()).isEqualTo(WebhookClients.MOST_REQUESTS / 2);
+
+    Thread.startVirtualThread(new FutureTask<>(() -> slow.post(Map::of, new byte[1])));
+    deliver(webhook, networks("loopback", "127.0.0.1"), 1);
+
+    assertThat(requests.tryAcquire(2, 200, TimeUnit.MILLISECONDS)).isFalse();
+    clients.turnsToHang().release();
+    requests.acquire(2);
+  }
+
+  @Test
   void connectionsBeyondTheNodesLimitAreClosedWhateverTheReceiverDoes() throws Exception {
     var few = new WebhookClients(vertx, 1);
     var closed = new LinkedBlockingQueue<String>();
@@ -191,7 +215,7 @@ class WebhookRequestsTest {
           .listen(port, address)
           .await();
       new WebhookConnections(webhook.url(), networks("loopback", address), few)
-          .post(Map.of(), new byte[1]);
+          .post(Map::of, new byte[1]);
     }
     assertThat(closed.poll(10, TimeUnit.SECONDS)).isEqualTo("127.0.0.3");
     sockets.getFirst().close().await();
@@ -253,7 +277,7 @@ class WebhookRequestsTest {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<?>> posts = new ArrayList<>();
       for (long left = hanging.getCount(); left > 0; left--) {
-        posts.add(threads.submit(() -> slow.post(Map.of(), new byte[1])));
+        posts.add(threads.submit(() -> slow.post(Map::of, new byte[1])));
       }
       hanging.await();
       deliver(webhook, networks, 1);
