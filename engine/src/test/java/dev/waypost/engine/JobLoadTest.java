@@ -76,11 +76,7 @@ class JobLoadTest {
   void aPositionIsNotComparedWithJobsThatAreFarAway() {
     save(
         200_000,
-        i ->
-            job(
-                "job-" + i,
-                Shape.circle(20 + i % 500 * 0.01, 40 + i / 500 * 0.01, 50),
-                List.of(TRUCK)));
+        i -> job("job-" + i, Shape.circle(20 + i % 500 * 0.01, 40 + i * 2e-5, 50), List.of(TRUCK)));
     trip.edit(job("A", A, List.of(TRUCK)));
     List<Position> track = Trip.join(trip.record(FAR, 50_000), trip.record(IN, 5));
     trip.wallMillis = trip.timeMillis;
