@@ -24,6 +24,9 @@ final class DeviceOrder {
   private static final int CLOCK_STEP = 3;
   private static final int BREAK = 4;
 
+  /// So many changes in a row between two counts are no chance.
+  private static final int TWO_COUNTERS = 4;
+
   /// @param timeMillis absent too for a receiver with no fix, which may have any date
   record Row(long epoch, long seq, long timeMillis, int latE7, int lonE7) {
     static final Comparator<Row> BY_COUNTER =
@@ -41,6 +44,10 @@ final class DeviceOrder {
       return order < 0 || (order == 0 && timeMillis != last.timeMillis);
     }
 
+    boolean countsOnFrom(Row last) {
+      return epoch == last.epoch && seq == last.seq + 1 && timeMillis > last.timeMillis;
+    }
+
     boolean skipsAfter(Row last) {
       return epoch == last.epoch && seq > last.seq + 1;
     }
@@ -54,8 +61,25 @@ final class DeviceOrder {
     this.rows = rows;
     counted =
         rows.stream().noneMatch(row -> row.seq == ABSENT)
-            && rows.stream().anyMatch(row -> row.seq != rows.getFirst().seq);
+            && rows.stream().anyMatch(row -> row.seq != rows.getFirst().seq)
+            && !hasTwoCounters(rows);
     usualStepMillis = usualRise(rows, Row::timeMillis);
+  }
+
+  /// Whether the counter keeps going back to a count that it has left, while the clock goes on. Two
+  /// trackers then report under one id, and only the time orders their rows.
+  private static boolean hasTwoCounters(List<Row> rows) {
+    int returns = 0;
+    Row other = rows.getFirst();
+    for (int i = 1; i < rows.size() && returns < TWO_COUNTERS; i++) {
+      Row last = rows.get(i - 1);
+      Row next = rows.get(i);
+      if (!next.countsOnFrom(last)) {
+        returns = next.countsOnFrom(other) && next.timeMillis >= last.timeMillis ? returns + 1 : 0;
+        other = last;
+      }
+    }
+    return returns == TWO_COUNTERS;
   }
 
   /// The median rise of a field from one row to the next, or 0 if it never rises.

@@ -31,6 +31,7 @@ class DeviceOrderTest {
         life("a counter that skips", i -> row(10L * i, i, 0)),
         life("a counter and no clock", i -> new Row(ABSENT, i, ABSENT, 1, 1)),
         life("a wrap", i -> row((65_436 + i) % 65_536, i, 0)),
+        life("two counters", i -> row(i / 2 + (i % 2 == 0 ? 71_200L : 930L), i, 0)),
         life("restarts", i -> row(i % 70, i, 0)),
         life("a wild seq", i -> row(i == 90 ? 1_000_000 : i, i, 0)),
         life("a wild time", i -> row(i, i, i == 90 ? ROLLOVER : 0)),
