@@ -118,6 +118,32 @@ class SoundTrackerTest {
     return (position.latE7() * 0x9e3779b1 + position.lonE7() * 0x85ebca6b) >>> 16;
   }
 
+  @Test
+  void aGlitchInAShuffledBatchWithNoSeqStaysWhereItsTimePutsIt() {
+    SimulationTest.forEach(
+        Story.seeds(40),
+        seed -> {
+          Random random = new Random(seed);
+          Road glitchy = new Road();
+          for (int first = 0; first < 120; first += 6) {
+            List<Position> rows = new ArrayList<>();
+            for (int i = first; i < first + 6; i++) {
+              rows.add(
+                  glitchy.at(
+                      ABSENT,
+                      10.0 * i,
+                      28.0 * i + (random.nextInt(20) == 0 ? random.nextGaussian(0, 250) : 0)));
+            }
+            Collections.shuffle(rows, random);
+            for (Position row : rows) {
+              glitchy.arrives(10.0 * (first + 5), row);
+            }
+          }
+          Trip trip = glitchy.play().seconds(100);
+          assertThat(trip.count(Counter.RESTARTS) + trip.count(Counter.LATE)).isZero();
+        });
+  }
+
   private void setOffUnheard(double backlogSecond) {
     for (int second = 0; second <= 156; second += second < 100 ? 25 : 2) {
       boolean stored = second > 100 && second < 134;

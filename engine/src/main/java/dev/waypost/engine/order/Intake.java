@@ -196,7 +196,7 @@ final class Intake {
                       && !Strays.skipsFront(position, other, costs));
     }
     if ((position.byTime || rhythm.skips()) && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
-      near = Strays.ofCopy(ledger, position, near);
+      near = Strays.afterFirstCopy(ledger, position, Strays.ofCopy(ledger, position, near));
     }
     if (last != null
         && rhythm.adjoins(last, position)

@@ -141,8 +141,10 @@ final class Past {
               ? Strays.among(device, ledger, runs, costs)
               : List.of();
       List<Run> others = runs.stream().filter(run -> !strays.contains(run)).toList();
-      if (trusting && !others.isEmpty() && StatedOrder.holds(ledger, others, costs)) {
-        return others;
+      List<Run> onward =
+          trusting ? Strays.withoutThePast(ledger.front(), others, costs) : List.of();
+      if (!onward.isEmpty() && StatedOrder.holds(ledger, onward, costs)) {
+        return onward;
       }
       if (trusting && awaitsLookUp(ledger, runs, now)) {
         return runs.stream()

@@ -3,6 +3,7 @@ package dev.waypost.engine.order;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
@@ -25,6 +26,9 @@ final class StatedOrder {
   /// To go back the way that it came, it has to stop and turn round.
   private static final double TURNING_SECONDS = 8;
 
+  /// A step is on the beat if it is right to one part in so many.
+  private static final int BEAT_PARTS = 10;
+
   private StatedOrder() {}
 
   /// Whether held runs, in the order of their times, are such a track on from the front.
@@ -35,7 +39,25 @@ final class StatedOrder {
         !last.byTime && ledger.front() != null && Doubts.isAstray(ledger, last, costs.rhythm());
     return !astray
         && Past.arePlain(ledger.front(), runs, costs)
-        && isBelievable(ledger.front(), runs);
+        && (isBelievable(ledger.front(), runs, costs.rhythm())
+            || drivesOnInTurn(ledger.front(), runs, costs.rhythm()));
+  }
+
+  /// Whether they came in the order of their times, straight on from the front. A jump among them
+  /// is then a glitch, which is for the filter to rule on.
+  private static boolean drivesOnInTurn(@Nullable Run front, List<Run> runs, Rhythm rhythm) {
+    return front != null
+        && runs.getFirst().firstTurn > front.lastTurn
+        && isStepOn(front, runs.getFirst(), rhythm)
+        && cameInOrder(runs);
+  }
+
+  /// Whether a run begins soon after the front, and within an ordinary drive of it.
+  static boolean isStepOn(Run front, Run run, Rhythm rhythm) {
+    Link link = rhythm.link(front, run);
+    return link.missing() <= Limits.SMALL_GAP_POSITIONS
+        && front.metersTo(run)
+            <= Trail.NOISE_METERS + Trail.ordinaryMeters(rhythm.at(link.stepMillis()));
   }
 
   /// Whether judging a position now would leave behind a new one that belongs before it.
@@ -79,7 +101,7 @@ final class StatedOrder {
                         && each.firstTurn < run.firstTurn);
   }
 
-  private static boolean isBelievable(@Nullable Run front, List<Run> runs) {
+  private static boolean isBelievable(@Nullable Run front, List<Run> runs, Rhythm rhythm) {
     List<Run> track = new ArrayList<>();
     if (front != null) {
       track.add(front);
@@ -101,7 +123,7 @@ final class StatedOrder {
     all.forEach(position -> firsts.putIfAbsent(position.firstSeq, position));
     track.addAll(firsts.values());
     return all.size() - firsts.size() < Limits.RESET_POSITIONS
-        && canBeDriven(track)
+        && canBeDriven(track, rhythm)
         && IntStream.range(2, track.size())
             .noneMatch(i -> cutsIn(track.get(i - 2), track.get(i - 1), track.get(i)));
   }
@@ -127,9 +149,10 @@ final class StatedOrder {
           && run.firstSeq < host.lastSeq
           && run.firstSeq >= host.firstSeq
           && host.epoch == run.epoch
+          && run.follows == Run.NOWHERE
           && Copies.source(ledger, run) == null
           && !hadTimeOf(host, run)
-          && isBelievable(null, List.of(host, run))) {
+          && isBelievable(null, List.of(host, run), rhythm)) {
         ledger.held.remove(run);
         ledger.held.extend(host, run, rhythm.intervalMillis(), spill);
         return true;
@@ -159,7 +182,9 @@ final class StatedOrder {
   private static boolean canChange(Shift from, double fromSeconds, Shift to, double toSeconds) {
     double change = to.minus(from).meters();
     double slower = Math.min(from.meters(), to.meters());
-    boolean doublesBack = change > from.meters() + to.meters() - slower / 4;
+    boolean doublesBack =
+        Math.min(from.meters() * fromSeconds, to.meters() * toSeconds) > Trail.JITTER_METERS
+            && change > from.meters() + to.meters() - slower / 4;
     double seconds = (fromSeconds + toSeconds) / 2;
     return change
         <= HARDEST_MPS2 * (doublesBack ? Math.max(seconds / 3, seconds - TURNING_SECONDS) : seconds)
@@ -167,14 +192,20 @@ final class StatedOrder {
                 * (1 / fromSeconds + 1 / toSeconds);
   }
 
-  private static boolean canBeDriven(List<Run> track) {
+  private static boolean canBeDriven(List<Run> track, Rhythm rhythm) {
     Shift velocity = null;
     double lastSeconds = 0;
     for (int i = 1; i < track.size(); i++) {
       Run from = track.get(i - 1);
       Run to = track.get(i);
       double seconds = (double) (to.fromMillis - from.toMillis) / Limits.SECOND;
-      if (!Run.isKnown(from.toPlace)
+      // A clock that keeps its beat has not been set, so a jump there is a glitch.
+      boolean onBeat =
+          to.byTime
+              && Math.abs(to.fromMillis - from.toMillis - rhythm.intervalMillis())
+                  <= rhythm.intervalMillis() / BEAT_PARTS;
+      if (onBeat
+          || !Run.isKnown(from.toPlace)
           || !from.isTimed()
           || (seconds == 0 && (!to.byTime || from.toPlace == to.toPlace))) {
         velocity = null;

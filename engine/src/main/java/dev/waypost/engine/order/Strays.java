@@ -8,6 +8,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A stray is a position or two with times that have been judged: a repeat, or a copy with another
 /// place. A new clock would bring more of its own, and sound positions are no proof of one.
@@ -68,12 +69,48 @@ final class Strays {
   }
 
   static boolean isWithinJudged(Ledger ledger, Run run) {
-    return ledger.judged.stream().anyMatch(judged -> judged.spans(run));
+    return ledger.judged.stream().anyMatch(judged -> judged.spans(run))
+        || (run.byTime
+            && wasJudged(ledger, run.fromMillis)
+            && wasJudged(ledger, run.toMillis)
+            && run.seen);
+  }
+
+  private static boolean wasJudged(Ledger ledger, long millis) {
+    return ledger.judged.stream()
+        .anyMatch(run -> run.fromMillis <= millis && millis <= run.toMillis);
+  }
+
+  /// The runs that are timed after the front, if they go straight on from it and need none of those
+  /// before it. Otherwise all of them.
+  static List<Run> withoutThePast(@Nullable Run front, List<Run> runs, Costs costs) {
+    if (front == null || !front.isTimed()) {
+      return runs;
+    }
+    List<Run> ahead =
+        runs.stream()
+            .filter(
+                run ->
+                    !run.isTimed()
+                        || run.toMillis >= front.toMillis
+                        || run.lastSeq >= front.lastSeq)
+            .toList();
+    boolean alone =
+        !ahead.isEmpty()
+            && StatedOrder.isStepOn(front, ahead.getFirst(), costs.rhythm())
+            && runs.stream()
+                .noneMatch(
+                    run -> !ahead.contains(run) && leadsUpTo(front, run, ahead.getFirst(), costs));
+    return alone ? ahead : runs;
   }
 
   private static boolean shareNewClock(Run before, Run after, Costs costs) {
     Run front = costs.front();
-    return costs.keepsPace(before, after) && (front == null || !costs.hasLagOf(front, after));
+    return costs.keepsPace(before, after)
+        && front != null
+        && !costs.hasLagOf(front, after)
+        && (costs.rhythm().link(before, after).missing() > Limits.SMALL_GAP_POSITIONS
+            || before.metersTo(after) < front.metersTo(after) + Trail.JITTER_METERS);
   }
 
   /// Keeps a position that has the time of a held one from joining any run beside that one's, which
@@ -82,6 +119,22 @@ final class Strays {
     for (Run held : near.isEmpty() ? List.<Run>of() : ledger.held.near(position)) {
       if (StatedOrder.hadTimeOf(held, position)) {
         return near.only(other -> other.firstSeq <= held.lastSeq && other.lastSeq >= held.firstSeq);
+      }
+    }
+    return near;
+  }
+
+  /// Has a position go on from the first of two held copies, unless the second is nearer to it.
+  static Neighbours afterFirstCopy(Ledger ledger, Run position, Neighbours near) {
+    Run copy = near.below();
+    if (copy == null || copy.size > 1) {
+      return near;
+    }
+    for (Run held : ledger.held.near(position)) {
+      if (held.firstTurn < copy.firstTurn
+          && held.tiesWith(copy)
+          && !Trail.isNearer(position, copy, held)) {
+        return new Neighbours(held, near.around(), near.above());
       }
     }
     return near;

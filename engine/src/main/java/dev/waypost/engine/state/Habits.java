@@ -58,7 +58,7 @@ public final class Habits {
                 < usualMillis);
   }
 
-  /// Whether its last position was the first after a gap, and the one before was not.
+  /// Whether its last position was the first that it took on the move after a rest.
   private static boolean hasJustSetOff(Device device) {
     List<Run> runs = device.has(Device.LEDGER) ? device.ledger().judged : List.of();
     if (runs.size() < 2) {
@@ -67,7 +67,8 @@ public final class Habits {
     Run before = runs.get(runs.size() - 2);
     return runs.getLast().outage != 0
         && runs.getLast().fromMillis == device.timeMillis()
-        && before.fromMillis < before.toMillis
+        && (before.fromMillis < before.toMillis
+            || runs.get(Math.max(0, runs.size() - 3)).metersTo(before) <= Rhythm.REST_METERS)
         && isTimely(device, device.timeMillis() - before.toMillis);
   }
 
