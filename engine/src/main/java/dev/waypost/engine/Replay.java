@@ -108,7 +108,7 @@ public final class Replay {
       if (!ahead.isEmpty() || clock.isFar(millis)) {
         apply(before, rows, from, cursor.offset() - from, out);
         from = cursor.offset() + cursor.length();
-        ahead.add(cursor.toPosition());
+        ahead.add(cursor.toMarkedPosition());
         applyAhead(FileClock.ROWS_AHEAD, out);
         continue;
       }

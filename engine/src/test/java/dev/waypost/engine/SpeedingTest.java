@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
+import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
 import java.io.IOException;
@@ -119,6 +120,39 @@ class SpeedingTest {
       road.arrives(second, road.at(second + 1L, second, meters));
     }
     assertThat(road.alerts(Alert.Type.SPEEDING)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0} m/s, read as {1}, every {2} s")
+  @CsvSource({
+    "10.3, 20, 5, 0",
+    "10.3, 20, 1, 0",
+    "25, 12.9, 5, 1",
+    "25, 12.9, 1, 1",
+    "14.2, 14.2, 5, 1",
+    "14.2, 14.2, 1, 1",
+    "13.7, 13.7, 5, 0"
+  })
+  void theTrackDecidesWhereAUnitIsAGuess(double mps, double read, double seconds, int alerts) {
+    Road road = new Road().zone("town", -100, 9_000, LIMIT.withSpeedingAboveMps(13.9));
+    int speed = GuessedSpeed.mark(Position.speedDmps(read));
+    for (int i = 0; i < 30; i++) {
+      Position p = road.at(i + 1L, seconds * i, mps * seconds * i);
+      road.arrives(
+          seconds * i,
+          new Position(
+              p.operator(),
+              p.device(),
+              p.epoch(),
+              p.seq(),
+              p.timeMillis(),
+              p.latE7(),
+              p.lonE7(),
+              p.accuracyDm(),
+              speed,
+              p.floor(),
+              p.receivedAtMillis()));
+    }
+    assertThat(road.alerts(Alert.Type.SPEEDING)).hasSize(alerts);
   }
 
   @Test

@@ -189,6 +189,7 @@ public final class PositionCursor {
     return accuracyDm;
   }
 
+  /// It may be a [GuessedSpeed].
   public int speedDmps() {
     return speedDmps;
   }
@@ -235,6 +236,15 @@ public final class PositionCursor {
   }
 
   public Position toPosition() {
+    return toPosition(GuessedSpeed.unmark(speedDmps));
+  }
+
+  /// The same with the mark of a [GuessedSpeed], for a position that is yet to be judged.
+  public Position toMarkedPosition() {
+    return toPosition(speedDmps);
+  }
+
+  private Position toPosition(int speed) {
     return new Position(
         operator(),
         device(),
@@ -244,7 +254,7 @@ public final class PositionCursor {
         latE7,
         lonE7,
         accuracyDm,
-        speedDmps,
+        speed,
         floor,
         receivedAtMillis);
   }

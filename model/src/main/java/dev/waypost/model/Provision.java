@@ -53,6 +53,8 @@ public enum Provision {
   SPEED_IS_MEASURED_FAIRLY(Rules.V5),
   /// A place on the way ahead of a device is no old fix, whatever its hash.
   PLACES_AHEAD_ARE_NEW(Rules.V5),
+  /// A row may have a [GuessedSpeed], which the track can overrule.
+  GUESSED_SPEEDS(Rules.V5),
 
   // Job zones, limits and sinks.
 

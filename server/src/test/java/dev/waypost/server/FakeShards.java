@@ -3,8 +3,10 @@ package dev.waypost.server;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
+import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.ingest.ShardAccess;
 import dev.waypost.server.problem.Problem;
@@ -40,6 +42,11 @@ public final class FakeShards implements ShardAccess {
 
   volatile Problem whileDown = new Problem(503, "the disk is nearly full", Duration.ofSeconds(30));
 
+  volatile Rules rules = Rules.CURRENT;
+
+  /// Whether the last row that was saved had a [GuessedSpeed].
+  volatile boolean guessedSpeed;
+
   public FakeShards(long seed) {
     random = new Random(seed);
   }
@@ -60,6 +67,11 @@ public final class FakeShards implements ShardAccess {
   @Override
   public synchronized List<SlotRange> ranges() {
     return ranges;
+  }
+
+  @Override
+  public Rules rules() {
+    return rules;
   }
 
   @Override
@@ -99,6 +111,7 @@ public final class FakeShards implements ShardAccess {
     nextBatch.put(batch.stream(), batch.batch() + 1);
     for (var row = PositionCursor.over(batch.rows()); row.next(); ) {
       saved.add(row.toPosition());
+      guessedSpeed = GuessedSpeed.isMarked(row.speedDmps());
     }
     boolean answerLost = random.nextDouble() < faultRate;
     return later(answerLost ? 503 : 200);

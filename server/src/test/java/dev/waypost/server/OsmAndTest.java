@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.waypost.model.Position;
+import dev.waypost.model.Rules;
 import dev.waypost.server.auth.Scope;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -70,6 +71,16 @@ class OsmAndTest {
             .build(),
         HttpResponse.BodyHandlers.discarding());
     assertThat(nodes.shards.saved().getFirst().speedDmps()).as(sender).isEqualTo(speedDmps);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V5, speed=20, true", "V5, speed_mps=10.3, false", "V4, speed=20, false"})
+  void aSpeedWithNoUnitIsMarkedOnceEveryNodeCanReadThat(Rules rules, String speed, boolean marked)
+      throws Exception {
+    nodes.shards.rules = rules;
+    post("?id=van&lat=52&lon=21&timestamp=1772352000&" + speed, "");
+    assertThat(nodes.shards.saved().getFirst().speedDmps()).isEqualTo(103);
+    assertThat(nodes.shards.guessedSpeed).isEqualTo(marked);
   }
 
   @Test

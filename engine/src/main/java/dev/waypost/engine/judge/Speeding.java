@@ -10,6 +10,7 @@ import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.shape.Ground;
+import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 record Speeding(World world, Transitions transitions) {
   private static final int FASTEST_DMPS = 100_000;
 
+  /// Speeds that differ by this factor are in different units. A metre a second is 1.94 knots.
+  private static final double OTHER_UNIT = 1.5;
+
   /// In less time than this, noise can hide much of a speed.
   private static final long BASELINE_MILLIS = 5 * Limits.SECOND;
 
@@ -30,17 +34,37 @@ record Speeding(World world, Transitions transitions) {
     return device.operator().hasSpeedLimits
         && device.has(Device.INSIDE)
         && world.raisesNotices
-        && (speedDmps(device, fix, place) > 0 || stepDmps(device, fix, place) > 0);
+        && (fix.speedDmps > 0
+            || speedDmps(device, fix, place) > 0
+            || stepDmps(device, fix, place) > 0);
   }
 
   /// The speed of a step with no allowance for noise, if it is too short to be measured alone.
   private int stepDmps(Device device, Fix fix, Place place) {
     long millis = fix.timeMillis - device.believedTimeMillis();
     boolean brief =
-        fix.speedDmps < 0
-            && millis < BASELINE_MILLIS
-            && world.has(Provision.SPEED_IS_MEASURED_FAIRLY);
+        !isStated(fix) && millis < BASELINE_MILLIS && world.has(Provision.SPEED_IS_MEASURED_FAIRLY);
     return brief && isMeasurable(device, fix) ? leastDmps(lastPlace(device), fix, place, 0) : 0;
+  }
+
+  private static boolean isStated(Fix fix) {
+    return fix.speedDmps >= 0 && !GuessedSpeed.isMarked(fix.speedDmps);
+  }
+
+  /// A speed whose unit is a guess, or 0 if the track may show it to be nearly twice too high.
+  private static int guessedDmps(Device device, List<Waypoint> trail, Fix fix, Place place) {
+    if (!GuessedSpeed.isMarked(fix.speedDmps)) {
+      return 0;
+    }
+    if (!isMeasurable(device, fix) || leastDmps(lastPlace(device), fix, place, 0) == 0) {
+      return fix.statedDmps();
+    }
+    Waypoint from = trail.isEmpty() ? lastPlace(device) : trail.getFirst();
+    double noiseMeters =
+        fix.timeMillis - from.timeMillis() < BASELINE_MILLIS ? place.noiseMeters : 0;
+    return fix.statedDmps() < OTHER_UNIT * leastDmps(from, fix, place, noiseMeters)
+        ? fix.statedDmps()
+        : 0;
   }
 
   private static boolean isMeasurable(Device device, Fix fix) {
@@ -53,7 +77,7 @@ record Speeding(World world, Transitions transitions) {
 
   /// The speed that was sent, or else the least that explains the step, given the device's noise.
   private static int speedDmps(Device device, Fix fix, Place place) {
-    if (fix.speedDmps >= 0) {
+    if (isStated(fix)) {
       return fix.speedDmps;
     }
     return isMeasurable(device, fix) && fix.timeMillis > device.believedTimeMillis()
@@ -96,6 +120,7 @@ record Speeding(World world, Transitions transitions) {
     boolean ties = stepDmps > 0 && fix.timeMillis == device.believedTimeMillis();
     int steadyDmps =
         trail.size() < 2 || ties ? 0 : leastDmps(trail.getFirst(), fix, place, place.noiseMeters);
+    int guessedDmps = guessedDmps(device, trail, fix, place);
     Haste now = null;
     world.meter.chargeWork(device, open.size() / Meter.PAIRS_A_STEP);
     for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
@@ -103,7 +128,8 @@ record Speeding(World world, Transitions transitions) {
       double limit = world.revisions.speedingAboveMps(revision);
       boolean measuredInside =
           steadyDmps > 0 && trail.getFirst().timeMillis() >= open.enteredAtMillis(pair);
-      int speedDmps = Math.max(aloneDmps, measuredInside ? steadyDmps : 0);
+      int surelyDmps = Math.max(aloneDmps, measuredInside ? steadyDmps : 0);
+      int speedDmps = surelyDmps < OTHER_UNIT * guessedDmps ? guessedDmps : surelyDmps;
       boolean fast =
           limit > 0 && isAbove(speedDmps, limit) && !Borderline.isInMargin(open, revision);
       boolean followed = limit > 0 && !trail.isEmpty();

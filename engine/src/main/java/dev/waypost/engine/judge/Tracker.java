@@ -86,7 +86,7 @@ public final class Tracker {
     if (device.operator().strict) {
       device.set(
           Device.MOVING,
-          fix.speedDmps >= MOVING_DMPS || hasTravelled(device, fix, fix.latE7, fix.lonE7));
+          fix.statedDmps() >= MOVING_DMPS || hasTravelled(device, fix, fix.latE7, fix.lonE7));
       device.heard(fix.arrivedAt);
       into.setExact(fix.latE7, fix.lonE7);
       into.clearance = Clearance.NONE;
@@ -103,7 +103,7 @@ public final class Tracker {
             fix.latE7,
             fix.lonE7,
             accuracyDm(device, fix),
-            fix.speedDmps,
+            fix.statedDmps(),
             into);
     if (verdict != Verdict.STALE) {
       device.heard(fix.arrivedAt);
@@ -343,7 +343,7 @@ public final class Tracker {
   }
 
   private void addToWindow(Device device, Fix fix) {
-    window.add(fix.timeMillis, fix.latE7, fix.lonE7, accuracyDm(device, fix), fix.speedDmps);
+    window.add(fix.timeMillis, fix.latE7, fix.lonE7, accuracyDm(device, fix), fix.statedDmps());
   }
 
   private static int accuracyDm(Device device, Fix fix) {
@@ -385,7 +385,7 @@ public final class Tracker {
     device.set(
         Device.MOVING,
         moving
-            || fix.speedDmps >= MOVING_DMPS
+            || fix.statedDmps() >= MOVING_DMPS
             || (!still && hasTravelled(device, fix, into.latE7, into.lonE7)));
     if (still) {
       into.latE7 = device.placeLatE7();

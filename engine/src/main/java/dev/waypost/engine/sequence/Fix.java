@@ -7,6 +7,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.PositionBatch;
 
 /// One position on its way through the engine. Instances are reused, so whoever keeps one keeps a
@@ -28,6 +29,8 @@ public final class Fix {
   public int latE7;
   public int lonE7;
   public int accuracyDm;
+
+  /// It may be a [GuessedSpeed].
   public int speedDmps;
 
   /// The time is the device's, not the time of arrival.
@@ -93,6 +96,10 @@ public final class Fix {
     floor = floor != ABSENT && floor >= seq ? timeMillis : ABSENT;
     seq = timeMillis;
     byTime = true;
+  }
+
+  public int statedDmps() {
+    return GuessedSpeed.unmark(speedDmps);
   }
 
   public Mark mark() {

@@ -13,6 +13,7 @@ import dev.waypost.formats.value.TypedIds;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.Ids;
 import dev.waypost.model.MalformedException;
@@ -255,7 +256,7 @@ public final class PositionBuilder {
         placeless ? 0 : degreesE7(PositionField.LAT, PositionField.LAT_REF, "NS"),
         placeless ? 0 : degreesE7(PositionField.LON, PositionField.LON_REF, "EW"),
         invalid ? Position.NO_FIX_DM : Position.accuracyDm(measure(PositionField.ACCURACY_M)),
-        speedDmps(),
+        isSpeedGuessed() ? GuessedSpeed.mark(speedDmps()) : speedDmps(),
         count(PositionField.FLOOR),
         loggedMillis != ABSENT ? loggedMillis : millis(PositionField.RECEIVED_AT));
     if (loggedMillis != ABSENT) {
@@ -418,6 +419,11 @@ public final class PositionBuilder {
     long e7 = Numbers.degreesE7(text(field), field.label(), hemispheres);
     e7 = has(side) ? Hemispheres.signed(e7, field.label(), text(side), hemispheres) : e7;
     return Math.clamp(e7, Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  /// A file that is sent keeps no such mark, since the node may be of an earlier release.
+  private boolean isSpeedGuessed() {
+    return hasValue(PositionField.CLUSTER_GUESSED_SPEED) && (replaying || !options.isFile());
   }
 
   private int speedDmps() {

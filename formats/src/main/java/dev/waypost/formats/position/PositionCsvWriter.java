@@ -6,6 +6,7 @@ import static dev.waypost.model.Position.UNKNOWN;
 import dev.waypost.formats.text.CsvWriter;
 import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -22,7 +23,8 @@ public final class PositionCsvWriter implements Flushable {
       "operator,device,seq,time,epoch,lat,lon,accuracy_m,speed_mps,floor,received_at";
 
   private static final String HISTORY_HEADER =
-      ",cluster_time,cluster_event,cluster_rules,cluster_stood_ms,cluster_lead_ms,cluster_refusing";
+      ",cluster_time,cluster_event,cluster_rules,cluster_stood_ms,cluster_lead_ms,cluster_refusing"
+          + ",cluster_guessed_speed";
 
   /// The `cluster_event` of the row that [#writePresumed] writes.
   static final String PRESUMED = "presumed";
@@ -53,7 +55,7 @@ public final class PositionCsvWriter implements Flushable {
   /// Writes a row that says when an alert was presumed for a device.
   public void writePresumed(String operator, String device, long millis) throws IOException {
     writePlaceless(operator, device, ABSENT, ABSENT, ABSENT);
-    endRow(millis, PRESUMED, null, Hindrance.NONE);
+    endRow(millis, PRESUMED, null, Hindrance.NONE, false);
   }
 
   public void write(PositionCursor row, long clusterMillis) throws IOException {
@@ -68,7 +70,12 @@ public final class PositionCsvWriter implements Flushable {
           row.floor(),
           timed ? row.receivedAtMillis() : ABSENT);
     }
-    endRow(clusterMillis, row.event().label(), row.rules(), row.hindrance());
+    endRow(
+        clusterMillis,
+        row.event().label(),
+        row.rules(),
+        row.hindrance(),
+        GuessedSpeed.isMarked(row.speedDmps()));
   }
 
   private void writePlaceless(
@@ -84,10 +91,15 @@ public final class PositionCsvWriter implements Flushable {
 
   public void write(Position position) throws IOException {
     writeFields(position);
-    endRow(ABSENT, "", null, Hindrance.NONE);
+    endRow(ABSENT, "", null, Hindrance.NONE, false);
   }
 
-  private void endRow(long loggedAtMillis, String event, @Nullable Rules rules, Hindrance hindrance)
+  private void endRow(
+      long loggedAtMillis,
+      String event,
+      @Nullable Rules rules,
+      Hindrance hindrance,
+      boolean guessedSpeed)
       throws IOException {
     if (history) {
       time(loggedAtMillis);
@@ -95,7 +107,7 @@ public final class PositionCsvWriter implements Flushable {
       count(rules == null || !event.isEmpty() ? ABSENT : rules.number());
       count(hindrance.stoodMillis() == 0 ? ABSENT : hindrance.stoodMillis());
       count(hindrance.leadMillis() == 0 ? ABSENT : hindrance.leadMillis());
-      csv.plain(hindrance.refusing() ? "true" : "");
+      csv.plain(hindrance.refusing() ? "true" : "").plain(guessedSpeed ? "true" : "");
     }
     csv.endRow();
   }

@@ -43,7 +43,9 @@ public enum PositionField implements FieldNames.Field {
   CLUSTER_RULES("clusterrules"),
   CLUSTER_STOOD_MS("clusterstoodms"),
   CLUSTER_LEAD_MS("clusterleadms"),
-  CLUSTER_REFUSING("clusterrefusing");
+  CLUSTER_REFUSING("clusterrefusing"),
+  /// The sender gave its speed no unit.
+  CLUSTER_GUESSED_SPEED("clusterguessedspeed");
 
   static final Set<String> VAGUE_DEVICE_NAMES =
       Set.of("unit", "tracker", "registration", "devicename", "vehiclename");

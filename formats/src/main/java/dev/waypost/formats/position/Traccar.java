@@ -1,6 +1,7 @@
 package dev.waypost.formats.position;
 
 import static dev.waypost.formats.position.PositionField.ACCURACY_M;
+import static dev.waypost.formats.position.PositionField.CLUSTER_GUESSED_SPEED;
 import static dev.waypost.formats.position.PositionField.DEVICE;
 import static dev.waypost.formats.position.PositionField.EPOCH;
 import static dev.waypost.formats.position.PositionField.LAT;
@@ -84,6 +85,7 @@ record Traccar() implements Dialect {
         .set(LON, members.get("position/longitude"))
         .set(VALID, guessed ? "false" : valid)
         .set(ACCURACY_M, accuracy)
+        .set(CLUSTER_GUESSED_SPEED, fromApp ? "true" : null)
         .set(inMps ? SPEED_MPS : SPEED_KNOTS, members.ifPositive("position/speed"));
     return true;
   }

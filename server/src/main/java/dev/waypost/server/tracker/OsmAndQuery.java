@@ -1,6 +1,7 @@
 package dev.waypost.server.tracker;
 
 import static dev.waypost.formats.position.PositionField.ACCURACY_M;
+import static dev.waypost.formats.position.PositionField.CLUSTER_GUESSED_SPEED;
 import static dev.waypost.formats.position.PositionField.DEVICE;
 import static dev.waypost.formats.position.PositionField.EPOCH;
 import static dev.waypost.formats.position.PositionField.FLOOR;
@@ -86,7 +87,13 @@ final class OsmAndQuery {
         .set(SPEED_MPS, parameters.get("speed_mps"))
         .set(SPEED_KMH, ifNumber(parameters.get("spd_kph")))
         .set(SPEED_KMH, parameters.get("speed_kmh"))
+        .set(CLUSTER_GUESSED_SPEED, hasOnlyPlainSpeed() ? "true" : null)
         .writeTo(out);
+  }
+
+  private boolean hasOnlyPlainSpeed() {
+    return parameters.containsKey("speed")
+        && first("speed_mps", "speed_kmh", "spd", "spd_kph") == null;
   }
 
   /// GPSLogger's `acc` is in metres. A tracker's is its ignition, which is as small as a true HDOP.
