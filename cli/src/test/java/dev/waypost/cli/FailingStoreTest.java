@@ -10,6 +10,7 @@ import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.store.SegmentId;
+import dev.waypost.testing.KnownBug;
 import dev.waypost.testing.S3Server;
 import dev.waypost.testing.StoreProxy;
 import dev.waypost.testing.StoreProxy.Fault;
@@ -91,10 +92,7 @@ class FailingStoreTest {
   @Timeout(180)
   void aRecomputationOutlastsAnOutageOfTheArchive(@TempDir Path folder) throws Exception {
     try (var nodes = new InProcessNodes(folder, 1)) {
-      nodes.call(
-          "POST", "positions", "{'device': 'van', 'time': 1750000000, 'lat': 52, 'lon': 21}");
-      nodes.call("PUT", "retention", "{'archive': '%s', 'keep_local_s': 1}".formatted(url));
-      await().until(() -> nodes.gauge("waypost.archive.size") > 0);
+      archiveAPosition(nodes);
       proxy.setFaults(_ -> Fault.IS_DOWN);
 
       String period = "{'from': '2025-06-15T00:00:00Z', 'to': '2025-06-16T00:00:00Z'}";
@@ -134,6 +132,27 @@ class FailingStoreTest {
               () -> shard.notes().get("sinks-mark"),
               mark -> mark != null && Long.parseLong(new String(mark, UTF_8)) >= stamp);
     }
+  }
+
+  @Test
+  @Timeout(180)
+  @KnownBug("damaged-object-stops-all-backups")
+  void theRestIsBackedUpThoughAnArchivedObjectIsLost(@TempDir Path folder) throws Exception {
+    try (var nodes = new InProcessNodes(folder.resolve("nodes"), 1)) {
+      archiveAPosition(nodes);
+      for (SegmentId object : nodes.ownerOf("van").history().segments()) {
+        new BucketStore(object.object().place()).delete(object.objectName());
+      }
+
+      var _ = nodes.run("backup", folder.resolve("saved").toString());
+      assertThat(folder.resolve("saved/backup.json")).exists();
+    }
+  }
+
+  private void archiveAPosition(InProcessNodes nodes) throws IOException {
+    nodes.call("POST", "positions", "{'device': 'van', 'time': 1750000000, 'lat': 52, 'lon': 21}");
+    nodes.call("PUT", "retention", "{'archive': '%s', 'keep_local_s': 1}".formatted(url));
+    await().until(() -> nodes.gauge("waypost.archive.size") > 0);
   }
 
   @Test

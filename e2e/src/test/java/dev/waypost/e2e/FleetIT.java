@@ -43,7 +43,7 @@ class FleetIT {
     assertThat(planted.out()).contains("BROKEN    promise 1", "BROKEN    promise 2");
   }
 
-  /// Whether it holds is a matter of speed, which no test times.
+  /// [TimelyIT] requires it to hold, on cores of its own.
   @Test
   void benchTestsTheFifthPromiseOutsideItsOwnFault() throws Exception {
     String report =

@@ -10,11 +10,14 @@ import dev.waypost.client.WaypostClient;
 import dev.waypost.client.WaypostException;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.fleet.local.LocalNode;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.SlotRange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -97,15 +100,19 @@ class ManyNodesIT {
     cluster.start().awaitHealthy();
     shuttles.putZone("shuttles", "far-away", ZONE);
 
-    killMostOf(cluster.status().path("shards").get(0));
+    JsonNode shard = cluster.status().path("shards").get(0);
+    killMostOf(shard);
     // That shard may have saved its part of the round under way, while others fail over.
     int begun = shuttles.roundsSaved() + 1;
+    assertThatThrownBy(() -> hasty.http().post("/v1/positions?operator=other", positionIn(shard)))
+        .isInstanceOfSatisfying(WaypostException.class, e -> assertThat(e.isTransient()).isTrue());
     cluster.await("say so", status -> status.path("problems").toString().contains("no quorum"));
     Thread.sleep(Duration.ofSeconds(10));
     assertThat(shuttles.roundsSaved()).isLessThanOrEqualTo(begun);
     cluster.start().awaitHealthy();
     shuttles.awaitProgress();
     shuttles.assertNothingLostOrRepeated();
+    shuttles.client().http().post("/v1/positions?operator=other", positionIn(shard));
     hasty.close();
   }
 
@@ -151,6 +158,18 @@ class ManyNodesIT {
   private ClientOptions clientOptions() throws Exception {
     String urls = LocalCluster.at(folder, mostNodes, cluster.node(0).port()).urls();
     return ClientOptions.of(urls, cluster.adminKey());
+  }
+
+  private static String positionIn(JsonNode shard) {
+    var slots =
+        new SlotRange(shard.required("from_slot").asInt(), shard.required("to_slot").asInt());
+    String device =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "van-" + i)
+            .filter(id -> slots.contains(DeviceKey.slot("other", id)))
+            .findFirst()
+            .orElseThrow();
+    return "{\"device\": \"%s\", \"seq\": 1, \"lat\": 50, \"lon\": 10}".formatted(device);
   }
 
   private int shards() throws Exception {

@@ -15,6 +15,7 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -63,6 +64,13 @@ class CompactionSimulationTest {
   void longWaitsStragglersAndUndecidedLateVisitsChangeNothingElse() {
     SimulationTest.forEach(
         LongStream.of(974, 1_023, 1_408), seed -> compareWithUncompacted(seed, true));
+  }
+
+  @Test
+  @KnownBug("compaction-hastens-late-alerts")
+  void norDoTheyChangeThemselves() {
+    SimulationTest.forEach(
+        LongStream.of(974, 1_023, 1_408), seed -> compareWithUncompacted(seed, false));
   }
 
   @Test

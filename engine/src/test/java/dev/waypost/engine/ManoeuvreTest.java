@@ -9,6 +9,7 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -138,6 +139,16 @@ class ManoeuvreTest {
       report(150, 14 * intervalS * (0.7 + i), NO_SPEED);
     }
     trip.expect("enter A 12", "exit A 13");
+  }
+
+  @Test
+  @KnownBug("glitch-at-a-slow-rate")
+  void aGlitchOnTheMoveIsNoVisitAtOnePositionAMinute() {
+    trip.stepMillis = 60_000;
+    for (int i = -10; i < 5; i++) {
+      report(i == 0 ? -60 : 300 + 40 * i * i, 600 * i, NO_SPEED);
+    }
+    trip.expect();
   }
 
   /// The truck was towed away, or its last position was a glitch. All that it sends is the same

@@ -32,6 +32,7 @@ import dev.waypost.store.PositionArchive;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -101,9 +102,19 @@ class ReplayedWaitsTest {
 
   @Test
   void andOneThatJustIsNot() throws IOException {
+    assertOneThatMissesItsWaitIsReplayedAlike(60);
+  }
+
+  @Test
+  @KnownBug("replay-takes-a-near-miss-as-in-time")
+  void andOneThatMissesItsWaitByTenMilliseconds() throws IOException {
+    assertOneThatMissesItsWaitIsReplayedAlike(10);
+  }
+
+  private void assertOneThatMissesItsWaitIsReplayedAlike(long byMillis) throws IOException {
     nowMillis += 150;
     List<Position> overtaken = overtake(1);
-    pass(3_060 + Delay.LEAST.leadMillis());
+    pass(3_000 + byMillis + Delay.LEAST.leadMillis());
     arrive(overtaken);
     pass(Delay.LEAST.leadMillis());
     assertThat(replayed()).hasSize(2).isEqualTo(logged()).allMatch(alert -> alert.has(Alert.LATE));

@@ -12,6 +12,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -81,6 +82,15 @@ class JitterTest {
   void aDefaultAccuracyKeepsAPoorReceiverThatReportsSeldomFromFlapping() {
     assertThat(flapsOfAPoorReceiver(0)).isBetween(30L, 150L);
     assertThat(flapsOfAPoorReceiver(300)).isLessThanOrEqualTo(10);
+  }
+
+  @Test
+  @KnownBug("k7-noise-near-an-edge")
+  void aPoorReceiverThatReportsSeldomAndClaimsNoAccuracyFlapsNoMoreThanOneThatDoes() {
+    Reception reception = new Reception(60, 20, 1, 0);
+    assertThat(IntStream.range(0, 300))
+        .filteredOn(run -> isWrong(reception, Situation.PARKED_ON_THE_EDGE, run))
+        .hasSizeLessThanOrEqualTo(15);
   }
 
   /// Of 1,000 stops on an edge.

@@ -3,6 +3,7 @@ package dev.waypost.engine.track;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
+import dev.waypost.testing.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongFunction;
@@ -126,6 +127,19 @@ class YardTest {
     assertThat(runs(count, seed -> bayStop(new Yard(seed, widthMeters), reception, seed % 2 == 0)))
         .as("every %d s", interval)
         .allMatch(bill -> bill.right && Math.abs(bill.billedS - bill.stoodS) <= slackS);
+  }
+
+  @Test
+  @KnownBug("k7-noise-near-an-edge")
+  void aTruckThatCreepsJustIntoAZoneInAQueueEntersIt() {
+    assertThat(runs(300, YardTest::entersInAQueue)).doesNotContain(false);
+  }
+
+  @Test
+  @KnownBug("k7-noise-near-an-edge")
+  void aTruckThatParksJustOutsideHasNoLingerAlsoWithFiveMetresOfDrift() {
+    Reception reception = new Reception(15, 5, 1, 0);
+    assertThat(runs(300, seed -> lingersOutside(seed, reception, false))).doesNotContain(true);
   }
 
   @Test

@@ -48,6 +48,7 @@ public final class FaultTest {
   /// How it went.
   ///
   /// @param slowestAlertMillis of those that waited for no gap
+  /// @param slowestGapAlertMillis of those that waited for one, or are `late`
   /// @param latestOfferMillis the generator's worst lateness. Seconds of it make devices seem
   ///   silent and positions late, so promise 6's conditions may then have been broken by the test
   ///   itself.
@@ -56,6 +57,7 @@ public final class FaultTest {
       long positions,
       long alerts,
       long slowestAlertMillis,
+      long slowestGapAlertMillis,
       long latestOfferMillis) {
     public boolean held() {
       return verdict.findings().held();
@@ -64,10 +66,11 @@ public final class FaultTest {
     public String summary() {
       return String.format(
           Locale.ROOT,
-          "positions=%d alerts=%d slowest_alert_ms=%d latest_offer_ms=%d promises=%s",
+          "positions=%d alerts=%d slowest_alert_ms=%d slowest_gap_alert_ms=%d latest_offer_ms=%d promises=%s",
           positions,
           alerts,
           slowestAlertMillis,
+          slowestGapAlertMillis,
           latestOfferMillis,
           held() ? "held" : "broken");
     }
@@ -174,6 +177,7 @@ public final class FaultTest {
             trial.driver().acknowledged(),
             trial.alerts(),
             latencies.all(Latencies.Kind.PROMPT_ALERT).getMaxValue(),
+            latencies.all(Latencies.Kind.GAP_ALERT).getMaxValue(),
             latencies.all(Latencies.Kind.OFFER).getMaxValue());
       }
     }

@@ -1,0 +1,33 @@
+# Tests that got weaker between 0.3.0 and 0.4.0
+
+A reader of the 427 commits between those releases, a model, found 17 such changes. This is what has become of them.
+
+## Restored
+
+| Test | What had got weaker | Now |
+|---|---|---|
+| `FleetIT` | It accepted a broken promise 5, with half the senders | `TimelyIT` has the first load and checks, on cores of its own |
+| `CompactionIT`, `StoredDataIT` | CI ran one round of kills in place of six, and skipped three tests | The stage `compactions` runs them all |
+| The fault test's figures | `late` alerts were left out of the slowest | It also prints `slowest_gap_alert_ms`, which has them |
+| `ManyNodesIT` | A round under way could be saved without a quorum | A fresh position for that very shard must also be refused, and be saved once the quorum is back |
+| `ReplayedWaitsTest` | A miss of 10 ms became one of 60 ms | Both are there, and the first is [expected to fail](bugs/replay-takes-a-near-miss-as-in-time.md) |
+| `CompactionSimulationTest` | Three seeds were compared leniently | They are also compared exactly, which is [expected to fail](bugs/compaction-hastens-late-alerts.md). Long runs are still lenient |
+| `ManoeuvreTest`, `JitterTest`, `YardTest` | Four tests of known bugs gave way to rates | The four are back beside the rates, and are expected to fail |
+
+## Not yet restored
+
+- `RoundsTest` allows a takeover more work.
+- `CompactionIT` tries a round again if its kill came too late.
+- `WaitsSimulationTest` allows 30 s for a recovery.
+- The reference model is told which stragglers were mended, and job zones get a tenth of the seeds.
+- `JourneyTest` excuses an order that is as likely as the truth.
+- `TestShards` runs only under the newest rules.
+- Some corrections lost their exact times when they moved to `record`.
+- The `platform` workload gives all devices nine minutes to settle.
+- `ManualIT` gives its builds 30 minutes.
+
+## The audit's short wait
+
+Its limit went from 3 to 3.2 s after it had failed. One second reader accepted that, and one objected that a wait may last at most its length plus twice the time that saves take, which a flat 0.2 s exceeds on a quick cluster.
+
+The objection is right if the length is 3 s. The product's short wait is now 3.2 s, as the manual says, and that length is a default which may move for a reason on record. The [reason](bugs/batching-shortens-waits.md) is that our own batching made a position which came within 3 s miss its wait. That gave a wrong alert where the longer wait gives one that is 0.2 s later, and still within promise 5. The limit follows the new length with no added slack, so it stays.
