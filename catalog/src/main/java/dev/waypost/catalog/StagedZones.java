@@ -102,7 +102,6 @@ public final class StagedZones {
 
   private int count;
   private int lastSame = NONE;
-  private boolean needsV4;
 
   /// Whether the zone being added has `only_devices`, so that its dates cost other devices nothing.
   private boolean ofJob;
@@ -122,7 +121,6 @@ public final class StagedZones {
   public StagedZones addAll(List<Zone> zones) {
     for (Zone zone : zones) {
       ofJob = zone.rules().onlyDevices() != null;
-      needsV4 |= ofJob || zone.rules().hasLimits() || zone.effectiveUntilMillis() != null;
       zone.states().forEach(this::add);
     }
     return this;
@@ -302,11 +300,6 @@ public final class StagedZones {
     if (newBytes > 0 && !(goes && (exists || plain) && deleted.add(key))) {
       own.bytes += newBytes + ZoneUsage.BYTES_PER_REVISION;
     }
-  }
-
-  /// Whether any zone has a rule that release 0.3.0 cannot read.
-  public boolean needsV4() {
-    return needsV4;
   }
 
   /// How many states were added.

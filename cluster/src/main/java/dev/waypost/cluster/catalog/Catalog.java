@@ -394,10 +394,6 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   /// @throws RefusedEditException if a copy has been refused
   public EditOutcome edit(
       Asker asker, StagedZones zones, @Nullable Integer ifMatch, EditRules rules) {
-    if (zones.needsV4() && Level.isBeforeV4(control.view())) {
-      throw new MalformedException(
-          "silent_after_s, speeding_above_mps, only_devices and effective_until can be saved once every node is upgraded");
-    }
     if (rules == EditRules.SCHEDULE) {
       zones.requireClearOfDroppedHistory();
     }
@@ -428,9 +424,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
               byte[] record =
                   CatalogRecords.commit(
                       nowMillis(), staged, zones.lastStage(), ifMatch, knownToAll(rules));
-              Optional<Editor> editor =
-                  Level.isBeforeV4(control.view()) ? Optional.empty() : asker.editor();
-              return editor.map(by -> CatalogRecords.signed(by, record)).orElse(record);
+              return asker.editor().map(by -> CatalogRecords.signed(by, record)).orElse(record);
             });
     ZoneStore store = store();
     if (version < store.horizon().version()) {
@@ -474,10 +468,6 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   /// The same for its numbers.
   public long tune(Asker asker, String operator, Tuning tuning) {
-    if (Level.isBeforeV4(control.view())) {
-      throw new MalformedException(
-          "default_accuracy_m, silent_after_s and outage_wait_s can be set once every node is upgraded");
-    }
     return commit(asker, asker.id(), () -> CatalogRecords.tuning(nowMillis(), operator, tuning));
   }
 
@@ -536,11 +526,6 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       catchUp(WRITE_TIMEOUT);
       setBackIfAhead();
       control.newestInReach();
-    }
-
-    @Override
-    public boolean takesGroups() {
-      return !Level.isBeforeV4(control.view());
     }
 
     @Override

@@ -23,9 +23,6 @@ final class EditGroups {
     /// Learns all that was committed before the call and that bears on an edit. It blocks.
     void prepare();
 
-    /// Whether every replica can read a [CatalogMachine#group].
-    boolean takesGroups();
-
     /// Logs these as one entry, and gives the machine's reply to each.
     CompletableFuture<long[]> submit(List<byte[]> entries);
   }
@@ -91,11 +88,10 @@ final class EditGroups {
   }
 
   private List<List<Made>> inParts(List<Made> group) {
-    long mostBytes = log.takesGroups() ? StagedZones.MAX_STAGE_BYTES : 0;
     List<List<Made>> parts = new ArrayList<>();
     long bytes = 0;
     for (Made edit : group) {
-      if (parts.isEmpty() || bytes + edit.entry.length > mostBytes) {
+      if (parts.isEmpty() || bytes + edit.entry.length > StagedZones.MAX_STAGE_BYTES) {
         parts.add(new ArrayList<>());
         bytes = 0;
       }

@@ -18,7 +18,6 @@ class EditGroupsTest implements EditGroups.Log {
   private final List<Integer> entrySizes = new ArrayList<>();
   private long nowNanos;
   private Runnable preparing = () -> {};
-  private boolean takesGroups = true;
   private boolean hasQuorum = true;
   private final EditGroups groups =
       new EditGroups(
@@ -32,11 +31,6 @@ class EditGroupsTest implements EditGroups.Log {
   @Override
   public void prepare() {
     preparing.run();
-  }
-
-  @Override
-  public boolean takesGroups() {
-    return takesGroups;
   }
 
   /// Answers each edit with its length.
@@ -93,17 +87,13 @@ class EditGroupsTest implements EditGroups.Log {
   }
 
   @Test
-  void aGroupIsDividedToFitItsEntriesAndForOlderReplicas() {
+  void aGroupIsDividedToFitItsEntries() {
     int half = StagedZones.MAX_STAGE_BYTES / 2;
     var large = List.of(add(half), add(half), add(2 * half + 100), add(1));
     tasks.remove().run();
-    takesGroups = false;
-    var small = List.of(add(1), add(1));
-    tasks.remove().run();
 
-    assertThat(entrySizes).containsExactly(2, 1, 1, 1, 1);
+    assertThat(entrySizes).containsExactly(2, 1, 1);
     assertThat(large).allMatch(CompletableFuture::isDone);
-    assertThat(small).allMatch(CompletableFuture::isDone);
   }
 
   @Test
