@@ -76,6 +76,8 @@ public enum Provision {
 
   /// Before a sweep, the shards are asked which objects are from before they began.
   SHARDS_NAME_ORPHANS(Rules.V5),
+  /// A node that starts at a new address asks the others whether it has been moved or copied.
+  NEW_ADDRESS_MAY_BE_A_COPY(Rules.V5),
   ;
 
   final Rules since;

@@ -59,7 +59,13 @@ public final class BucketArchive implements AutoCloseable {
     this.control = control;
     this.clusterId = clusterId;
     self = peers.self().id().text();
-    var origin = new Origin(stateFolder, peers, List.copyOf(control.view().members()));
+    var origin =
+        new Origin(
+            stateFolder,
+            peers.self(),
+            control.view(),
+            node -> peers.call(node, Origin.IS_ORIGINAL, "", PAUSE));
+    peers.register(Origin.IS_ORIGINAL, _ -> origin.isOriginal());
     var marks =
         new Marks(self, control, this::members, origin, shards.buckets()::at, System::nanoTime);
     archiver = new Archiver(clusterId, shards, control, marks, System::currentTimeMillis);
@@ -148,11 +154,18 @@ public final class BucketArchive implements AutoCloseable {
     Chore.each(
         places(),
         place -> {
-          if (sweeperOf(place).round(interval) && !place.equals(inUse)) {
+          if (sweeperOf(place).round(interval, () -> !place.equals(inUse) && !listsAnyIn(place))
+              && !place.equals(inUse)) {
             control.delete(PLACES, place);
             sweepers.remove(place);
           }
         });
+  }
+
+  private boolean listsAnyIn(String place) {
+    return shards.local().stream()
+        .flatMap(shard -> shard.history().neededObjects().stream())
+        .anyMatch(id -> id.object().place().equals(place));
   }
 
   private Set<String> places() {

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.archive;
 
 import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.objects.NoSuchStoreException;
@@ -36,6 +37,9 @@ final class Marks {
 
   /// By URL, the marks that this cluster may have written.
   private static final Table<Mark> OWN = new Table<>("archive-marks", Mark.class);
+
+  /// By URL, the marks that may be the original's, each with the node that may be a copy.
+  private static final Table<String> DOUBTED = new Table<>("archive-doubted-marks", String.class);
 
   record Mark(String place, String node, String name) {
     private String path() {
@@ -138,14 +142,17 @@ final class Marks {
     for (Mark mark : control.view().list(OWN).values()) {
       if (mark.place.equals(mine.place) && !(isWanted && mark.equals(mine))) {
         try {
-          if (mayBeCopy && isInherited(mark)) {
+          if (isDoubted(mark, mayBeCopy)) {
             forgetIfGone(mark);
           } else if (mark.node.equals(self)
               || (isInherited(mark) && members.get().indexOf(self) == 0)) {
             retire(mark);
           }
-        } catch (NoSuchStoreException _) {
-          control.delete(OWN, mark.url());
+        } catch (NoSuchStoreException e) {
+          if (isWanted) {
+            throw e;
+          }
+          forget(mark);
         }
       }
     }
@@ -159,8 +166,26 @@ final class Marks {
   /// By deleting it, an administrator says that no other cluster needs the objects.
   private void forgetIfGone(Mark mark) throws IOException {
     if (stores.apply(mark.place).stat(mark.path()).isEmpty()) {
-      control.delete(OWN, mark.url());
+      forget(mark);
     }
+  }
+
+  private void forget(Mark mark) {
+    control.commit(new Change().delete(OWN, mark.url()).delete(DOUBTED, mark.url()));
+  }
+
+  /// The doubt is in the tables, so that it binds the nodes that join a copy, and outlives this
+  /// one.
+  private boolean isDoubted(Mark mark, boolean mayBeCopy) {
+    String doubter = control.view().get(DOUBTED, mark.url()).orElse(null);
+    if (doubter == null && mayBeCopy && isInherited(mark)) {
+      control.put(DOUBTED, mark.url(), self);
+      return true;
+    }
+    if (self.equals(doubter) && !mayBeCopy) {
+      control.delete(DOUBTED, mark.url());
+    }
+    return doubter != null;
   }
 
   /// A last write may land after a deletion, so a mark is deleted now and then for a while.

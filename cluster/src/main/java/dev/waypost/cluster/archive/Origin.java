@@ -1,53 +1,70 @@
 package dev.waypost.cluster.archive;
 
-import dev.waypost.cluster.control.Member;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peer;
-import dev.waypost.cluster.peer.Peers;
+import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Provision;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /// Whether this node may be a copy of one that still exists elsewhere. A folder that was vouched
 /// for, or that starts at a new address, has been either moved or cloned, and nothing in it tells
 /// which.
 final class Origin implements Marks.Doubt {
-  private static final Method<String, Boolean> IS_ORIGINAL =
+  static final Method<String, Boolean> IS_ORIGINAL =
       new Method<>("archive.original/1", String.class, Boolean.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final Path note;
-  private final Peers peers;
-  private final List<Member> witnesses;
+  private final Function<NodeId, CompletableFuture<Boolean>> ask;
 
-  /// @param members those that the folder knew when the node started
-  Origin(Path stateFolder, Peers peers, List<Member> members) throws IOException {
-    this.peers = peers;
+  /// The note comes to list the members that were there when the folder was copied. One that has
+  /// joined since knows nothing of the original.
+  Origin(
+      Path stateFolder,
+      Peer self,
+      ControlView view,
+      Function<NodeId, CompletableFuture<Boolean>> ask)
+      throws IOException {
+    this.ask = ask;
     note = DataFolder.copyNote(stateFolder);
-    witnesses = members;
-    Peer self = peers.self();
-    if (members.stream()
-        .anyMatch(each -> each.id().equals(self.id()) && !each.address().equals(self.address()))) {
+    if (Level.rules(view).has(Provision.NEW_ADDRESS_MAY_BE_A_COPY)
+        && view.member(self.id())
+            .filter(was -> !was.address().equals(self.address()))
+            .isPresent()) {
       DataFolder.noteCopy(stateFolder);
     }
-    peers.register(IS_ORIGINAL, _ -> !Files.exists(note));
+    if (Files.exists(note) && Files.size(note) == 0) {
+      String ids =
+          view.members().stream()
+              .map(member -> member.id().text() + "\n")
+              .collect(Collectors.joining());
+      DurableFiles.write(note, out -> out.write(ids.getBytes(UTF_8)));
+    }
   }
 
-  /// One fellow member that was not copied shows that this is the cluster itself.
+  boolean isOriginal() {
+    return !Files.exists(note);
+  }
+
+  /// One of those members that was not copied shows that this is the cluster itself.
   @Override
   public boolean remains() throws IOException {
-    if (Files.exists(note)
-        && witnesses.stream()
-            .map(member -> peers.call(member.id(), IS_ORIGINAL, "", TIMEOUT))
-            .toList()
-            .stream()
+    if (!isOriginal()
+        && Files.readAllLines(note).stream().map(NodeId::new).map(ask).toList().stream()
             .anyMatch(answer -> answer.exceptionally(_ -> false).join())) {
       end();
     }
-    return Files.exists(note);
+    return !isOriginal();
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Sweeper {
   /// Long enough for a live node to put back a mark that this cluster has deleted.
   static final Duration WATCH = Marks.PAUSE.multipliedBy(4);
+
+  /// A store that is starting may not know its buckets yet.
+  static final Duration GONE = Duration.ofMinutes(1);
 
   private static final Pattern DAY = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern OBJECT = Pattern.compile(".*\\.segment\\.[0-9a-f]+");
@@ -49,6 +53,7 @@ final class Sweeper {
   private volatile String failure = "";
   private String orphaned = "";
   private long lastNanos;
+  private @Nullable Long goneSinceNanos;
   private @Nullable Long aloneSinceNanos;
 
   /// @param neededOn gives the names of a day's objects that any node needs
@@ -77,8 +82,10 @@ final class Sweeper {
         : Optional.of("it has yet to delete old objects from the archive" + failure);
   }
 
-  /// Returns whether it found the place empty, or its bucket gone.
-  boolean round(Duration interval) throws IOException {
+  /// Returns whether it found the place empty, or its bucket gone for good.
+  ///
+  /// @param isAbandoned whether the cluster has no more use for the place
+  boolean round(Duration interval, BooleanSupplier isAbandoned) throws IOException {
     boolean empty = false;
     try {
       if (found.isEmpty() && isDue(interval)) {
@@ -98,7 +105,14 @@ final class Sweeper {
       if (!found.isEmpty() && hasLongBeenAlone()) {
         deleteFound();
       }
-    } catch (NoSuchStoreException _) {
+      goneSinceNanos = null;
+    } catch (NoSuchStoreException e) {
+      long nowNanos = steadyNanos.getAsLong();
+      goneSinceNanos = goneSinceNanos == null ? nowNanos : goneSinceNanos;
+      if (nowNanos - goneSinceNanos < GONE.toNanos() || !isAbandoned.getAsBoolean()) {
+        failure = ": " + e.getMessage();
+        throw e;
+      }
       empty = true;
       found = List.of();
       serving = Set.copyOf(waiting);

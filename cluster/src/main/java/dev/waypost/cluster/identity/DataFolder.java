@@ -152,7 +152,9 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public static void noteCopy(Path state) throws IOException {
-    DurableFiles.write(copyNote(state), _ -> {});
+    if (!Files.exists(copyNote(state))) {
+      DurableFiles.write(copyNote(state), _ -> {});
+    }
   }
 
   public Optional<JoinSecret> secret() throws IOException {

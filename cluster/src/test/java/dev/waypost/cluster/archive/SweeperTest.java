@@ -85,7 +85,7 @@ class SweeperTest implements Marks.Doubt {
     marks.round(PLACES);
     assertThat(sweeper.awaitedBy(ERASURE)).isPresent();
     for (; nanos <= Marks.PAUSE.toNanos(); nanos += 1_000_000_000) {
-      var _ = sweeper.round(Duration.ZERO);
+      var _ = sweeper.round(Duration.ZERO, () -> false);
     }
     original.round(PLACES);
     marks.round(PLACES);
@@ -150,6 +150,31 @@ class SweeperTest implements Marks.Doubt {
   }
 
   @Test
+  void aNodeThatTakesACopysPlaceLeavesTheOriginalsMark() throws IOException {
+    Path original = root.resolve(Marks.FOLDER).resolve(marks.name());
+    mayBeCopy = true;
+    startNode(control).round(PLACES);
+
+    mayBeCopy = false;
+    new Marks("n2", control, () -> List.of("n2"), this, _ -> new FolderStore(root), () -> 0)
+        .round(PLACES);
+    assertThat(original).exists();
+  }
+
+  @Test
+  void aNodeThatProvesToHaveBeenMovedDeletesItsOldMark() throws IOException {
+    Path old = root.resolve(Marks.FOLDER).resolve(marks.name());
+    mayBeCopy = true;
+    marks = startNode(control);
+    marks.round(PLACES);
+
+    mayBeCopy = false;
+    marks.round(PLACES);
+    marks.round(PLACES);
+    assertThat(old).doesNotExist();
+  }
+
+  @Test
   void aRemovedNodesLastWriteIsDeletedToo() throws IOException {
     Marks removed = startRemovedNode();
     removed.round(PLACES);
@@ -178,7 +203,7 @@ class SweeperTest implements Marks.Doubt {
   }
 
   @Test
-  void aBucketThatIsGoneHoldsUpNoErasure() throws IOException {
+  void onlyAnAbandonedBucketThatStaysGoneHoldsUpNoErasure() throws IOException {
     InvocationHandler gone =
         (_, _, _) -> {
           throw new NoSuchStoreException("no such bucket");
@@ -190,7 +215,12 @@ class SweeperTest implements Marks.Doubt {
     var former = new Sweeper(store, _ -> askAll(), _ -> orphans, Set::of, () -> nanos);
     assertThat(former.awaitedBy(ERASURE)).isPresent();
 
-    assertThat(former.round(Duration.ofHours(1))).isTrue();
+    assertThatThrownBy(() -> former.round(Duration.ZERO, () -> true)).hasMessage("no such bucket");
+    nanos += Sweeper.GONE.toNanos();
+    assertThatThrownBy(() -> former.round(Duration.ZERO, () -> false)).hasMessage("no such bucket");
+    assertThat(former.awaitedBy(ERASURE)).isPresent();
+
+    assertThat(former.round(Duration.ZERO, () -> true)).isTrue();
     assertThat(former.awaitedBy(ERASURE)).isEmpty();
   }
 
@@ -228,7 +258,7 @@ class SweeperTest implements Marks.Doubt {
 
   private void round(Duration interval) throws IOException {
     nanos += Sweeper.WATCH.toNanos();
-    var _ = sweeper.round(interval);
+    var _ = sweeper.round(interval, () -> false);
   }
 
   private Set<String> askAll() {
