@@ -49,6 +49,26 @@ class OldHistoryTest {
     }
   }
 
+  @Test
+  void aRowOfHistoryWithNoTimeIsRefusedAlone() throws Exception {
+    try (var nodes = new InProcessNodes(folder.resolve("nodes"), 1)) {
+      Path file =
+          Files.writeString(
+              folder.resolve("old.csv"),
+              """
+              device,seq,time,lat,lon
+              van,1,2026-03-02T08:00:00Z,52,21
+              van,2,,52,21
+              van,3,2026-03-02T08:01:00Z,52,21
+              """);
+
+      Outcome sent = nodes.run("send", file.toString(), "--history", "--operator", "acme");
+
+      assertThat(sent.exitCode()).isOne();
+      assertThat(nodes.get("positions?format=json&device=van").path("positions")).hasSize(2);
+    }
+  }
+
   private static String rows(String device, Duration ago, int count) {
     return rows(device, ago, count, 10_000);
   }

@@ -111,7 +111,7 @@ public final class Rerun {
     happenings.run();
     setClock(keptTime, ownPace);
     lagMillis = 0;
-    tick(silentUntilMillis, version, before);
+    tick(silentUntilMillis, untilMillis(silentUntilMillis), version, before);
   }
 
   /// Moves on to the cluster's clock after a recording's last position. No wait runs meanwhile.
@@ -131,6 +131,11 @@ public final class Rerun {
   public void skipTo(long millis) {
     nowMillis = Math.max(nowMillis, millis);
     tick(nowMillis, version);
+  }
+
+  /// Lets the waits run on, but not the clock.
+  public void linger(long millis) {
+    tick(nowMillis, millis, version, version);
   }
 
   private void setClock(boolean keepsTime, long pace) {
@@ -188,11 +193,14 @@ public final class Rerun {
   }
 
   private void tick(long millis, long catalogVersion) {
-    tick(millis, catalogVersion, Math.max(version, catalogVersion));
+    tick(millis, untilMillis(millis), catalogVersion, Math.max(version, catalogVersion));
   }
 
-  private void tick(long millis, long catalogVersion, long undatedLimit) {
-    long elapsed = nowMillis == ABSENT ? 0 : Math.max(millis, nowMillis) - nowMillis;
+  private long untilMillis(long millis) {
+    return nowMillis == ABSENT ? 0 : Math.max(millis, nowMillis) - nowMillis;
+  }
+
+  private void tick(long millis, long elapsed, long catalogVersion, long undatedLimit) {
     nowMillis = Math.max(nowMillis, millis);
     version = Math.max(version, catalogVersion);
     pipeline.world.undatedLimit = undatedLimit;

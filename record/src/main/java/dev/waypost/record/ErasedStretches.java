@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.model.Alert;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
@@ -21,6 +22,7 @@ record ErasedStretches(List<Hole> holes) {
 
   /// @param loggedMillis when the shard carried out the erasure
   /// @param judgedMillis see [Erased.Logged#judgedMillis]
+  /// @param lastMillis the time of the last position before the hole
   /// @param nextMillis the time of the first position after the hole
   /// @param restartMillis that of the first that was judged after the erasure
   record Hole(
@@ -28,9 +30,12 @@ record ErasedStretches(List<Hole> holes) {
       long endMillis,
       long loggedMillis,
       long judgedMillis,
+      long lastMillis,
       long nextMillis,
       long restartMillis) {
     private Hole along(SavedTrack track) {
+      int before = track.countBefore(fromMillis);
+      long last = before == 0 ? lastMillis : track.rows().get(before - 1).timeMillis();
       long next = nextMillis;
       long restart = restartMillis;
       for (SavedRow row : track.rows().subList(track.countBefore(endMillis), track.rows().size())) {
@@ -41,7 +46,7 @@ record ErasedStretches(List<Hole> holes) {
           restart = Math.min(restart, row.timeMillis());
         }
       }
-      return new Hole(fromMillis, endMillis, loggedMillis, judgedMillis, next, restart);
+      return new Hole(fromMillis, endMillis, loggedMillis, judgedMillis, last, next, restart);
     }
 
     /// Release 0.4.0 did not note how far it had judged the device.
@@ -56,20 +61,40 @@ record ErasedStretches(List<Hole> holes) {
       return visit.enteredAtMillis() < endMillis && visit.endMillis() >= fromMillis;
     }
 
-    /// When a true visit begins, given the erasure. If it begins straight after the hole, only the
-    /// record shows whether it had begun before.
+    /// Whether it lies where the device was last seen at an erased place.
+    private boolean hides(Visit visit) {
+      return visit.enteredAtMillis() >= endMillis
+          && visit.enteredAtMillis() < nextMillis
+          && visit.endMillis() <= nextMillis;
+    }
+
+    /// Whether a retirement or an edit has ended it after the last position that is left. Erased
+    /// ones may have come first.
+    private boolean mayHaveGoneOn(Visit visit) {
+      return visit.endMillis() >= lastMillis
+          && visit.endMillis() < fromMillis
+          && (visit.flags() & (Alert.RETIRED | Alert.ZONE_EDIT)) != 0;
+    }
+
+    /// When a true visit begins, given the erasure. If it lies next to the hole, only the record
+    /// shows whether it reached into it.
     private long startOf(Visit visit, List<Visit> published) {
       long entered = visit.enteredAtMillis();
-      if (!overlaps(visit) && entered != nextMillis) {
+      Stream<Visit> others = published.stream().filter(other -> other.zone().equals(visit.zone()));
+      if (mayHaveGoneOn(visit)) {
+        return others.anyMatch(
+                other ->
+                    other.enteredAtMillis() <= visit.endMillis() && other.endMillis() >= entered)
+            ? entered
+            : UNKNOWN;
+      }
+      if (!overlaps(visit) && (entered < endMillis || entered > nextMillis)) {
         return entered;
       }
-      long startMillis =
-          published.stream()
-              .filter(other -> other.zone().equals(visit.zone()))
-              .filter(other -> other.endMillis() > Math.max(entered, endMillis))
-              .mapToLong(Visit::enteredAtMillis)
-              .reduce(restartMillis, Math::min);
-      return Math.max(entered, startMillis);
+      return others
+          .filter(other -> other.endMillis() > Math.max(entered, endMillis))
+          .mapToLong(Visit::enteredAtMillis)
+          .reduce(restartMillis, Math::min);
     }
   }
 
@@ -86,6 +111,7 @@ record ErasedStretches(List<Hole> holes) {
                         each.stamp() / 1000,
                         each.judgedMillis(),
                         UNKNOWN,
+                        UNKNOWN,
                         UNKNOWN))
             .filter(hole -> period.overlaps(hole.fromMillis, hole.endMillis))
             .sorted(Comparator.comparingLong(Hole::loggedMillis))
@@ -97,10 +123,11 @@ record ErasedStretches(List<Hole> holes) {
     return new ErasedStretches(holes.stream().map(hole -> hole.along(track)).toList());
   }
 
-  /// The published visits, but for those that are about to be hidden.
+  /// The published visits, but for those that are about to be hidden or cannot be judged again.
   List<Visit> without(List<Visit> published) {
     return published.stream()
-        .filter(visit -> holes.stream().noneMatch(hole -> hole.overlaps(visit)))
+        .filter(
+            visit -> holes.stream().noneMatch(hole -> hole.overlaps(visit) || hole.hides(visit)))
         .toList();
   }
 
@@ -115,7 +142,9 @@ record ErasedStretches(List<Hole> holes) {
         if (start == visit.enteredAtMillis()) {
           rest.add(visit);
         } else if (start < visit.endMillis()) {
-          long beforeMillis = unobserved.between(visit.enteredAtMillis(), start).millis();
+          long entered = visit.enteredAtMillis();
+          long beforeMillis =
+              start < entered ? start - entered : unobserved.between(entered, start).millis();
           rest.add(Splice.begunAt(start, visit, visit.unobservedMillis() - beforeMillis));
         }
       }
@@ -128,13 +157,15 @@ record ErasedStretches(List<Hole> holes) {
     out.varint(holes.size());
     for (Hole hole : holes) {
       out.i64(hole.fromMillis).i64(hole.endMillis).i64(hole.loggedMillis);
-      out.i64(hole.judgedMillis).i64(hole.nextMillis).i64(hole.restartMillis);
+      out.i64(hole.judgedMillis).i64(hole.lastMillis).i64(hole.nextMillis).i64(hole.restartMillis);
     }
   }
 
   static ErasedStretches readFrom(ByteReader in) {
     return new ErasedStretches(
-        Stream.generate(() -> new Hole(in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64()))
+        Stream.generate(
+                () ->
+                    new Hole(in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64()))
             .limit(in.count())
             .toList());
   }

@@ -15,6 +15,9 @@ final class Numbering {
   /// What is added to the live counter, since imported positions have taken more or fewer numbers.
   private long shift;
 
+  /// Whether the imported positions since the last live one are enough to fill its gap.
+  private boolean fillsGap;
+
   /// To be asked for each row in turn.
   Position of(List<SavedRow> rows, int at) {
     SavedRow row = rows.get(at);
@@ -22,6 +25,9 @@ final class Numbering {
     long seq = row.seq();
     boolean counts = live != null && live.seq() != ABSENT;
     if (live != null && row.isImported()) {
+      if (counts && lastSeq == live.seq() + shift) {
+        fillsGap = fillsGap(live, rows, at);
+      }
       lastSeq = counts ? lastSeq + rise(rows, at) : ABSENT;
       return row.numbered(live.position().epoch(), lastSeq);
     }
@@ -38,10 +44,20 @@ final class Numbering {
     return row.numbered(row.position().epoch(), seq);
   }
 
+  private static boolean fillsGap(SavedRow live, List<SavedRow> rows, int from) {
+    int next = from;
+    while (next < rows.size() && rows.get(next).isImported()) {
+      next++;
+    }
+    return next < rows.size()
+        && rows.get(next).seq() > live.seq()
+        && rows.get(next).seq() - live.seq() <= next - from + 1;
+  }
+
   /// A step that is some times as long as those beside it has so many positions missing.
-  private static long rise(List<SavedRow> rows, int at) {
+  private long rise(List<SavedRow> rows, int at) {
     long usualMillis = Math.max(stepMillis(rows, at - 1), stepMillis(rows, at + 1));
-    return usualMillis == 0
+    return fillsGap || usualMillis == 0
         ? 1
         : Math.max(1, Math.round((double) stepMillis(rows, at) / usualMillis));
   }

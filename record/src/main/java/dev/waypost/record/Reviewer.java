@@ -3,6 +3,10 @@ package dev.waypost.record;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.zone.OperatorZones;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.record.Dossier.Need;
 import java.io.IOException;
 import java.util.List;
@@ -141,7 +145,7 @@ public final class Reviewer {
           && !Dossier.diverge(dossier.stays())) {
         return Optional.of(
             new Result(Outcome.DISMISSED, ReviewVerdict.of(dossier.done(), List.of())));
-      } else if (dossier.need() != Need.TIME && !present.isEnd()) {
+      } else if (dossier.need() != Need.TIME && !present.isEnd() && !hasRevisedStay(present)) {
         return Optional.empty();
       }
     }
@@ -163,6 +167,22 @@ public final class Reviewer {
         ReviewVerdict.of(left, findings.corrections())
             .leaving(dossier.fromMillis(), dossier.toMillis(), cause);
     return Optional.of(new Result(Outcome.GIVEN_UP, naming(verdict, present)));
+  }
+
+  /// Whether the zone of a stay that only the record has was edited, or has reached a date. The
+  /// engine's sweep knows nothing of that stay, so only a review can end it.
+  private boolean hasRevisedStay(Present present) {
+    ZoneCatalog catalog = host.archive().edits().catalog();
+    Revisions revisions = catalog.revisions();
+    OperatorZones zones = catalog.operator(present.dossier().operator());
+    ZoneView now = ZoneView.at(present.catalogVersion(), present.nowMillis());
+    return present.dossier().added().stream()
+        .anyMatch(
+            stay -> {
+              int zone = revisions.find(zones, stay.zone());
+              int governing = zone == Revisions.NONE ? zone : revisions.governing(zone, now);
+              return governing == Revisions.NONE || revisions.number(governing) > stay.revision();
+            });
   }
 
   /// A fault of a live clock can start a review by itself. If the engine has judged every position

@@ -4,6 +4,7 @@ import dev.waypost.engine.Rerun;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
@@ -150,7 +151,28 @@ final class TrackRun {
     long cameMillis = turn.cameInOrder() ? turn.row().arrivalMillis() : turn.cameMillis();
     long untilMillis = Math.min(turn.millis(), cameMillis - lagMillis);
     run.pause(
-        lagMillis, pace, () -> pass(due, lagMillis, untilMillis, turn.version()), turn.millis());
+        lagMillis,
+        pace,
+        () -> {
+          endGrace(due, lagMillis, untilMillis, cameMillis, turn.version());
+          pass(due, lagMillis, untilMillis, turn.version());
+        },
+        turn.millis());
+  }
+
+  /// A pause may be longer than the recording's own step. An edit near the end of that step has
+  /// then had its grace, though the run's clock has no room for it.
+  private void endGrace(
+      List<SavedRow> due, long lagMillis, long untilMillis, long cameMillis, long version) {
+    ZoneCatalog catalog = archive.edits().catalog();
+    long endMillis = untilMillis + lagMillis;
+    long made = catalog.versionAt(endMillis, version);
+    long graced =
+        Math.max(run.version(), catalog.versionAt(endMillis - Limits.SWEEP_GRACE_MILLIS, version));
+    if (due.isEmpty() && cameMillis > endMillis && run.hasEditsBetween(graced, made)) {
+      run.advanceTo(untilMillis, made);
+      run.linger(Math.min(cameMillis - endMillis, Limits.SWEEP_GRACE_MILLIS));
+    }
   }
 
   /// @param lagMillis how far the run's clock is behind the cluster's
@@ -165,7 +187,7 @@ final class TrackRun {
             new Reclassification(
                 DeviceKey.of(operator, device),
                 noted.receivedAtMillis(),
-                noted.timeMillis(),
+                noted.timeMillis() - lagMillis,
                 noted.floor());
         run.engine().repeat(order, run.alerts());
       }

@@ -231,6 +231,15 @@ class RecomputingAsLiveTest {
     assertThat(van.visits()).containsExactly("5 to 15", "145 to 155");
   }
 
+  @Test
+  void anErasedVisitOfARetiredDeviceDoesNotComeBack() throws IOException {
+    van.upload(trip(50, 5, 40));
+    shard.retire(Story.DEVICE);
+    shard.erase(Story.DEVICE, minute(30), minute(60));
+    shard.edit(DOCK.withEffectiveAt(minute(0)));
+    gives();
+  }
+
   private void gives(String... visits) throws IOException {
     van.recompute();
     findsNothing(visits);

@@ -28,6 +28,10 @@ class TwinsTest {
   private static final int TRIPS = Integer.getInteger("waypost.trips", 100);
   private static final int FIRST = Integer.getInteger("waypost.firstTrip", 0);
 
+  /// In these, a zone ends a stay that only the record has, an edit comes just before a recording's
+  /// next position, or an import has an uneven step.
+  private static final int[] RARE = {195, 654, 411, 666, 384, 402, 742, 665, 465};
+
   @TempDir Path folder;
 
   @FunctionalInterface
@@ -151,7 +155,8 @@ class TwinsTest {
 
   private void hold(String name, Law law) {
     SortedMap<Integer, String> broken = new ConcurrentSkipListMap<>();
-    IntStream.range(FIRST, FIRST + TRIPS)
+    IntStream.concat(IntStream.range(FIRST, FIRST + TRIPS), IntStream.of(RARE))
+        .distinct()
         .parallel()
         .forEach(
             seed -> {
@@ -165,7 +170,7 @@ class TwinsTest {
                 throw new AssertionError("story " + seed + " fails", e);
               }
             });
-    System.out.println(name + ": " + broken.size() + " of " + TRIPS + " stories differ");
+    System.out.println(name + ": " + broken.size() + " stories differ");
     broken.forEach((seed, what) -> System.out.println(name + " " + seed + ": " + what));
     assertThat(broken.keySet()).isEmpty();
   }
