@@ -97,7 +97,8 @@ public final class StagedZones {
   /// By handle, the zones that have revisions after the one in force.
   private final Int2ObjectMap<Scheduled> scheduled = new Int2ObjectOpenHashMap<>();
 
-  /// By handle, the date of a zone's last state so far, if that is before the horizon.
+  /// By handle, the date of a zone's last state so far whose time has come, if that is before the
+  /// horizon.
   private final Int2LongMap backdated = new Int2LongLinkedOpenHashMap();
 
   private int count;
@@ -159,7 +160,7 @@ public final class StagedZones {
     lastSame = same;
     if (handle != NONE && mayBeDroppedHistory(handle, zone)) {
       backdated.put(handle, date(zone));
-    } else {
+    } else if (date(zone) <= timeMillis) {
       backdated.remove(handle);
     }
     if (same == NONE) {

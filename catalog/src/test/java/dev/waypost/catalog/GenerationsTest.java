@@ -184,7 +184,9 @@ class GenerationsTest {
 
     node.stage(3000, table).requireClearOfDroppedHistory();
     assertThat(node.save(3000, table.toArray(Zone[]::new)).changed()).isZero();
-    assertThatThrownBy(node.stage(3000, table.subList(0, 1))::requireClearOfDroppedHistory)
+    assertThatThrownBy(
+            node.stage(3000, List.of(table.getFirst().withEffectiveUntil(9000L)))
+                ::requireClearOfDroppedHistory)
         .hasMessageContaining("zone dock is dated before");
   }
 

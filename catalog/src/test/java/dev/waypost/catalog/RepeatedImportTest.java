@@ -76,14 +76,26 @@ class RepeatedImportTest extends OpenStore {
 
   @Test
   void aLaterDateThatRelease040PassedOverKeepsItsResultUntilItIsSavedAgain() throws IOException {
+    Zone job = A.withEffectiveAt(JANUARY);
     rules = EditRules.LOOSE_SCHEDULE;
-    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(300));
-    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE));
-    assertThat(shapeAt("dock", 300)).isEqualTo(B.shape());
+    save(job.withEffectiveUntil(300L));
+    save(job.withEffectiveUntil(JUNE));
+    assertThat(shapeAt("dock", 300)).isNull();
 
     rules = EditRules.SCHEDULE;
-    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE));
+    save(job.withEffectiveUntil(JUNE));
     assertThat(shapeAt("dock", 300)).isEqualTo(A.shape());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {JUNE, DECEMBER})
+  void aFileThatIsImportedAgainUndoesNoEditWithinOrAfterItsDates(long end) throws IOException {
+    Zone row = A.withEffectiveAt(JANUARY).withEffectiveUntil(end);
+    save(row);
+    save(B.withEffectiveAt(300).withEffectiveUntil(end));
+    assertThat(save(row).changed()).isZero();
+    save(C);
+    assertThat(save(row).changed()).isZero();
   }
 
   @Test

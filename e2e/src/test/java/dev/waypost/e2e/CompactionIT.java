@@ -72,6 +72,7 @@ class CompactionIT {
       shell.lines(NO_RETENTION);
       assertThat(shell.lines("waypost zones export --history"))
           .noneMatch(zone -> zone.contains("Old depot") || zone.contains("\"Job 0\""));
+      shell.lines("waypost visits --zone depot --partial");
 
       cluster.growTo(4).start().awaitSettled();
       await().until(() -> stores(cluster.node(3)).equals(stores(cluster.node(0))));

@@ -124,6 +124,28 @@ class CompactionTest {
     trip.expect("enter B 56", "exit B 61", "enter A 11 late", "exit A 21 late");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeviceThatWasRetiredMeanwhileStillGetsItsLateVisits(boolean compacted) throws IOException {
+    addExpiredJobs();
+    Trip.Place inB = OUT.east(150);
+    trip.edit(zone("A", A), zone("B", Shape.circle(inB.lon(), inB.lat(), 70)));
+    trip.edit(IntStream.range(0, 9).mapToObj(i -> zone("z" + i, ELSEWHERE)).toArray(Zone[]::new));
+    long horizonMillis = trip.wallMillis;
+    trip.stay(IN, 6);
+    List<Position> late =
+        Trip.join(trip.record(OUT, 10), trip.record(inB, 10), trip.record(OUT, 10));
+    trip.stay(OUT, 6).seconds(100).engine.retire(OPERATOR, trip.alerts().getFirst().device());
+    trip.seconds(1);
+    if (compacted) {
+      trip.compact(horizonMillis);
+    }
+
+    trip.stay(OUT, 1).send(late).seconds(100);
+
+    trip.expect(ENTERED, "exit A 37", "enter B 17 late", "exit B 27 late");
+  }
+
   @Test
   void aDeviceThatEditsHavePinnedInManyZonesGoesOn() throws IOException {
     addExpiredJobs();

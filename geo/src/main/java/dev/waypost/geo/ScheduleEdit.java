@@ -116,7 +116,9 @@ final class ScheduleEdit {
   /// have past dates, or several of them have come and they follow one another there.
   private boolean isOldHistory() {
     int latest = revisions.latest(zone);
-    boolean allDated = due.size() == states.size() && allDue.longStream().allMatch(this::dated);
+    boolean allDated =
+        (due.size() == states.size() || onlyAddsWhatIsPending())
+            && allDue.longStream().allMatch(this::dated);
     if ((revisions.deleted(latest) && !revisions.dated(latest)) || (!allDated && due.size() < 2)) {
       return false;
     }
@@ -125,18 +127,35 @@ final class ScheduleEdit {
       override(schedule, states.getLong(i));
       schedule.push(states.getLong(i));
     }
-    long lastDate = date(last(schedule));
+    long lastDate = date(last(due));
     long knownFrom = Math.min(traces.knownFromMillis(revisions, zone), lastDate);
     schedule.removeIf(record -> !dated(record) || date(record) < knownFrom);
     if (!schedule.isEmpty()) {
       var known = scheduleFrom(date(schedule.getLong(0)), false);
       if (!schedule.longStream().allMatch(record -> isIn(known, record))
-          || (allDated && firstCutShort(known, schedule) != NO_RECORD)) {
+          || (endsWithSecondDeletion() && firstCutShort(known, schedule) != NO_RECORD)) {
         return false;
       }
     }
     return allDated
         || new KnownHistory(revisions, zone, traces, timeMillis).retold(states) == states.size();
+  }
+
+  private boolean onlyAddsWhatIsPending() {
+    var known = byDate(pending);
+    return !isLoose && !due.isEmpty() && coming.longStream().allMatch(state -> isIn(known, state));
+  }
+
+  /// Whether the last state is the zone's last revision, and deleted nothing. That is what
+  /// [EditRules#LOOSE_SCHEDULE] makes of a later end for a job that has ended.
+  private boolean endsWithSecondDeletion() {
+    int latest = revisions.latest(zone);
+    int previous = revisions.previous(latest);
+    return previous != NONE
+        && revisions.deleted(previous)
+        && revisions.deleted(latest)
+        && revisions.effectiveMillis(previous) < revisions.effectiveMillis(latest)
+        && same(last(states), revisions.record(latest));
   }
 
   /// The first state of a schedule that the known one would end before the next begins.
@@ -179,7 +198,7 @@ final class ScheduleEdit {
       return due.size();
     }
     int cutShort = due.lastIndexOf(firstCutShort(known, schedule));
-    if (cutShort >= 0 && cutShort < hold) {
+    if (cutShort >= 0 && cutShort < hold && (hold < due.size() || endsWithSecondDeletion())) {
       return cutShort;
     }
     return hold < due.size() || same(last, inForce) || (gone(last) && gone(inForce))

@@ -14,6 +14,12 @@ public enum Provision {
   /// An edit saves a state again if the zone's schedule cuts it short, and reads those traces.
   WHOLE_SCHEDULES(Rules.V5),
 
+  /// Batches between nodes say when they were sent.
+  DATED_DELIVERIES(Rules.V5),
+
+  /// A compaction also renumbers what is remembered of retired devices.
+  RETIRED_ARE_RENUMBERED(Rules.V5),
+
   // Reviews, recomputations and imports.
 
   /// A stretch that a review gives up is noted with its own start, and with the cause.

@@ -212,6 +212,7 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   /// The time by this node's clock, with that correction.
+  @Override
   public long likelyMillis() {
     return System.currentTimeMillis() + clockCorrectionMillis();
   }

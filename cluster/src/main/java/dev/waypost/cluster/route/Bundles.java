@@ -76,6 +76,7 @@ final class Bundles implements AutoCloseable {
 
   private final Peers peers;
   private final Directory directory;
+  private final Postmarks postmarks;
   private final Consumer<NodeId> onCarrierFailure;
   private final Set<Bundle> unanswered = new HashSet<>();
 
@@ -90,7 +91,9 @@ final class Bundles implements AutoCloseable {
   private boolean roundPlanned;
   private long nextRoundNanos = System.nanoTime();
 
-  Bundles(Peers peers, Directory directory, Consumer<NodeId> onCarrierFailure) {
+  Bundles(
+      Peers peers, Directory directory, Consumer<NodeId> onCarrierFailure, Postmarks postmarks) {
+    this.postmarks = postmarks;
     this.peers = peers;
     this.directory = directory;
     this.onCarrierFailure = onCarrierFailure;
@@ -199,11 +202,12 @@ final class Bundles implements AutoCloseable {
           nowNanos + Math.min(LONGEST_GATHER.toNanos(), GATHER_PER_NODE.toNanos() * (nodes - 1));
     }
     for (Bundle bundle : due) {
-      ByteWriter request = new ByteWriter(bundle.bytes);
+      ByteWriter request = new ByteWriter(Long.BYTES + bundle.bytes);
+      String method = postmarks.begin(request);
       for (Sent sent : bundle.parcels) {
         sent.parcel.writeTo(request, NANOSECONDS.toMillis(nowNanos - sent.atNanos));
       }
-      ask(bundle, Deliveries.DELIVER, request.toByteArray());
+      ask(bundle, method, request.toByteArray());
     }
   }
 

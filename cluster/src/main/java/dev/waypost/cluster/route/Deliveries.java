@@ -24,12 +24,14 @@ import java.util.function.Function;
 ///
 /// ```
 /// DELIVER:  parcel...
+/// DATED:    i64 the agreed time at which it was sent | parcel...
 /// OUTCOMES: i64 ticket
 /// reply:    i64 ticket | for each parcel, u8 SAVED, WAITING, or REFUSED | refusal | shard's slots
 ///           | for each refusal, a blob of the rows that it concerns (not from release 0.2.0)
 /// ```
 final class Deliveries {
   static final String DELIVER = "shard.append";
+  static final String DATED = "shard.append/2";
   static final String OUTCOMES = "shard.outcomes";
   static final int SAVED = 0;
   static final int WAITING = 1;
@@ -52,7 +54,6 @@ final class Deliveries {
 
   private record Unfinished(Delivery delivery, long repliedNanos) {}
 
-  private final Function<Parcel, CompletableFuture<?>> save;
   private final Function<Parcel, SlotRange> slotsOfShard;
   private final Map<Long, Unfinished> unfinished = new ConcurrentHashMap<>();
 
@@ -60,10 +61,16 @@ final class Deliveries {
   Deliveries(
       Peers peers,
       Function<Parcel, CompletableFuture<?>> save,
-      Function<Parcel, SlotRange> slotsOfShard) {
-    this.save = save;
+      Function<Parcel, SlotRange> slotsOfShard,
+      Postmarks postmarks) {
     this.slotsOfShard = slotsOfShard;
-    peers.register(DELIVER, this::deliver);
+    peers.register(DELIVER, request -> deliver(new ByteReader(request), save));
+    peers.register(
+        DATED,
+        request -> {
+          var in = new ByteReader(request);
+          return deliver(in, postmarks.guard(in.i64(), save));
+        });
     peers.register(OUTCOMES, this::tellAgain);
   }
 
@@ -71,9 +78,10 @@ final class Deliveries {
     unfinished.values().removeIf(each -> nowNanos - each.repliedNanos() > TIMEOUT.toNanos());
   }
 
-  private CompletableFuture<byte[]> deliver(byte[] request) {
+  private CompletableFuture<byte[]> deliver(
+      ByteReader in, Function<Parcel, CompletableFuture<?>> save) {
     List<Parcel> parcels = new ArrayList<>();
-    for (ByteReader in = new ByteReader(request); in.hasMore(); ) {
+    while (in.hasMore()) {
       parcels.add(Parcel.readFrom(in));
     }
     CompletableFuture<?>[] outcomes = new CompletableFuture<?>[parcels.size()];

@@ -14,6 +14,7 @@ import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +32,17 @@ final class Relay implements AutoCloseable {
   private final Parking parking = new Parking(this::send);
 
   Relay(
-      Peers peers, Control control, Directory directory, Function<String, @Nullable Shard> local) {
+      Peers peers,
+      Control control,
+      Directory directory,
+      Function<String, @Nullable Shard> local,
+      LongSupplier agreedMillis) {
+    var postmarks = new Postmarks(control, agreedMillis);
     this.directory = directory;
     this.local = local;
     carriers = new Carriers(peers.self().id(), control);
-    bundles = new Bundles(peers, directory, carriers::shun);
-    deliveries = new Deliveries(peers, this::receive, this::slotsOfShard);
+    bundles = new Bundles(peers, directory, carriers::shun, postmarks);
+    deliveries = new Deliveries(peers, this::receive, this::slotsOfShard, postmarks);
   }
 
   CompletableFuture<Shards.Saved> append(

@@ -144,7 +144,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             group -> later(opening, () -> open(group)));
     missedSplits = new MissedSplits(node);
     directory = new Directory(control, raft.leaders());
-    relay = new Relay(peers, control, directory, this::local);
+    relay = new Relay(peers, control, directory, this::local, catalog::likelyMillis);
     questions = new Questions(raft, directory, this::local);
     catalogSpread = new CatalogSpread(questions);
     questions.serve(

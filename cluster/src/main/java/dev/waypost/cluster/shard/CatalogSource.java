@@ -13,6 +13,11 @@ public interface CatalogSource extends ZoneGenerations {
     return 0;
   }
 
+  /// The time by this node's clock, as the other nodes' clocks correct it.
+  default long likelyMillis() {
+    return System.currentTimeMillis();
+  }
+
   /// The newest version that is synced to this node's disk.
   long version();
 

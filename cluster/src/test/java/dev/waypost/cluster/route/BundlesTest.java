@@ -3,7 +3,10 @@ package dev.waypost.cluster.route;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.owner.RefusedException.Reason;
@@ -13,7 +16,10 @@ import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.Origin;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +43,8 @@ class BundlesTest {
       GroupPlacement.ofShard(SlotRange.ALL, List.of(CARRIER));
 
   private final TestPeers network = new TestPeers();
+  private final MemoryControl control = new MemoryControl();
+  private final Postmarks postmarks = new Postmarks(control, () -> 1_000_000);
   private final List<NodeId> shunned = new CopyOnWriteArrayList<>();
   private final List<Long> arrived = new CopyOnWriteArrayList<>();
   private final List<CompletableFuture<Void>> outcomes =
@@ -50,7 +58,9 @@ class BundlesTest {
     Peers peers = network.start(new NodeId("a"));
     carrier = network.start(CARRIER);
     raft = new RaftHost(folder, peers);
-    bundles = new Bundles(peers, new Directory(new MemoryControl(), raft.leaders()), shunned::add);
+    bundles =
+        new Bundles(
+            peers, new Directory(new MemoryControl(), raft.leaders()), shunned::add, postmarks);
   }
 
   @AfterEach
@@ -69,7 +79,8 @@ class BundlesTest {
               arrived.add(parcel.batch());
               return outcomes.get((int) parcel.batch());
             },
-            Parcel::slots);
+            Parcel::slots,
+            postmarks);
     var sent = IntStream.range(0, outcomes.size()).mapToObj(this::send).toList();
     await().until(() -> arrived.size() == outcomes.size());
     assertThat(arrived).isEqualTo(LongStream.range(0, outcomes.size()).boxed().toList());
@@ -87,6 +98,39 @@ class BundlesTest {
         .isInstanceOfSatisfying(
             RefusedException.class, e -> assertThat(e.retryAfter()).hasMillis(200));
     assertThat(shunned).isEmpty();
+  }
+
+  @Test
+  void aParcelThatAnErasureOvertookIsRefusedThoughItsRowsAreDatedAhead() {
+    Change founding = new Change();
+    Level.found(founding);
+    control.commit(founding);
+    control.put(
+        ErasureOrders.ALL,
+        "e",
+        new Erasure("e", "acme", "van", Long.MIN_VALUE, Long.MAX_VALUE, 1_002_000));
+    var _ =
+        new Deliveries(
+            carrier,
+            _ -> CompletableFuture.completedFuture(null),
+            Parcel::slots,
+            new Postmarks(control, () -> 1_020_000));
+
+    assertThat(sendAheadOfTime("van"))
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableThat()
+        .withCauseInstanceOf(RefusedException.class);
+    assertThat(sendAheadOfTime("car")).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  private CompletableFuture<Shards.Saved> sendAheadOfTime(String device) {
+    var rows = new PositionWriter();
+    rows.add(Position.of("acme", device, 1, 8_200_000, 52, 21));
+    return bundles.send(
+        CARRIER,
+        SHARD,
+        new Parcel(
+            SHARD.group(), true, SlotRange.ALL, 1, 0, Origin.anonymous(0), rows.toByteArray()));
   }
 
   @Test

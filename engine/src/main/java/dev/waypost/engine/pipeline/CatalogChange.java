@@ -1,9 +1,11 @@
 package dev.waypost.engine.pipeline;
 
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Operator;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Provision;
 import java.util.function.Consumer;
 
@@ -52,12 +54,27 @@ public final class CatalogChange {
 
   /// Afterwards the pipeline can only be captured.
   public void renumber() {
-    forEachDevice(
-        device -> {
-          pipeline.lateVisits.renumber(device, survivors);
-          pipeline.mender.renumber(device, survivors);
-          device.renumber(survivors);
-        });
+    forEachDevice(this::renumber);
+    if (pipeline.world.has(Provision.RETIRED_ARE_RENUMBERED)) {
+      Device standIn = new Device(pipeline.world.aside()).moveTo(0);
+      for (Operator operator : pipeline.world.operators.select(null)) {
+        // Only the hash of a retired device's key is known.
+        byte[] key = DeviceKey.of(operator.name, "retired");
+        operator.retired.changeExtras(
+            () -> {
+              standIn.rows.clear(0);
+              standIn.create(key, 0, operator);
+              return standIn;
+            },
+            this::renumber);
+      }
+    }
+  }
+
+  private void renumber(Device device) {
+    pipeline.lateVisits.renumber(device, survivors);
+    pipeline.mender.renumber(device, survivors);
+    device.renumber(survivors);
   }
 
   private void forEachDevice(Consumer<Device> action) {

@@ -8,7 +8,9 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// An operator's retired devices: a hash of each one's key, and where its sequence stood.
@@ -113,6 +115,22 @@ public final class Retired {
       device.set(end.flags & Device.PINS, true);
     }
     return end != null;
+  }
+
+  /// Has `change` work on the extras of each in turn, in a row that `fresh` gives it for that.
+  public void changeExtras(Supplier<Device> fresh, Consumer<Device> change) {
+    for (End end : ends.values()) {
+      if (end.extras != null) {
+        Device standIn = fresh.get();
+        standIn.set(end.flags, true);
+        standIn.setTraits(end.traits);
+        standIn.setIntervals(end.intervals);
+        standIn.rows.extras[standIn.index()] = end.extras;
+        extraBytes -= end.extraBytes();
+        change.accept(standIn);
+        extraBytes += end.extraBytes();
+      }
+    }
   }
 
   public void narrow(SlotRange keep) {

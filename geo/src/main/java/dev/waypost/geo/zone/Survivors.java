@@ -73,9 +73,10 @@ public final class Survivors {
   }
 
   /// A zone's new handle, or [Revisions#NONE] if nothing of it is kept so far. Zones may come in
-  /// another order than before.
+  /// another order than before. Release 0.4.0 left handles of earlier generations with retired
+  /// devices, and those may name no revision.
   public int zone(int old) {
-    return revision(first(old));
+    return (old >= 0 && old < revisions.count()) ? revision(first(old)) : NONE;
   }
 
   /// The first revision of a zone that is kept. So are all after it.
