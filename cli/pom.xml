@@ -67,6 +67,13 @@
                     <exclude>**/RaftStorageMetadataFileImpl.class</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <!-- The server module has its own. -->
+                  <artifact>org.apache.kafka:kafka-clients</artifact>
+                  <excludes>
+                    <exclude>**/NetworkReceive.class</exclude>
+                  </excludes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

@@ -1,5 +1,7 @@
 package dev.waypost.server.sink;
 
+import static dev.waypost.server.kafka.KafkaFields.get;
+import static dev.waypost.server.kafka.KafkaFields.set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.cluster.peer.Peers;
@@ -21,6 +23,8 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.clients.producer.internals.BufferPool;
+import org.apache.kafka.clients.producer.internals.RecordAccumulator;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.SslConfigs;
@@ -36,16 +40,22 @@ import org.jspecify.annotations.Nullable;
 /// producer.
 final class KafkaDestination implements Destination {
   private static final int PAGE_ALERTS = 8_000;
-  private static final int REPORT_SILENCE_SECONDS = 5;
+  private static final Duration REPORT_SILENCE = Duration.ofSeconds(5);
+  private static final int REPLACE_AFTER_SILENCES = 12;
 
-  private static final int REPLACE_AFTER_SECONDS = 60;
+  /// Waits for up to [#REPORT_SILENCE].
+  private interface Wait {
+    boolean isOver() throws ExecutionException, InterruptedException;
+  }
 
   private final Sink.Kafka settings;
   private final ZoneDetails details;
+  private final KafkaWindow window;
   private @Nullable Producer<byte[], byte[]> producer;
   private boolean closed;
 
-  KafkaDestination(Sink.Kafka settings, ZoneDetails details) {
+  KafkaDestination(Sink.Kafka settings, ZoneDetails details, KafkaWindow window) {
+    this.window = window;
     this.details = details;
     this.settings = settings;
   }
@@ -76,6 +86,7 @@ final class KafkaDestination implements Destination {
       throws Backoff.Failure, InterruptedException {
     try {
       Producer<byte[], byte[]> current = producer();
+      int partitions = partitions(current);
       List<Future<RecordMetadata>> sent = new ArrayList<>(alerts.size());
       for (Alert alert : alerts) {
         listener.beforeSending();
@@ -85,23 +96,14 @@ final class KafkaDestination implements Destination {
                 alert.device().getBytes(UTF_8),
                 AlertJson.toBytes(alert, details.of(alert)));
         record.headers().add("id", alert.id().getBytes(UTF_8));
-        sent.add(
-            current.send(
-                record,
-                (_, failure) -> {
-                  if (failure != null) {
-                    discard(current);
-                  }
-                }));
+        await(current, listener, () -> window.enter(partitions, REPORT_SILENCE));
+        sent.add(send(current, record));
         if (sent.getLast().isDone()) {
           sent.getLast().get();
         }
       }
       for (Future<RecordMetadata> acknowledgement : sent) {
-        if (!await(acknowledgement, listener)) {
-          discard(current);
-          throw silence();
-        }
+        await(current, listener, () -> comes(acknowledgement));
       }
     } catch (InterruptException _) {
       throw new InterruptedException();
@@ -110,17 +112,60 @@ final class KafkaDestination implements Destination {
     }
   }
 
-  private static boolean await(Future<RecordMetadata> acknowledgement, Listener listener)
-      throws ExecutionException, InterruptedException {
-    for (int waited = 0; waited < REPLACE_AFTER_SECONDS; waited += REPORT_SILENCE_SECONDS) {
-      try {
-        acknowledgement.get(REPORT_SILENCE_SECONDS, TimeUnit.SECONDS);
-        return true;
-      } catch (TimeoutException _) {
-        listener.failed(silence());
-      }
+  private int partitions(Producer<byte[], byte[]> current) throws Backoff.Failure {
+    try {
+      return current.partitionsFor(settings.topic()).size();
+    } catch (org.apache.kafka.common.errors.TimeoutException e) {
+      discard(current);
+      throw new Backoff.Failure(
+          "Kafka: "
+              + Peers.messageOf(e)
+              + " Check the topic, the brokers' address, and whether they expect TLS or SASL.");
     }
-    return false;
+  }
+
+  /// Leaves the window once the record is settled. A `send` that throws makes no callback.
+  private Future<RecordMetadata> send(
+      Producer<byte[], byte[]> current, ProducerRecord<byte[], byte[]> record) {
+    try {
+      return current.send(
+          record,
+          (_, failure) -> {
+            try {
+              if (failure != null) {
+                discard(current);
+              }
+            } finally {
+              window.leave();
+            }
+          });
+    } catch (RuntimeException e) {
+      window.leave();
+      throw e;
+    }
+  }
+
+  /// Reports each wait that was in vain, and in the end gives the producer up.
+  private void await(Producer<byte[], byte[]> current, Listener listener, Wait wait)
+      throws Backoff.Failure, ExecutionException, InterruptedException {
+    for (int i = 0; i < REPLACE_AFTER_SILENCES; i++) {
+      if (wait.isOver()) {
+        return;
+      }
+      listener.failed(silence());
+    }
+    discard(current);
+    throw silence();
+  }
+
+  private static boolean comes(Future<RecordMetadata> acknowledgement)
+      throws ExecutionException, InterruptedException {
+    try {
+      acknowledgement.get(REPORT_SILENCE.toSeconds(), TimeUnit.SECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
   }
 
   private static Backoff.Failure silence() {
@@ -135,8 +180,16 @@ final class KafkaDestination implements Destination {
       producer =
           new KafkaProducer<>(
               configuration(), new ByteArraySerializer(), new ByteArraySerializer());
+      keepNoBatches(producer);
     }
     return producer;
+  }
+
+  /// Kafka's pool keeps each buffer of its own size for good, even while the sink is idle. So it is
+  /// given a size that no buffer has.
+  private static void keepNoBatches(Producer<?, ?> fresh) {
+    Object accumulator = get(KafkaProducer.class, "accumulator", fresh);
+    set(BufferPool.class, "poolableSize", get(RecordAccumulator.class, "free", accumulator), 0);
   }
 
   private void discard(Producer<byte[], byte[]> failed) {
@@ -160,7 +213,7 @@ final class KafkaDestination implements Destination {
     config.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
     config.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
     config.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 10_000);
-    config.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
+    config.put(ProducerConfig.BATCH_SIZE_CONFIG, KafkaWindow.BATCH_BYTES);
     config.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
     config.put(ProducerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
     config.put(

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ public final class Sinks implements AutoCloseable {
   private final WebhookClients clients;
   private final SinkNetworks networks;
   private final PageRoom room = PageRoom.forHeap(Runtime.getRuntime().maxMemory());
+  private final Semaphore spareBatches = KafkaWindow.spareFor(Runtime.getRuntime().maxMemory());
   private final ZoneTags tags;
   private final ZoneDetails details;
   private final Map<String, Outlet> outlets = new HashMap<>();
@@ -239,7 +241,8 @@ public final class Sinks implements AutoCloseable {
     Destination destination =
         sink.webhook() != null
             ? new WebhookDestination(sink.webhook(), networks, clients, this::nowMillis, wanted)
-            : new KafkaDestination(Objects.requireNonNull(sink.kafka()), wanted);
+            : new KafkaDestination(
+                Objects.requireNonNull(sink.kafka()), wanted, new KafkaWindow(spareBatches));
     return new Outlet(
         sink,
         sink.includesZone() ? new InPortions(destination, wanted) : destination,

@@ -14,7 +14,7 @@ import java.util.function.IntFunction;
 
 /// Rows that are saved together, and the records that they came from. For one thread.
 final class KafkaBatch {
-  private static final int MAX_BYTES = 1 << 20;
+  private static final int MAX_BYTES = KafkaShare.HERE.batchBytes();
   private static final Duration MAX_AGE = Duration.ofMillis(250);
 
   /// Where a row came from.

@@ -191,7 +191,11 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     }
     OffsetAndMetadata fork =
         range instanceof LogTruncationException cut ? cut.divergentOffsets().get(partition) : null;
-    long offset = fork != null ? fork.offset() : oldest;
+    return cut(partition, fork != null ? fork.offset() : oldest);
+  }
+
+  /// Puts on record that the log has other records from `offset` on, and returns that offset.
+  long cut(TopicPartition partition, long offset) {
     return record(
         partition,
         offset,

@@ -75,6 +75,7 @@ final class KafkaPlace {
 
   /// @param topicId of the topic that the offset was read in
   /// @param reading see [KafkaSource#reading]
+  /// @param epoch see [KafkaPlace#readEpoch]
   /// @param ledger names the debts in full, if they are too many for a note
   /// @param waiting the records before `readTo` that are not saved in full
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -82,6 +83,7 @@ final class KafkaPlace {
       KafkaTopic.@Nullable Id topicId,
       @Nullable String reading,
       long readTo,
+      @Nullable Integer epoch,
       @Nullable List<Owed> owed,
       @Nullable UUID ledger,
       @Nullable List<Span> waiting) {
@@ -120,8 +122,12 @@ final class KafkaPlace {
 
   private final SortedSet<Long> foundWaiting = new TreeSet<>();
 
-  /// The newest offset whose leader's epoch is known, by which Kafka tells of a cut log.
-  private OffsetAndMetadata polled;
+  /// The epoch of the leader that wrote the log up to [#readTo], if it is known. Whatever takes the
+  /// place of records that were cut off has a later one.
+  private Optional<Integer> readEpoch = Optional.empty();
+
+  /// The same for [#next], while that is beyond [#readTo].
+  private Optional<Integer> nextEpoch = Optional.empty();
 
   private @Nullable OffsetAndMetadata committed;
   private @Nullable Ledger committedLedger;
@@ -133,7 +139,6 @@ final class KafkaPlace {
     readTo = offset;
     next = offset;
     settled = offset;
-    polled = new OffsetAndMetadata(offset);
   }
 
   static Optional<UUID> ledgerNamedBy(OffsetAndMetadata committed) {
@@ -149,7 +154,7 @@ final class KafkaPlace {
       OffsetAndMetadata committed,
       Map<UUID, Ledger> ledgers) {
     var place = new KafkaPlace(topicId, reading, committed.offset());
-    place.polled = committed;
+    place.readEpoch = committed.leaderEpoch();
     Note note = Note.beside(committed).orElse(null);
     if (note == null || note.topicId() == null || note.owed() == null) {
       return Optional.of(place);
@@ -167,6 +172,7 @@ final class KafkaPlace {
     // Someone who moves the offset, and keeps our note, wants all from there.
     if (all.stream().mapToLong(Owed::offset).min().orElse(-1) == committed.offset()) {
       place.readTo = note.readTo();
+      place.readEpoch = Optional.ofNullable(note.epoch());
       var every = new Span(committed.offset(), note.readTo(), Long.MAX_VALUE, 0);
       place.waiting = new KafkaWaiting(note.waiting() != null ? note.waiting() : List.of(every));
       for (Owed owed : all) {
@@ -218,9 +224,20 @@ final class KafkaPlace {
     next = offset;
   }
 
-  void polledUpTo(OffsetAndMetadata offset) {
-    polled = offset;
-    next = offset.offset();
+  /// The same, where the log up to there is known to be of this leader's epoch or earlier ones.
+  void lookedUpTo(long offset, Optional<Integer> epoch) {
+    next = offset;
+    nextEpoch = epoch;
+  }
+
+  /// Whether a record stands where another was read, so that the log was cut before it.
+  boolean isRewritten(long offset, Optional<Integer> epoch) {
+    return !isNew(offset) && epoch.orElse(-1) > readEpoch.orElse(Integer.MAX_VALUE);
+  }
+
+  /// The [#wanted] offset, with the epoch by which Kafka tells of a cut before it.
+  OffsetAndMetadata toSeek() {
+    return new OffsetAndMetadata(wanted(), readEpoch, "");
   }
 
   long next() {
@@ -263,7 +280,10 @@ final class KafkaPlace {
   boolean settle() {
     boolean looked = next != settled;
     settled = next;
-    readTo = Math.max(readTo, next);
+    if (next > readTo) {
+      readTo = next;
+      readEpoch = nextEpoch;
+    }
     debts.replaceAll(
         (_, debt) -> debt.refusal() == null && debt.offset() < next ? new Debt(next, null) : debt);
     debts.values().removeIf(debt -> debt.refusal() == null && debt.offset() >= readTo);
@@ -351,25 +371,34 @@ final class KafkaPlace {
 
   /// The log lacks the [#wanted] offset, and goes on at this one.
   void jumpTo(long offset) {
-    boolean forward = offset > wanted();
-    readTo = forward ? Math.max(readTo, offset) : offset;
-    debts.replaceAll(
-        (_, debt) ->
-            (forward ? debt.refusal() == null && debt.offset() < offset : debt.offset() > offset)
-                ? new Debt(offset, debt.refusal())
-                : debt);
-    waiting = forward ? waiting.without(0, offset) : waiting.without(offset, Long.MAX_VALUE);
+    if (offset > wanted()) {
+      if (offset > readTo) {
+        readTo = offset;
+        readEpoch = Optional.empty();
+      }
+      debts.replaceAll(
+          (_, debt) ->
+              debt.refusal() == null && debt.offset() < offset ? new Debt(offset, null) : debt);
+      waiting = waiting.without(0, offset);
+    } else {
+      cutAt(offset);
+    }
     lookedFrom = Long.MAX_VALUE;
     foundWaiting.clear();
-    polled = new OffsetAndMetadata(offset);
     next = offset;
+  }
+
+  /// The records from this offset on are not those that were read, and are all new.
+  void cutAt(long offset) {
+    readTo = offset;
+    readEpoch = Optional.empty();
+    debts.replaceAll((_, debt) -> debt.offset() > offset ? new Debt(offset, debt.refusal()) : debt);
+    waiting = waiting.without(offset, Long.MAX_VALUE);
   }
 
   /// Empty if it is committed already.
   Optional<OffsetAndMetadata> toCommit() {
-    long offset = firstUnsaved();
-    Optional<Integer> epoch = offset == polled.offset() ? polled.leaderEpoch() : Optional.empty();
-    return Optional.of(new OffsetAndMetadata(offset, epoch, note()))
+    return Optional.of(new OffsetAndMetadata(firstUnsaved(), readEpoch, note()))
         .filter(wanted -> !wanted.equals(committed));
   }
 
@@ -412,7 +441,17 @@ final class KafkaPlace {
       Map<Sender, Long> offsets, @Nullable UUID ledgerId, @Nullable List<Span> spans) {
     return Optional.of(offsets)
         .filter(_ -> offsets.size() < MAX_NOTE_BYTES)
-        .map(_ -> Json.write(new Note(topicId, reading, readTo, owed(offsets), ledgerId, spans)))
+        .map(
+            _ ->
+                Json.write(
+                    new Note(
+                        topicId,
+                        reading,
+                        readTo,
+                        readEpoch.orElse(null),
+                        owed(offsets),
+                        ledgerId,
+                        spans)))
         .filter(json -> json.length <= MAX_NOTE_BYTES)
         .map(json -> new String(json, UTF_8));
   }

@@ -128,8 +128,8 @@ final class KafkaReader {
   }
 
   private void read() {
-    try (var consumer = new KafkaConsumer<byte[], byte[]>(KafkaSettings.ofConsumer(source));
-        var admin = Admin.create(KafkaSettings.ofAdmin(source));
+    try (var admin = Admin.create(KafkaSettings.ofAdmin(source));
+        var consumer = newConsumer(admin);
         var session =
             new KafkaSession(
                 source,
@@ -149,6 +149,11 @@ final class KafkaReader {
         throw e;
       }
     }
+  }
+
+  private KafkaConsumer<byte[], byte[]> newConsumer(Admin admin) {
+    int brokers = KafkaTopic.describe(admin, source.topic(), KafkaTopic.NONE.id()).leaders();
+    return new KafkaConsumer<>(KafkaSettings.ofConsumer(source, brokers));
   }
 
   private void requireWanted() {

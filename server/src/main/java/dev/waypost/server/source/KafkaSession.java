@@ -157,9 +157,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
                 KafkaPlace.resume(topic.id(), source.reading(), offset, found)
                     .orElseGet(() -> newPlace(KafkaGaps.oldest(consumer, partition)));
             places.put(partition, place);
-            seek(
-                partition,
-                place.wanted() == offset.offset() ? offset : new OffsetAndMetadata(place.wanted()));
+            seek(partition, place.toSeek());
           }
         });
   }
@@ -237,7 +235,10 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       KafkaPlace place = requireNonNull(places.get(end.getKey()));
       for (ConsumerRecord<byte[], byte[]> record : polled.records(end.getKey())) {
         long offset = record.offset();
-        place.lookedUpTo(offset);
+        if (place.isRewritten(offset, record.leaderEpoch())) {
+          place.cutAt(gaps.cut(end.getKey(), offset));
+        }
+        place.lookedUpTo(offset, record.leaderEpoch());
         batch.onRecord(record.timestamp());
         records.read(record, place.isNew(offset), row -> take(row, place, offset));
         if (moved) {
@@ -245,7 +246,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
         }
       }
       batch.begin();
-      place.polledUpTo(end.getValue());
+      place.lookedUpTo(end.getValue().offset(), end.getValue().leaderEpoch());
     }
   }
 
@@ -358,7 +359,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
         (partition, place) -> {
           place.lookedUpTo(place.wanted());
           if (positions.getOrDefault(partition, -1L) != place.wanted()) {
-            seek(partition, new OffsetAndMetadata(place.wanted()));
+            seek(partition, place.toSeek());
           }
         });
   }

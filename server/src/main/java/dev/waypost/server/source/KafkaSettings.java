@@ -31,12 +31,18 @@ final class KafkaSettings {
 
   private KafkaSettings() {}
 
-  /// Ours, then the user's, then those that the promises rest on.
   static Map<String, Object> ofConsumer(KafkaSource source) {
+    return ofConsumer(source, 1);
+  }
+
+  /// Ours, then the user's, then those that the promises rest on.
+  ///
+  /// @param brokers how many it will fetch from
+  static Map<String, Object> ofConsumer(KafkaSource source, int brokers) {
     Map<String, Object> settings = new HashMap<>();
     settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20);
+    settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, KafkaShare.HERE.fetchBytes(brokers));
     settings.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
     settings.put(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) BROKER_WAIT.toMillis());
     // New partitions lie unread this long.

@@ -14,8 +14,9 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 ///
 /// @param partitions 0 if there is no such topic
 /// @param leaderless the partitions that cannot be read
-record KafkaTopic(Id id, int partitions, List<Integer> leaderless) {
-  static final KafkaTopic NONE = new KafkaTopic(new Id("", ""), 0, List.of());
+/// @param leaders how many brokers lead the others
+record KafkaTopic(Id id, int partitions, List<Integer> leaderless, int leaders) {
+  static final KafkaTopic NONE = new KafkaTopic(new Id("", ""), 0, List.of(), 0);
 
   /// Each part is empty if the brokers give none.
   record Id(String cluster, String topic) {
@@ -54,7 +55,13 @@ record KafkaTopic(Id id, int partitions, List<Integer> leaderless) {
           topic.partitions().stream()
               .filter(partition -> partition.leader() == null)
               .map(TopicPartitionInfo::partition)
-              .toList());
+              .toList(),
+          (int)
+              topic.partitions().stream()
+                  .map(TopicPartitionInfo::leader)
+                  .filter(Objects::nonNull)
+                  .distinct()
+                  .count());
     } catch (CompletionException e) {
       if (e.getCause() instanceof UnknownTopicOrPartitionException) {
         return NONE;

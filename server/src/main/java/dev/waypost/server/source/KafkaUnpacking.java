@@ -1,10 +1,12 @@
 package dev.waypost.server.source;
 
+import static dev.waypost.server.kafka.KafkaFields.get;
+import static dev.waypost.server.kafka.KafkaFields.set;
+
 import dev.waypost.server.message.MessageReader;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
@@ -146,27 +148,5 @@ final class KafkaUnpacking {
         throw new KafkaException(e);
       }
     }
-  }
-
-  private static Object get(Class<?> type, String name, Object owner) {
-    try {
-      return field(type, name).get(owner);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Kafka's consumer has changed", e);
-    }
-  }
-
-  private static void set(Class<?> type, String name, Object owner, Object value) {
-    try {
-      field(type, name).set(owner, value);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Kafka's consumer has changed", e);
-    }
-  }
-
-  private static Field field(Class<?> type, String name) throws NoSuchFieldException {
-    Field field = type.getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
   }
 }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /// source makes nodes connect to an address and load a client's settings.
 public record SourcesApi(Control control, KafkaSources readers) {
   private static final int DEFAULT_CONSUMERS = 3;
-  private static final int MAX_SOURCES = 256;
+  static final int MAX_SOURCES = 256;
 
   record Wanted(
       @Nullable String bootstrapServers,

@@ -323,4 +323,25 @@ class KafkaPlaceTest {
     assertThat(row.next()).isTrue();
     return row;
   }
+
+  @Test
+  void recordsThatReplaceACutTailAreNewThoughADebtHoldsTheOffsetBack() {
+    var place = new KafkaPlace(ID, READING, 0);
+    place.owe(row(1), 0, "at a limit", 10);
+    place.lookedUpTo(211, Optional.of(4));
+    place.settle();
+    assertThat(place.toSeek()).isEqualTo(new OffsetAndMetadata(211, Optional.of(4), ""));
+    assertThat(place.toCommit().orElseThrow().leaderEpoch()).contains(4);
+
+    KafkaPlace next = handOver(place, false);
+    next.lookedUpTo(5, Optional.of(3));
+    next.settle();
+    assertThat(next.isRewritten(10, Optional.of(4))).isFalse();
+    assertThat(next.wants(row(2), 10)).isFalse();
+    assertThat(next.isRewritten(211, Optional.of(5))).isFalse();
+    assertThat(next.isRewritten(11, Optional.of(5))).isTrue();
+    next.cutAt(11);
+    assertThat(next.wants(row(2), 11)).isTrue();
+    assertThat(next.wanted()).isEqualTo(5);
+  }
 }

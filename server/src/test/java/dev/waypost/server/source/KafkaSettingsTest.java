@@ -18,4 +18,16 @@ class KafkaSettingsTest {
     assertThat(new ConsumerConfig(KafkaSettings.ofConsumer(source)).getInt("session.timeout.ms"))
         .isEqualTo(millis);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1", "12"})
+  void theFetchesOfAllSourcesFitTheHeapTogether(int brokers) {
+    var source =
+        new KafkaSource("s", null, "b:1", "t", MessageFormat.POSITIONS, "g", 1, Map.of(), false);
+    long each =
+        new ConsumerConfig(KafkaSettings.ofConsumer(source, brokers)).getInt("fetch.max.bytes");
+
+    assertThat(each * brokers * SourcesApi.MAX_SOURCES)
+        .isLessThan(Runtime.getRuntime().maxMemory() / 10);
+  }
 }

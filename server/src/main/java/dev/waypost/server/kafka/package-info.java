@@ -1,0 +1,2 @@
+/// What sources and sinks both need of Kafka's clients.
+package dev.waypost.server.kafka;
