@@ -179,7 +179,7 @@ final class Pass {
         && (task.afterAlerts() || !cursor.forgives(task.run().place(), reply.droppedStamp()))) {
       throw new ExpiredCursorException(from);
     }
-    if (page.alerts() > limit - alerts) {
+    if (page.alerts() > limit - alerts || groups.size() >= MAX_PAGE_BYTES) {
       unfinished.add(task);
       return;
     }

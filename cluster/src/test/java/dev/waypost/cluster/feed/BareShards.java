@@ -37,6 +37,8 @@ final class BareShards implements ShardPort {
 
   volatile Function<SlotRange, Duration> skew = _ -> Duration.ZERO;
 
+  String zonePrefix = "zone-";
+
   private final Path root;
   private final NavigableMap<Integer, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
@@ -58,7 +60,7 @@ final class BareShards implements ShardPort {
     var out = new AlertWriter();
     out.beginGroup(DeviceKey.of(operator, device), 0, 0, ++seq, seq, 0, 1, 1);
     for (int zone = zones; zone > 0; zone--) {
-      byte[] id = ("zone-" + zone).getBytes(UTF_8);
+      byte[] id = (zonePrefix + zone).getBytes(UTF_8);
       out.enter(id, 0, id.length, 1, 0);
     }
     out.endGroup();

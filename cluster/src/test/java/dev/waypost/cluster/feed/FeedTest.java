@@ -335,4 +335,17 @@ class FeedTest {
   private static Map<List<String>, List<Alert>> byDevice(List<Alert> alerts) {
     return alerts.stream().collect(groupingBy(alert -> List.of(alert.operator(), alert.device())));
   }
+
+  @Test
+  void aPageOfLargeAlertsStaysSmallHoweverManyShardsHaveSome() throws Exception {
+    start(32);
+    shards.zonePrefix = "z".repeat(240);
+    for (int device = 0; device < 400; device++) {
+      shards.log("acme", "truck-" + device, 100, Duration.ZERO);
+    }
+    var reader = new Reader("acme");
+
+    assertThat(reader.read(50_000, NO_WAIT).groups().length).isLessThan(6 << 20);
+    reader.assertCatchesUp();
+  }
 }
