@@ -22,6 +22,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +87,30 @@ class MqttTest {
         .hasSize(trackers)
         .allSatisfy((_, track) -> assertIsWhole(track, messages));
     awaitThat(() -> nodes.budget.heldBytes() == 0 && nodes.credit.heldBytes() == 0);
+  }
+
+  @Test
+  void uploadsThatStallHoldUpNobodyAndAreSavedWhenTheyGoOn() throws Exception {
+    var memory = nodes.budget.memory();
+    long others = memory.spareBytes(Use.REQUESTS) - (12 << 20);
+    memory.charge("globex", Use.REQUESTS, others);
+    List<byte[]> rests = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      MqttPublisher tracker = connected(key);
+      byte[] upload = tracker.publication(1, "positions/van-" + i, fix(1) + " ".repeat(50_000));
+      tracker.write(Arrays.copyOf(upload, 1_400));
+      rests.add(Arrays.copyOfRange(upload, 1_400, upload.length));
+    }
+
+    MqttPublisher sound = connected(key);
+    sound.write(sound.publication(1, "positions/sound", fix(1) + " ".repeat(50_000)));
+    assertThat(sound.acknowledged()).isOne();
+
+    for (int i = 0; i < rests.size(); i++) {
+      assertThat(send(publishers.get(i), rests.get(i), 1).get()).containsExactly(1);
+    }
+    assertThat(nodes.shards.saved()).hasSize(101);
+    awaitThat(() -> nodes.budget.heldBytes() == others);
   }
 
   /// Each message is 300 kB, and its rows are 8 MB.

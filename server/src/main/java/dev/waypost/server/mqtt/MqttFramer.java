@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /// Stands before Netty's decoder, and gives it whole packets, each once its [Gate] has let it in.
@@ -27,6 +28,7 @@ final class MqttFramer extends ChannelInboundHandlerAdapter {
   static final int MAX_CONNECT_BYTES = 8 << 10;
 
   private static final int MAX_LENGTH_BYTES = 4;
+  private static final int STALL_MILLIS = 1_000;
 
   /// Takes the place of a publication that was dropped.
   record Oversized(String topic, MqttQoS qos, int packetId) {}
@@ -45,6 +47,10 @@ final class MqttFramer extends ChannelInboundHandlerAdapter {
 
     /// Says how much had come already when reading stopped, or 0 when it goes on.
     void keeps(int unreadBytes);
+
+    /// What was admitted has stopped coming after so many bytes. Returns whether the gate has taken
+    /// its admission back, and then keeps only those.
+    boolean lapses(int comeBytes);
 
     void onBrokenPacket();
   }
@@ -66,6 +72,12 @@ final class MqttFramer extends ChannelInboundHandlerAdapter {
   private boolean admitted;
   private boolean passing;
 
+  /// Whether the run has lost its admission, and asks for none until more of it comes.
+  private boolean stalled;
+
+  private boolean watching;
+  private long reads;
+
   MqttFramer(Gate gate) {
     this.gate = gate;
   }
@@ -82,6 +94,8 @@ final class MqttFramer extends ChannelInboundHandlerAdapter {
       held.writeBytes(bytes);
     }
     bytes.release();
+    reads++;
+    stalled = false;
     pass();
   }
 
@@ -127,9 +141,9 @@ final class MqttFramer extends ChannelInboundHandlerAdapter {
     if (context != null) {
       boolean waits = run != null && !admitted;
       if (held.readerIndex() > 0) {
-        hold(Unpooled.buffer(held.readableBytes()).writeBytes(held));
+        shrink();
       }
-      context.channel().config().setAutoRead(!waits);
+      context.channel().config().setAutoRead(!waits || stalled);
       gate.keeps(waits ? held.readableBytes() : 0);
     }
   }
@@ -139,12 +153,13 @@ final class MqttFramer extends ChannelInboundHandlerAdapter {
       run = first ? connect() : nextRun();
     }
     Run next = run;
-    if (next == null || (!admitted && !gate.admits(next))) {
+    if (next == null || stalled || (!admitted && !gate.admits(next))) {
       return false;
     }
     admitted = true;
     if (dropping == null && held.readableBytes() < next.bytes()) {
       held.capacity(Math.max(held.capacity(), held.readerIndex() + next.bytes() + READ_BYTES));
+      watch(context);
       return false;
     }
     Object whole = next.skippedBytes() > 0 ? skip(next) : held.readRetainedSlice(next.bytes());
@@ -158,6 +173,36 @@ final class MqttFramer extends ChannelInboundHandlerAdapter {
     context.fireChannelRead(whole);
     gate.arrived();
     return true;
+  }
+
+  /// A link that dies in the middle of a packet must not keep the memory for all of it.
+  private void watch(ChannelHandlerContext context) {
+    if (!watching) {
+      watching = true;
+      long before = reads;
+      var _ =
+          context
+              .executor()
+              .schedule(() -> lookForStall(before), STALL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void lookForStall(long readsBefore) {
+    watching = false;
+    if (context != null
+        && admitted
+        && dropping == null
+        && reads == readsBefore
+        && gate.lapses(held.readableBytes())) {
+      admitted = false;
+      stalled = true;
+      shrink();
+    }
+    pass();
+  }
+
+  private void shrink() {
+    hold(Unpooled.buffer(held.readableBytes()).writeBytes(held));
   }
 
   /// Returns null until the whole of an oversized publication has gone by.

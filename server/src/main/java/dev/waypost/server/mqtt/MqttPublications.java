@@ -154,6 +154,15 @@ final class MqttPublications {
     return bytes == 0 || unread != null;
   }
 
+  /// Gives up the turn of a packet that has stopped coming, if there is room for what has come.
+  boolean lapses(int comeBytes) {
+    boolean kept = keep(comeBytes);
+    if (kept) {
+      endComing();
+    }
+    return kept;
+  }
+
   /// What has come whole is still saved.
   void onClosed() {
     endComing();

@@ -26,6 +26,9 @@ final class MqttRoom {
   enum Use {
     /// Packets, from before they are read until they are acknowledged.
     PACKETS,
+    /// The same for a long one, whose link may be slow.
+    UPLOADS,
+
     /// Their text and their rows, while they are being saved.
     ROWS,
     /// Bytes that came though we had stopped reading.

@@ -114,6 +114,11 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
   }
 
   @Override
+  public boolean lapses(int comeBytes) {
+    return publications != null && publications.lapses(Math.max(0, comeBytes - FREE_BYTES));
+  }
+
+  @Override
   public void onBrokenPacket() {
     String sender = String.valueOf(channel.remoteAddress());
     String cause = "the packet breaks the protocol";

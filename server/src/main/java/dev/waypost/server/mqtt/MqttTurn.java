@@ -56,7 +56,8 @@ final class MqttTurn {
   /// Whether its packets may be read. If not, `wake` is run, on any thread, when to ask again.
   boolean hasCome(Runnable wake) {
     if (memory == null) {
-      memory = parts.room().ask(caller, MqttRoom.Use.PACKETS, costBytes, wake);
+      var use = bytes > 2 * MqttFramer.READ_BYTES ? MqttRoom.Use.UPLOADS : MqttRoom.Use.PACKETS;
+      memory = parts.room().ask(caller, use, costBytes, wake);
     }
     if (credit == null && memory.isHeld()) {
       Runnable onGranted =
