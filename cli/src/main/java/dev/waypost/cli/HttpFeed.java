@@ -37,10 +37,8 @@ record HttpFeed(String path, String member, String noun, @Nullable String types)
                 "cursor",
                 cursor,
                 "limit",
-                include.value() == null ? "10000" : "1000",
-                "wait",
-                Long.toString(wait.toSeconds()));
-        page = Answers.parse(client.http().get(request));
+                include.value() == null ? "10000" : "1000");
+        page = Answers.parse(client.http().poll(request + "&wait=" + wait.toSeconds(), request));
         for (JsonNode item : page.required(member)) {
           out.write((item + "\n").getBytes(StandardCharsets.UTF_8));
           printed++;

@@ -2,6 +2,7 @@ package dev.waypost.cli;
 
 import dev.waypost.cluster.objects.ObjectStore;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
@@ -51,6 +52,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // A restarted peer's name is missing for a moment, and Java would remember that for 10 s.
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     System.exit(commandLine(args).execute(args));
   }
 

@@ -70,6 +70,23 @@ public final class HttpApi {
     return send("GET", path, "application/json", new byte[0]).body();
   }
 
+  /// A GET that asks the node to wait. It is retried as `retryPath`, which should not, since a long
+  /// wait would use up the patience.
+  public String poll(String path, String retryPath) {
+    UUID id = UUID.randomUUID();
+    var attempts = new AtomicInteger();
+    return Retries.run(
+        options,
+        () ->
+            exchange(
+                id,
+                "GET",
+                attempts.incrementAndGet() == 1 ? path : retryPath,
+                "application/json",
+                BodyPublishers.noBody(),
+                this::text));
+  }
+
   public String delete(String path) {
     return send("DELETE", path, "application/json", new byte[0]).body();
   }

@@ -62,6 +62,25 @@ class HttpApiTest {
     assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
   }
 
+  @Test
+  void aPollIsRetriedWithoutItsWait() throws IOException {
+    List<String> asked = new CopyOnWriteArrayList<>();
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    open.add(() -> node.stop(0));
+    node.createContext(
+        "/",
+        exchange -> {
+          asked.add(exchange.getRequestURI().toString());
+          exchange.sendResponseHeaders(asked.size() < 3 ? 503 : 204, -1);
+          exchange.close();
+        });
+    node.start();
+
+    http("http://127.0.0.1:" + node.getAddress().getPort()).poll("/feed?wait=20", "/feed");
+
+    assertThat(asked).containsExactly("/feed?wait=20", "/feed", "/feed");
+  }
+
   private HttpApi http(String... urls) {
     var client = WaypostClient.connect(ClientOptions.of(String.join(",", urls), "key"));
     open.add(client);
