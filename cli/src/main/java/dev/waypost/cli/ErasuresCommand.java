@@ -3,6 +3,7 @@ package dev.waypost.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.waypost.client.HttpApi;
+import dev.waypost.formats.value.TypedIds;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -57,6 +58,12 @@ final class ErasuresCommand {
       if (operator.name() == null && client.operator().isEmpty()) {
         throw new IllegalArgumentException(
             "with the admin key, say whose device it is, such as --operator default");
+      }
+      String meant = TypedDevice.meant(device, operator, cluster);
+      if (!meant.equals(device)) {
+        throw new IllegalArgumentException(
+            "nothing is saved as \"%s\". If you mean \"%s\", which looks the same, give that id"
+                .formatted(TypedIds.spelledOut(device), meant));
       }
       String path = HttpApi.path("/v1/erasures", "operator", operator.name());
       outcome.print(client.http(), Answers.post(client.http(), path, body));

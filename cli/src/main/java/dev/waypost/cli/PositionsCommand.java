@@ -27,7 +27,7 @@ final class PositionsCommand implements Callable<Integer> {
             "operator",
             operator.name(),
             "device",
-            device,
+            device == null ? null : TypedDevice.meant(device, operator, cluster),
             "from",
             period.from(),
             "to",

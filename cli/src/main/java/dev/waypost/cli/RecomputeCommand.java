@@ -6,6 +6,7 @@ import dev.waypost.formats.value.TimeReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -78,13 +79,21 @@ final class RecomputeCommand {
               TimeReader.format(times.boundMillis(from, "--from")),
               TimeReader.format(times.boundMillis(to, "--to")),
               zones,
-              devices);
+              devices == null ? null : meant(devices));
       try (var client = cluster.connect()) {
         JsonNode begun =
             Answers.post(client.http(), HttpApi.path(PATH, "operator", operator.name()), wanted);
         System.out.println(begun.required("id").asText());
         return follow(client.http(), operator, begun);
       }
+    }
+
+    private List<String> meant(List<String> typed) throws IOException {
+      List<String> ids = new ArrayList<>();
+      for (String id : typed) {
+        ids.add(TypedDevice.meant(id, operator, cluster));
+      }
+      return ids;
     }
   }
 

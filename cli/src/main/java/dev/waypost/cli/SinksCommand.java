@@ -2,6 +2,7 @@ package dev.waypost.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
+import dev.waypost.formats.value.TypedIds;
 import dev.waypost.model.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,7 +72,7 @@ final class SinksCommand {
     JsonNode add(Map<String, @Nullable Object> settings) throws IOException {
       settings.putAll(
           Map.of("types", types, "causes", causes, "zones", zones, "tags", tags, "from", from));
-      settings.put("devices", devices);
+      settings.put("devices", TypedIds.bothSpellings(devices));
       if (include.value() != null) {
         settings.put("include", List.of(include.value()));
       }

@@ -77,7 +77,7 @@ final class VisitsCommand implements Callable<Integer> {
             "zone",
             zone,
             "device",
-            device,
+            device == null ? null : TypedDevice.meant(device, operator, cluster),
             "include",
             include.value(),
             "episode",

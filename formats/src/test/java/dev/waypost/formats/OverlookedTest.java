@@ -174,4 +174,52 @@ class OverlookedTest {
   private static String properties(String text, ZoneOptions options) {
     return zones(text, options).zones().getFirst().propertiesJson();
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'device':'van','seq':2,'lat':1,'lon':2,'positions':[%s]}",
+        "{'device':'van','lat':1,'positions':[%s],'seq':2,'lon':2}",
+        "{\n'device':'van',\n'positions':[\n%s\n],\n'seq':2,'lat':1,'lon':2\n}"
+      })
+  void aMessagesOwnFixIsSavedWithThoseThatItWraps(String form) {
+    String text = form.replace("%s", "{'seq':1,'lat':3,'lon':4}").replace('\'', '"');
+    assertThat(positions(text).seqs()).containsExactly(1L, 2L);
+    assertThat(positions(text).refused()).isEmpty();
+
+    var undated = positions(text.replace("\"seq\":2,", ""));
+    assertThat(undated.seqs()).containsExactly(1L);
+    assertThat(undated.refused()).singleElement().asString().contains("may be no fix");
+  }
+
+  @Test
+  void filesOfOtherKindsAreRefusedForWhatTheyAre() {
+    assertThatThrownBy(
+            () ->
+                positions(
+                    "2026-03-01T08:00:00Z\t*     \t{\"_type\":\"location\",\"lat\":1,\"lon\":2,\"tst\":1772352000}\n"))
+        .hasMessageContaining("OwnTracks Recorder");
+    assertThat(
+            positions("{\n\"locations\": [{\n\"latitudeE7\": 1,\n\"longitudeE7\": 2\n}]\n}")
+                .refused())
+        .singleElement()
+        .asString()
+        .contains("Google's location history");
+  }
+
+  @Test
+  void gpsdsReportsOfOtherShipsArePassedOver() {
+    var read =
+        positions(
+            """
+        {"class":"AIS","device":"/dev/ttyUSB0","type":1,"mmsi":257802800,"accuracy":true,"lat":65.01,"lon":11.61}
+        {"class":"AIS","device":"stdin","type":27,"scaled":true,"mmsi":257802800,"lat":65.01,"lon":11.61}
+        {"class":"ERROR","message":"Unrecognized request"}
+        {"class":"POLL","time":"2026-03-01T08:00:00Z","active":0,"tpv":[]}
+        {"class":"AIS","device":"tug","seq":1,"lat":1,"lon":2}
+        """,
+            PositionOptions.DEFAULT.withDevice("boat"));
+    assertThat(read.refused()).isEmpty();
+    assertThat(read.rows()).extracting(Position::device).containsExactly("tug");
+  }
 }

@@ -20,7 +20,7 @@ record Gpsd() implements Dialect {
   private static final String FIX = "TPV";
   private static final Set<String> OTHER_CLASSES =
       Set.of(
-          "SKY GST ATT IMU TOFF PPS OSC RAW SUBFRAME RTCM2 RTCM3 VERSION DEVICE DEVICES WATCH"
+          "SKY GST ATT IMU TOFF PPS OSC RAW SUBFRAME RTCM2 RTCM3 VERSION DEVICE DEVICES WATCH AIS ERROR POLL"
               .split(" "));
   private static final Pattern RECEIVER = Pattern.compile("/.*|\\w+://.*|stdin");
 
@@ -30,7 +30,7 @@ record Gpsd() implements Dialect {
 
   @Override
   public Set<String> paths() {
-    return Set.of(CLASS, "mode", "eph", "epx", "epy", "speed", "rms", "major");
+    return Set.of(CLASS, "mode", "eph", "epx", "epy", "speed", "rms", "major", "scaled");
   }
 
   @Override
@@ -38,14 +38,15 @@ record Gpsd() implements Dialect {
     return Set.of(CLASS);
   }
 
-  /// A fleet may have a class of vehicles called `ATT`. Of the other reports only GST has a `lat`,
-  /// which is an error in metres.
+  /// A fleet may have a class of vehicles called `ATT`. Of the other reports only two have a `lat`:
+  /// GST's is an error in metres, and that of AIS is another ship's.
   @Override
   public boolean fits(ForeignMembers members, PositionBuilder row) {
     String name = members.get(CLASS);
     return isClass(name)
         && (FIX.equals(name)
             || !row.has(LAT)
+            || ("AIS".equals(name) && (row.hasPort() || members.has("scaled")))
             || ("GST".equals(name)
                 && (row.hasPort() || members.has("rms") || members.has("major"))));
   }

@@ -12,6 +12,7 @@ import dev.waypost.formats.text.TextInput;
 import dev.waypost.formats.value.Slice;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /// where such lines lie in a wrapper. In the others it ends the reading, since nothing says where
 /// the next row starts.
 final class JsonRows implements PositionRows {
+  private static final Set<String> GOOGLE_LISTS =
+      Set.of("locations", "timelineObjects", "semanticSegments");
+
   private final TextInput text;
   private final PositionOptions options;
   private final FieldNames<PositionField> names;
@@ -305,8 +309,10 @@ final class JsonRows implements PositionRows {
       if (token == JsonToken.FIELD_NAME) {
         readAfterRows(json);
       } else if (token == JsonToken.END_OBJECT) {
-        wrapper = null;
-        markUsed(json);
+        if (endWrapper(json, row, refused)) {
+          return true;
+        }
+        row.clear();
       } else if (token == JsonToken.START_OBJECT) {
         if (readObject(json, row, refused)) {
           return true;
@@ -321,6 +327,24 @@ final class JsonRows implements PositionRows {
         }
       }
     }
+    return false;
+  }
+
+  /// @return whether it has a fix of its own beside its rows, which is then in `row`
+  private boolean endWrapper(JsonParser json, PositionBuilder row, Consumer<BadRow> refused) {
+    boolean hasFix = wrapper != null && wrapper.giveOwnFix(row);
+    wrapper = null;
+    markUsed(json);
+    if (!hasFix) {
+      return false;
+    }
+    line = lineOfToken(json);
+    item = -1;
+    if (row.has(PositionField.TIME) || row.has(PositionField.SEQ)) {
+      return true;
+    }
+    refused.accept(
+        refusal("the lat and lon beside \"positions\" have no time or seq, so they may be no fix"));
     return false;
   }
 
@@ -376,18 +400,21 @@ final class JsonRows implements PositionRows {
     String name = json.currentName();
     FieldNames.Match<PositionField> match = names.find(name);
     JsonToken value = json.nextToken();
-    if (wrapper != null
-        && match != null
-        && value.isScalarValue()
-        && Wrapper.shares(match.field())
-        && value != JsonToken.VALUE_NULL) {
+    if (wrapper == null
+        || match == null
+        || !value.isScalarValue()
+        || value == JsonToken.VALUE_NULL) {
+      json.skipChildren();
+      return;
+    }
+    wrapper.noteAfterRows(match, json.getText());
+    if (Wrapper.shares(match.field())) {
       if (notesLate && late != null) {
         late.add(wrapper.number, name, json.getText());
       } else if (late == null || !late.of(wrapper.number).containsKey(name)) {
         wrapper.requireNoNews(match.field(), json.getText(), plainNames.find(name) != null);
       }
     }
-    json.skipChildren();
   }
 
   private void locate(JsonParser json, JsonStreamContext container) {
@@ -434,6 +461,7 @@ final class JsonRows implements PositionRows {
     String fault = null;
     boolean wrapsNothing = false;
     String nested = null;
+    String unread = null;
     plainDevice = false;
     foreign.clear();
     FieldNames<PositionField> usable =
@@ -450,6 +478,8 @@ final class JsonRows implements PositionRows {
         }
         if (name.equals("features")) {
           fault = "this is a GeoJSON collection, which is for zones, not positions";
+        } else if (GOOGLE_LISTS.contains(name)) {
+          unread = name;
         } else if (match != null && match.rank() == 0) {
           nested = match.field().label() + " must be text or a number";
         }
@@ -473,6 +503,14 @@ final class JsonRows implements PositionRows {
       fault = e.getMessage();
     }
     fault = fault == null && dialect == null ? nested : fault;
+    if (fault == null
+        && unread != null
+        && !row.has(PositionField.LAT)
+        && !row.has(PositionField.VALID)) {
+      fault =
+          "positions under \"%s\", as in Google's location history, are not read: convert the file to CSV or GPX"
+              .formatted(unread);
+    }
     if (fault != null) {
       refused.accept(refusal(fault));
     }

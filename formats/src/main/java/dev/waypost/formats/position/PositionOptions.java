@@ -5,6 +5,7 @@ import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Ids;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// What the reader of positions must be told, because the input may not say.
@@ -100,6 +101,15 @@ public record PositionOptions(
   /// means something else, such as `"unit": "km/h"`.
   FieldNames<PositionField> names() {
     return device == null ? PositionField.NAMES.with(columns) : plainNames();
+  }
+
+  /// The names of the members that say whose a position is.
+  public Predicate<String> operatorNames() {
+    FieldNames<PositionField> names = names();
+    return member -> {
+      FieldNames.Match<PositionField> match = names.find(member);
+      return match != null && match.field() == PositionField.OPERATOR;
+    };
   }
 
   /// The same without those vague names.

@@ -3,6 +3,7 @@ package dev.waypost.formats.position;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.TextInput;
+import dev.waypost.formats.value.Slice;
 import dev.waypost.formats.value.TypedIds;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionWriter;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOSupplier;
 
@@ -25,6 +27,8 @@ import org.apache.commons.io.function.IOSupplier;
 public final class PositionReader implements Closeable {
   static final int MAX_ROW_CHARS = 1 << 20;
   private static final int SMALL_BODY_BYTES = 64 << 10;
+  private static final Pattern RECORDER_LINE =
+      Pattern.compile("[-\\d:T]+Z\\t[^\\t]*\\t\\{.*\"_type\"");
 
   private final TextInput text;
   private final PositionRows rows;
@@ -48,9 +52,17 @@ public final class PositionReader implements Closeable {
       rows = new JsonRows(text, jsonOptions);
     } else if (first == '<') {
       rows = new GpxRows(text, options);
+    } else if (isRecorderFile(text)) {
+      throw new FormatException(
+          "this is a .rec file of OwnTracks Recorder, which is not read: send its third column, as 'cut -f3' gives it");
     } else {
       rows = new CsvRows(text, options, row);
     }
+  }
+
+  private static boolean isRecorderFile(TextInput text) throws IOException {
+    int end = text.lineEnd(0, LenientJson.SNIFFED_CHARS);
+    return RECORDER_LINE.matcher(text.view(new Slice(), 0, end)).lookingAt();
   }
 
   public static PositionReader open(

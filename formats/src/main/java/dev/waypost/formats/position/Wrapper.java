@@ -1,6 +1,7 @@
 package dev.waypost.formats.position;
 
 import dev.waypost.formats.FormatException;
+import dev.waypost.formats.text.FieldNames;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -26,6 +27,13 @@ final class Wrapper {
   private final PositionOptions options;
   private final Map<PositionField, String> values = new EnumMap<>(PositionField.class);
 
+  private record Member(FieldNames.Match<PositionField> name, String value) {}
+
+  /// All of its own fields before the rows, and after them. They may make a fix of its own.
+  private final Map<PositionField, String> head = new EnumMap<>(PositionField.class);
+
+  private final Map<PositionField, Member> tail = new EnumMap<>(PositionField.class);
+
   /// The fields that some row took from the options.
   private final Set<PositionField> assumed = EnumSet.noneOf(PositionField.class);
 
@@ -46,6 +54,11 @@ final class Wrapper {
     this.number = number;
     this.plainDevice = plainDevice;
     this.options = options;
+    for (PositionField field : PositionField.values()) {
+      if (before.has(field)) {
+        head.put(field, before.text(field).toString());
+      }
+    }
     SHARED.stream()
         .filter(field -> before.has(field) && holdsForRows(field, before.text(field)))
         .forEach(field -> values.put(field, before.text(field).toString()));
@@ -79,6 +92,20 @@ final class Wrapper {
         assumed.add(field);
       }
     }
+  }
+
+  void noteAfterRows(FieldNames.Match<PositionField> name, String value) {
+    tail.merge(
+        name.field(),
+        new Member(name, value),
+        (old, fresh) -> name.rank() > old.name().rank() ? old : fresh);
+  }
+
+  /// Makes `row` of its own fields, and returns whether they have a place.
+  boolean giveOwnFix(PositionBuilder row) {
+    tail.forEach((field, member) -> row.set(field, member.value()));
+    head.forEach(row::set);
+    return row.has(PositionField.LAT) && row.has(PositionField.LON);
   }
 
   /// Whether a row's operator or device depends on its being in this wrapper.

@@ -110,7 +110,7 @@ final class ZoneProperties {
   /// An empty array is a zone for no device, and an empty cell one for all.
   private @Nullable List<String> onlyDevices() {
     String text = text(ZoneField.ONLY_DEVICES);
-    if (text == null) {
+    if (text == null || Numbers.isMissing(text)) {
       return null;
     }
     String key = keys.get(ZoneField.ONLY_DEVICES);
@@ -122,10 +122,13 @@ final class ZoneProperties {
           "only_devices %s is not a list of device ids; if it is your own property, give --property only_devices="
               .formatted(quote(text)));
     }
-    return list.valueStream()
-        .map(id -> Slice.of(id.asText()).trim().toString())
-        .map(id -> FormatException.requireDecoded(id, "only_devices"))
-        .toList();
+    return list.valueStream().map(ZoneProperties::deviceId).toList();
+  }
+
+  private static String deviceId(JsonNode value) {
+    Slice id = Slice.of(value.asText()).trim();
+    Numbers.requireAllDigits(id, "only_devices");
+    return FormatException.requireDecoded(id.toString(), "only_devices");
   }
 
   private static boolean isId(JsonNode value) {
@@ -194,11 +197,7 @@ final class ZoneProperties {
       }
     }
     ArrayNode split = LenientJson.Trees.MAPPER.createArrayNode();
-    for (String item : text.split("[,;|]", -1)) {
-      if (!item.isBlank()) {
-        split.add(item.strip());
-      }
-    }
+    CellLists.items(text).forEach(split::add);
     return split;
   }
 

@@ -9,6 +9,7 @@ import dev.waypost.formats.text.TextInput;
 import dev.waypost.formats.value.Numbers;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Ids;
 import dev.waypost.model.MalformedException;
 import java.io.Closeable;
@@ -288,10 +289,18 @@ public final class ZoneReader implements Closeable {
           operator,
           id,
           shape,
-          properties.rules(),
+          rules(),
           properties.millis(ZoneField.EFFECTIVE_AT),
           FormatException.requireDecoded(properties.keptJson(), "a property in"),
           untilMillis);
+    }
+
+    /// An export has each device as it is stored.
+    private ZoneRules rules() {
+      boolean exact =
+          draft.revision > 0
+              || (source instanceof GeoJsonDrafts && options.spelling().takesJsonAsExact());
+      return exact ? properties.rules() : TypedDevices.spelled(properties.rules(), notes::add);
     }
 
     private Shape shape(Geometry geometry) {

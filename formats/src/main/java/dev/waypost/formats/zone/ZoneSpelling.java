@@ -17,6 +17,12 @@ public interface ZoneSpelling {
   /// Whether an operator has a zone with exactly this id; for a null id, whether it exists.
   boolean isStored(String operator, @Nullable String id);
 
+  /// Whether JSON is a program's request, whose device ids are exact. It is a file wherever no node
+  /// reads it.
+  default boolean takesJsonAsExact() {
+    return !equals(USUAL) && !equals(AS_GIVEN);
+  }
+
   default String operator(String given) {
     return choose(given, name -> isStored(name, null));
   }

@@ -5,6 +5,7 @@ import static dev.waypost.formats.position.PositionField.DEVICE;
 import static dev.waypost.formats.position.PositionField.EPOCH;
 import static dev.waypost.formats.position.PositionField.LAT;
 import static dev.waypost.formats.position.PositionField.LON;
+import static dev.waypost.formats.position.PositionField.OPERATOR;
 import static dev.waypost.formats.position.PositionField.SEQ;
 import static dev.waypost.formats.position.PositionField.SPEED_MPS;
 import static dev.waypost.formats.position.PositionField.TIME;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +64,9 @@ public final class OsmAndJson implements Closeable {
   private final PositionOptions options;
   private final Consumer<String> refused;
   private final PositionBuilder row;
+  private final Predicate<String> namesOperator;
   private final @Nullable String device;
+  private final @Nullable String operator;
   private final JsonParser in;
   private final boolean batch;
   private boolean ended;
@@ -80,9 +84,12 @@ public final class OsmAndJson implements Closeable {
     this.options = options;
     this.refused = refused;
     row = new PositionBuilder(options);
+    namesOperator = options.operatorNames();
     try (JsonParser whole = message.open()) {
       whole.nextToken();
-      device = valuesOf(whole, "").get("/device_id");
+      Map<String, String> head = valuesOf(whole, "");
+      device = head.get("/device_id");
+      operator = head.get("/operator");
       if (whole.nextToken() != null) {
         throw new MalformedException("the message is not JSON");
       }
@@ -149,7 +156,9 @@ public final class OsmAndJson implements Closeable {
     Map<String, String> fix = valuesOf(in, "");
     row.clear();
     try {
-      row.set(DEVICE, device)
+      row.set(OPERATOR, operator)
+          .set(OPERATOR, fix.get("/operator"))
+          .set(DEVICE, device)
           .set(SEQ, fix.get("/extras/seq"))
           .set(EPOCH, fix.get("/extras/epoch"))
           .set(TIME, fix.get("/timestamp"))
@@ -181,16 +190,16 @@ public final class OsmAndJson implements Closeable {
   }
 
   /// Reads to the end of the value that `in` stands on, and returns its wanted members by path.
-  private static Map<String, String> valuesOf(JsonParser in, String path) throws IOException {
+  private Map<String, String> valuesOf(JsonParser in, String path) throws IOException {
     Map<String, String> values = new HashMap<>();
     if (!in.isExpectedStartObjectToken()) {
       in.skipChildren();
       return values;
     }
     for (String name; (name = in.nextFieldName()) != null; ) {
-      String member = path + "/" + name;
+      String member = path + "/" + (namesOperator.test(name) ? "operator" : name);
       JsonToken first = in.nextToken();
-      if (!WANTED.contains(member)) {
+      if (!WANTED.contains(member) && !(path.isEmpty() && namesOperator.test(name))) {
         in.skipChildren();
       } else if (first.isStructStart()) {
         values.putAll(valuesOf(in, member));

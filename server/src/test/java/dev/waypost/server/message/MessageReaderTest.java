@@ -7,7 +7,10 @@ import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.PositionWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MessageReaderTest {
   private final PositionWriter rows = new PositionWriter();
@@ -45,5 +48,26 @@ class MessageReaderTest {
   private void read(String message, PositionOptions options) {
     new MessageReader(message.getBytes(UTF_8), options.withDevice("van"), causes::add)
         .readAll(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "operator,,false,acme",
+    "operator_id,,false,acme",
+    "operator,acme,false,acme",
+    "operator,rival,false,",
+    "operator,rival,true,rival"
+  })
+  void osmAndsJsonNamesItsOperatorAsAnyMessageDoes(
+      String member, @Nullable String keyOf, boolean ignores, @Nullable String savedFor) {
+    read(
+        """
+        {"location": {"timestamp": 1772352000, "coords": {"latitude": 52, "longitude": 21}}, "%s": "acme"}"""
+            .formatted(member),
+        PositionOptions.actingFor(keyOf, ignores));
+
+    var row = rows.cursor();
+    assertThat(row.next() ? row.operator() : null).isEqualTo(savedFor);
+    assertThat(causes).hasSize(savedFor == null ? 1 : 0);
   }
 }

@@ -1,0 +1,26 @@
+package dev.waypost.formats.zone;
+
+import dev.waypost.formats.value.TypedIds;
+import dev.waypost.geo.zone.ZoneRules;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// The devices that a file of zones names.
+final class TypedDevices {
+  private TypedDevices() {}
+
+  /// Has the rules name each device in [both spellings][TypedIds#bothSpellings], or in the usual
+  /// one where both would be too many.
+  static ZoneRules spelled(ZoneRules rules, Consumer<String> warnings) {
+    List<String> given = rules.onlyDevices();
+    if (given == null) {
+      return rules;
+    }
+    List<String> both = TypedIds.bothSpellings(given);
+    if (both.size() <= ZoneRules.MAX_DEVICES) {
+      return rules.withOnlyDevices(both);
+    }
+    warnings.accept("the ids in only_devices are saved with plain spaces and composed accents");
+    return rules.withOnlyDevices(given.stream().map(TypedIds::usualSpelling).toList());
+  }
+}
