@@ -6,7 +6,7 @@ import { patiently } from "./live.js";
 import { latLng } from "./map.js";
 import { ownProperties } from "./own-properties.js";
 import { actions, link, openPanel } from "./panel.js";
-import { lineage } from "./revisions.js";
+import { begunMillis, lineage } from "./revisions.js";
 import { go } from "./route.js";
 import { COLORS, EARLIER, marginLayer, ownMarginMeters, SHOWN, zoneLayer } from "./shapes.js";
 import { AROUND_MILLIS, doubts, viewOf } from "./visit-panel.js";
@@ -30,7 +30,7 @@ export async function showAlert(view, alert) {
     patiently(signal, () => track(query, signal)),
   ]);
   const edited = alert.cause === "zone_edit" || !zone.geometry;
-  const [, replaced] = edited
+  const [ruling, replaced] = edited
     ? lineage(await patiently(signal, () => revisionsOf(alert.zone, signal)), alert.revision)
     : [];
   const before = replaced && (await revision(replaced.revision));
@@ -40,7 +40,7 @@ export async function showAlert(view, alert) {
   const source = margin > own ? `widened from ${own} m for this device's noise` : "the zone's own";
 
   body.append(
-    element("p", {}, explain(alert, zone)),
+    element("p", {}, explain(alert, zone, ruling)),
     facts({
       Time: moment(alert.time),
       Device: link(alert.device, { device: alert.device }),
@@ -98,8 +98,8 @@ function spot(alert) {
   return L.circleMarker(latLng(alert), { ...style, fillColor: COLORS[alert.type] });
 }
 
-/** @param {Alert} alert @param {Zone} zone */
-function explain(alert, zone) {
+/** @param {Alert} alert @param {Zone} zone @param {Revision} [ruling] if an edit raised it */
+function explain(alert, zone, ruling) {
   if (alert.cause === "retired") return "The device was retired while it was inside.";
   /** @type {Record<string, string>} */
   const moved = {
@@ -110,7 +110,9 @@ function explain(alert, zone) {
   };
   const edit = zone.geometry
     ? `An edit of the zone put the device ${alert.type === "exit" ? "outside" : "inside"}.`
-    : "The zone was deleted with the device inside.";
+    : ruling && begunMillis(ruling) > Date.parse(ruling.edited_at)
+      ? "The zone reached its end with the device inside."
+      : "The zone was deleted with the device inside.";
   return [
     alert.crossed
       ? "The device passed over the zone between two positions."

@@ -112,8 +112,13 @@ export async function pages(path, member, query, wanted, signal) {
 }
 
 /** A browser takes `.` and `..` out of a path, which then names something else. @param {string} id */
+export function fitsInPath(id) {
+  return id !== "." && id !== "..";
+}
+
+/** @param {string} id */
 function segment(id) {
-  if (id === "." || id === "..") throw new Error(`A browser cannot ask for the id "${id}". Use the commands.`);
+  if (!fitsInPath(id)) throw new Error(`A browser cannot ask for the id "${id}". Use the commands.`);
   return encodeURIComponent(id);
 }
 
@@ -158,6 +163,15 @@ export function someZones(query, limit, signal) {
       more: lines.length > limit || text.length > MAX_ZONE_CHARS,
     };
   });
+}
+
+/** A device that was retired or only imported is known by nothing else. @param {string} device @param {AbortSignal} signal */
+export async function hasHistory(device, signal) {
+  const query = { device, partial: "true" };
+  return (
+    (await pages("visits", "visits", query, 0, signal)).more ||
+    (await pages("positions", "positions", { ...query, history: "true" }, 0, signal)).more
+  );
 }
 
 /** @param {string} device @param {number} fromMillis @param {number} toMillis */

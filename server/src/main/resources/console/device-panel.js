@@ -1,8 +1,7 @@
 // One device: where it is, which zones it is in, what it waits for, and its recent track.
 
 import { devicePath, isRefusal, json, session, track, trackQuery } from "./api.js";
-import { button, facts, quiet, refill, table } from "./dom.js";
-import { showErasureForm } from "./erasure-panel.js";
+import { button, facts, quiet, reasonFor, refill, table } from "./dom.js";
 import { keepCurrent, patiently } from "./live.js";
 import { latLng } from "./map.js";
 import { actions, link, openPanel } from "./panel.js";
@@ -19,21 +18,29 @@ const PAUSE_MILLIS = 3000;
 /** @param {import("./map.js").MapView} view @param {string} id */
 export async function showDevice(view, id) {
   const { body, signal } = openPanel("Device ", id);
-  /** @type {() => Promise<Device>} */
-  const load = () => json(devicePath(id), {}, { signal });
-  const eraser = () => session.manages && button("Erase history", () => showErasureForm(id));
-  const known = await patiently(signal, load).catch((error) => {
-    if (!isRefusal(error, 404) || !session.manages) throw error;
-    body.append(quiet(error.message, ". If it was retired, it still has its history."), actions(eraser()));
-  });
-  if (!known) return;
-  const first = known.position;
+  const controls = () =>
+    actions(
+      button("Visits", () => go({ page: "visits", device: id })),
+      session.manages && button("Erase history", () => go({ erase: id })),
+    );
+  /** Says so if there is none, which may yet change. @returns {Promise<Device | undefined>} */
+  const load = async () => {
+    try {
+      return await json(devicePath(id), {}, { signal });
+    } catch (error) {
+      if (!isRefusal(error, 404)) throw error;
+      refill(body, quiet(reasonFor(error), ". If it was retired or imported, it still has its history."), controls());
+    }
+  };
+  const first = (await patiently(signal, load))?.position;
   const layers = L.layerGroup();
   view.highlight(signal, layers);
   if (first) view.revealIfLost(latLng(first).toBounds(500));
 
   void keepCurrent(body, PAUSE_MILLIS, signal, async () => {
-    const { position, waits, zones } = await load();
+    const device = await load();
+    if (!device) return layers.clearLayers();
+    const { position, waits, zones } = device;
     const rows = zones.map((stay) => [
       link(stay.zone, { zone: stay.zone }),
       link(moment(stay.entered_at), viewOf({ ...stay, device: id })),
@@ -48,10 +55,7 @@ export async function showDevice(view, id) {
         "Exit margin": !session.strict && position && `${position.exit_margin_m} m, unless a zone sets its own`,
         Zones: zones.length,
       }),
-      actions(
-        button("Visits", () => go({ page: "visits", device: id })),
-        eraser(),
-      ),
+      controls(),
       rows.length > 0 && table(["Zone", "Since"], rows),
     );
     if (position?.time) {

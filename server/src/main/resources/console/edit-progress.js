@@ -15,18 +15,19 @@ const LONGEST_WAIT_MILLIS = 3 * 3_600_000;
 const EARLIER_EDITS_AT_ONCE = 4;
 
 /**
- * Shows the edits that still await a device, and the last one unless it had nothing to do beside those.
+ * Shows the edits that have awaited a device since the panel opened, and the last one unless it had nothing to do beside those.
  * @param {() => Revision[]} revisions oldest first @param {HTMLElement} progress @param {AbortSignal} signal
  */
 export function followEdits(revisions, progress, signal) {
-  /** @type {Map<string, EditStatus & {finished: boolean, askedMillis: number}>} */
+  /** @type {Map<string, EditStatus & {finished: boolean, hasAwaited: boolean, askedMillis: number}>} */
   const known = new Map();
   /** @param {Revision} revision */
   const ask = async (revision) => {
     /** @type {EditStatus} */
     const status = await json(`edits/${revision.edit}`, {}, { signal });
     const finished = status.in_force && !isToCome(revision) && status.awaited === 0;
-    known.set(revision.edit, { ...status, finished, askedMillis: performance.now() });
+    const hasAwaited = status.awaited > 0 || Boolean(known.get(revision.edit)?.hasAwaited);
+    known.set(revision.edit, { ...status, finished, hasAwaited, askedMillis: performance.now() });
   };
   /** @param {Revision} revision */
   const isOpen = ({ edit }) => !known.get(edit)?.finished;
@@ -40,7 +41,7 @@ export function followEdits(revisions, progress, signal) {
       .filter(isOpen)
       .sort((a, b) => askedMillis(a) - askedMillis(b));
     await Promise.all([last, ...due.slice(0, EARLIER_EDITS_AT_ONCE)].filter(isOpen).map(ask));
-    const awaiting = earlier.filter(({ edit }) => known.get(edit)?.awaited);
+    const awaiting = earlier.filter(({ edit }) => known.get(edit)?.hasAwaited);
     const isIdle = awaiting.length > 0 && !isOpen(last) && known.get(last.edit)?.reclassified === 0;
     const edits = [...new Set((isIdle ? awaiting : [last, ...awaiting]).map(({ edit }) => edit))];
     progress.className = "progress";

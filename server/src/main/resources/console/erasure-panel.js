@@ -5,20 +5,22 @@ import { element, onSubmit, quiet, refill, table } from "./dom.js";
 import { keepCurrent } from "./live.js";
 import { actions, openPanel } from "./panel.js";
 import { randomId } from "./tab.js";
-import { clock } from "./words.js";
+import { clock, moment } from "./words.js";
 
 const PAUSE_MILLIS = 1000;
 
 /** @typedef {{id: string, state: string, awaiting?: {address: string, reason: string}[]}} Erasure */
 
-/** @param {string} device */
-export function showErasureForm(device) {
+/** @param {string} device @param {Route} route */
+export function showErasureForm(device, route) {
   const { body } = openPanel("Erase the history of ", device);
-  const [from, to] = ["from", "to"].map((name) => element("input", { name, type: "datetime-local", step: "1" }));
-  const zone = clock.utc ? " (UTC)" : "";
+  const [from, to] = /** @type {const} */ (["from", "to"]).map((name) =>
+    element("input", { name, value: route[name] ?? "", type: "datetime-local", step: "1" }),
+  );
+  const zone = clock.utc ? " (UTC)" : " (local)";
   const form = element(
     "form",
-    {},
+    { className: "of-view" },
     element("label", {}, `From${zone}, or empty for the very start`, from),
     element("label", {}, `Until${zone}, or empty for now`, to),
     actions(element("button", { type: "submit" }, "Erase for good")),
@@ -26,8 +28,9 @@ export function showErasureForm(device) {
   let attempt = randomId();
   form.addEventListener("input", () => (attempt = randomId()));
   onSubmit(form, async () => {
-    const what = from.value || to.value ? "this period" : "the whole history";
-    if (!confirm(`Erase ${what} of ${device}? This cannot be undone.`)) return;
+    const period = `from ${moment(timeOf(from)) ?? "the very start"} until ${moment(timeOf(to)) ?? "now"}`;
+    const what = from.value || to.value ? `history of ${device} ${period}` : `whole history of ${device}`;
+    if (!confirm(`Erase the ${what}? This cannot be undone.`)) return;
     const wanted = JSON.stringify({ device, from: timeOf(from), to: timeOf(to) });
     /** @type {Erasure} */
     const { id } = await json(
@@ -59,7 +62,7 @@ function follow(device, id) {
       body,
       element("p", {}, state === "done" ? "It has left every node's files." : "It can no longer be read."),
       rows.length > 0 && table(["Waiting for", "Because"], rows),
-      quiet("Its id is ", id, ". Lists that are already on this page keep their rows until you reload it."),
+      quiet("Its id is ", id, "."),
     );
   });
 }

@@ -5,12 +5,25 @@ import { json, Refusal, session } from "./api.js";
 import { followCluster } from "./cluster.js";
 import { showDevice } from "./device-panel.js";
 import { attempt, byId, element, inputById, isAbort, notify, onSubmit, reasonFor } from "./dom.js";
+import { noticeErasures } from "./erased.js";
+import { showErasureForm } from "./erasure-panel.js";
 import { followAlerts } from "./feed.js";
 import { keepCurrent, patiently } from "./live.js";
 import { followMalformed } from "./malformed.js";
 import { MapView } from "./map.js";
 import { closePanel } from "./panel.js";
-import { amend, current, draft, dropOthersView, follow, go, mayLeave, openedAlert } from "./route.js";
+import {
+  amend,
+  current,
+  draft,
+  dropOthersView,
+  follow,
+  go,
+  mayLeave,
+  openedAlert,
+  showsAlert,
+  typedInto,
+} from "./route.js";
 import { showMatches, showZonesAt } from "./search.js";
 import { forget, remember, storedKey, takeNotice } from "./tab.js";
 import { showVisit } from "./visit-panel.js";
@@ -21,6 +34,7 @@ import { showZone } from "./zone-panel.js";
 
 const PAGES = /** @type {const} */ (["map", "visits", "malformed", "cluster"]);
 const OPERATOR_PAUSE_MILLIS = 30_000;
+const ERASURES_PAUSE_MILLIS = 2000;
 
 const pageWork = new AbortController();
 let viewWork = new AbortController();
@@ -55,7 +69,7 @@ async function signIn(key) {
   inputById("operator").disabled = !session.admin;
   const view = new MapView(settings);
   wire(view);
-  follow((route, alert) => show(view, route, alert));
+  follow((route) => show(view, route));
 }
 
 /** @param {string} [why] */
@@ -80,8 +94,8 @@ function endPage() {
   byId("sign-in").hidden = byId("notice").hidden = true;
 }
 
-/** @param {MapView} view @param {Route} route @param {Alert} [alert] */
-async function show(view, route, alert) {
+/** @param {MapView} view @param {Route} route */
+async function show(view, route) {
   viewWork.abort();
   viewWork = new AbortController();
   const { signal } = viewWork;
@@ -94,13 +108,16 @@ async function show(view, route, alert) {
     byId(`show-${each}`).ariaCurrent = String(each === page);
   }
   // It needs no operator, which cannot be looked up during an outage, when this page is wanted.
-  if (page === "cluster") return followCluster(signal);
+  if (page === "cluster") {
+    inputById("operator").value ||= ownOperator ?? route.operator ?? "";
+    return followCluster(signal);
+  }
   if (page === "map") view.moveTo(route.map);
   if (followed !== `${route.operator} ${route.clock}`) await choose(view, route, signal);
   if (page === "visits") return showVisits(route, signal);
   if (page === "malformed") return followMalformed(signal);
   try {
-    await fillPanel(view, route, alert);
+    await fillPanel(view, route, openedAlert());
   } catch (error) {
     if (!isAbort(error)) byId("panel").append(element("p", { className: "bad" }, reasonFor(error)));
   }
@@ -113,6 +130,7 @@ function showClock() {
 /** @param {MapView} view @param {Route} route @param {Alert} [alert] */
 function fillPanel(view, route, alert) {
   if (alert) return showAlert(view, alert);
+  if (route.erase && session.manages) return showErasureForm(route.erase, route);
   if (route.episode) return showVisit(view, route);
   if (route.zone) return showZone(view, route.zone, route.revision);
   if (route.device) return showDevice(view, route.device);
@@ -130,11 +148,33 @@ async function choose(view, route, signal) {
   if (route.operator && route.operator !== operator) notify(`There is no operator '${route.operator}' for this key.`);
   session.operator = inputById("operator").value = operator;
   amend({ operator });
-  await patiently(signal, loadRules);
+  await patiently(signal, () => Promise.all([loadRules(), noticeErasures(signal)]));
   followed = `${operator} ${route.clock}`;
   void keepCurrent(byId("operator"), OPERATOR_PAUSE_MILLIS, operatorWork.signal, loadRules);
-  followAlerts(view, operatorWork.signal);
+  followUnerased(view, operatorWork.signal);
   void attempt(() => view.follow(operatorWork.signal));
+}
+
+/** The list starts anew after an erasure, and an open alert closes. @param {MapView} view @param {AbortSignal} signal */
+function followUnerased(view, signal) {
+  let listWork = new AbortController();
+  const restart = () => {
+    listWork.abort();
+    listWork = new AbortController();
+    followAlerts(view, AbortSignal.any([signal, listWork.signal]));
+  };
+  restart();
+  let hadChanged = false;
+  void keepCurrent(byId("feed-state"), ERASURES_PAUSE_MILLIS, signal, async () => {
+    const changed = await noticeErasures(signal);
+    if (changed && showsAlert()) {
+      notify("Some history has been erased. If this alert is still listed, you can open it again.");
+      go({});
+    }
+    // An erasure is counted a moment before the last shard obeys it.
+    if (changed || hadChanged) restart();
+    hadChanged = changed;
+  });
 }
 
 async function loadRules() {
@@ -169,7 +209,9 @@ function wire(view) {
   byId("draw-corridor").onclick = () => drawZone(view, "LineString");
   byId("operator").onchange = () => attempt(changeOperator);
   byId("clock").onchange = () => {
-    if (!go({ ...current(), clock: inputById("clock").value }, openedAlert())) showClock();
+    const form = [...document.forms].find((each) => each.matches(".of-view") && each.checkVisibility());
+    if (!go({ ...current(), ...(form && typedInto(form)), clock: inputById("clock").value }, openedAlert()))
+      showClock();
   };
   onSubmit(byId("find"), () => go({ find: inputById("find-id").value.trim() }));
   byId("sign-out").onclick = () => mayLeave() && signOut();

@@ -12,7 +12,7 @@ const LASTING = /** @type {const} */ (["operator", "map", "clock"]);
 /** Opened alerts are kept with the key, and go with it. The browser's history would show them to the tab's next user. */
 const STORED_ALERT = "waypost-alert-";
 
-/** @type {(route: Route, alert?: Alert) => Promise<void> | void} */
+/** @type {(route: Route) => Promise<void> | void} */
 let show = () => {};
 let shownAt = location.href;
 
@@ -48,6 +48,21 @@ export function openedAlert() {
   return JSON.parse(sessionStorage.getItem(STORED_ALERT + history.state?.alert) ?? "null") ?? undefined;
 }
 
+export function showsAlert() {
+  return Boolean(history.state?.alert);
+}
+
+export function forgetAlerts() {
+  Object.keys(sessionStorage)
+    .filter((name) => name.startsWith(STORED_ALERT))
+    .forEach((name) => sessionStorage.removeItem(name));
+}
+
+/** What a form's fields hold, whose names are those of a view. @param {HTMLFormElement} form @returns {Route} */
+export function typedInto(form) {
+  return Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
+}
+
 /** Changes the address without showing anything anew. @param {Route} changes */
 export function amend(changes) {
   history.replaceState(entry(history.state?.alert), "", address({ ...current(), ...changes }));
@@ -72,7 +87,7 @@ function entry(alert) {
 
 function arrive() {
   amend({});
-  void attempt(() => show(current(), openedAlert()));
+  void attempt(() => show(current()));
 }
 
 /** @param {Route} route */

@@ -1,6 +1,6 @@
 // Zones and devices by a part of their id or name, and zones by a point in them.
 
-import { devicePath, isRefusal, json, someZones, zonePath } from "./api.js";
+import { devicePath, fitsInPath, hasHistory, isRefusal, json, someZones, zonePath } from "./api.js";
 import { button, element, quiet, refill, table } from "./dom.js";
 import { patiently } from "./live.js";
 import { actions, link, openPanel } from "./panel.js";
@@ -21,12 +21,19 @@ export async function showMatches(text) {
     ...zones.found.map(({ id, name }) => ["Zone", link(id, { zone: id }), name]),
     ...devices.found.slice(0, MAX_MATCHES).map((id) => ["Device", link(id, { device: id }), ""]),
   ];
-  refill(
-    body,
-    rows.length > 0 ? table(["Kind", "Id", "Name"], rows) : element("p", {}, "No zone or device matches."),
-    (zones.more || devices.found.length > MAX_MATCHES) && quiet("There are more. Type more of the id or name."),
-    devices.sampled && quiet(`Only ${number(SEARCHED_DEVICES)} devices were searched. A whole id finds any device.`),
-  );
+  const fill = () =>
+    refill(
+      body,
+      rows.length > 0 ? table(["Kind", "Id", "Name"], rows) : element("p", {}, "No zone or device matches."),
+      (zones.more || devices.found.length > MAX_MATCHES) && quiet("There are more. Type more of the id or name."),
+      devices.sampled && quiet(`Only ${number(SEARCHED_DEVICES)} devices were searched. A whole id finds any device.`),
+    );
+  // Looking through history may take a while, so other matches do not wait for it.
+  if (rows.length > 0) fill();
+  if (!devices.found.includes(text) && (await patiently(signal, () => unlessNoId(hasHistory(text, signal))))) {
+    rows.push(["Device", link(text, { device: text }), "retired or imported"]);
+  }
+  fill();
 }
 
 /** @param {import("./map.js").MapView} view @param {string} point longitude and latitude, with a comma */
@@ -62,7 +69,11 @@ async function showNearest(point) {
 async function findZones(text, signal) {
   const { zones, more } = await someZones({ search: text }, MAX_MATCHES, signal);
   const found = zones.map((zone) => ({ id: zone.id, name: zone.properties.name }));
-  if (!found.some(({ id }) => id === text) && (await exists(zonePath(text), { revision: 1 }, signal))) {
+  if (
+    !found.some(({ id }) => id === text) &&
+    fitsInPath(text) &&
+    (await exists(zonePath(text), { revision: 1 }, signal))
+  ) {
     found.unshift({ id: text, name: undefined });
   }
   return { found, more };
@@ -73,19 +84,28 @@ async function findDevices(text, signal) {
   /** @type {{devices: Place[], more: boolean}} */
   const { devices, more } = await json("devices", { limit: SEARCHED_DEVICES }, { signal });
   const others = devices.map((place) => place.device).filter((id) => id !== text && folded(id).includes(folded(text)));
-  const whole = (await exists(devicePath(text), {}, signal)) ? [text] : [];
+  const whole = fitsInPath(text) && (await exists(devicePath(text), {}, signal)) ? [text] : [];
   return { found: [...whole, ...others.sort()], sampled: more };
 }
 
-/** Without case or accents. @param {string} text */
+/** Without case, accents or strokes. @param {string} text */
 function folded(text) {
-  return text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+  return text
+    .normalize("NFKD")
+    .replace(/\p{M}/gu, "")
+    .toLowerCase()
+    .replace(/[łøđħı]/g, (letter) => "lodhi"["łøđħı".indexOf(letter)]);
 }
 
 /** @param {string} path @param {import("./api.js").Query} query @param {AbortSignal} signal */
-async function exists(path, query, signal) {
+function exists(path, query, signal) {
+  return unlessNoId(json(path, query, { signal }));
+}
+
+/** False if the text that was asked for is nobody's id, or can be none. @param {Promise<unknown>} answer */
+async function unlessNoId(answer) {
   try {
-    return Boolean(await json(path, query, { signal }));
+    return Boolean(await answer);
   } catch (error) {
     if (isRefusal(error, 404) || isRefusal(error, 400)) return false;
     throw error;

@@ -1,11 +1,11 @@
 // The page of visits: stays by zone or device and period, with their exact dwell.
 
-import { devicePath, download, json, pages, Refusal, session, zoneAt } from "./api.js";
+import { devicePath, download, hasHistory, isRefusal, json, pages, Refusal, session, zoneAt } from "./api.js";
 import { button, byId, element, isAbort, onSubmit, quiet, reasonFor, table } from "./dom.js";
 import { patiently } from "./live.js";
 import { actions, link } from "./panel.js";
 import { recompute, showRecomputation } from "./recomputing.js";
-import { go } from "./route.js";
+import { go, typedInto } from "./route.js";
 import { remarks, viewOf } from "./visit-panel.js";
 import { clock, count, duration, moment, startOf } from "./words.js";
 
@@ -24,7 +24,7 @@ export async function showVisits(route, signal) {
   );
   const form = element(
     "form",
-    { id: "visit-filters", autocomplete: "off" },
+    { id: "visit-filters", className: "of-view", autocomplete: "off" },
     field("Zone id", "zone"),
     field("Device id", "device"),
     field("Tag", "tag"),
@@ -34,13 +34,10 @@ export async function showVisits(route, signal) {
     element("label", {}, "Visits that", period),
     element("button", { className: "primary" }, "Show"),
   );
-  onSubmit(form, () => {
-    const entries = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
-    go({ page: "visits", ...Object.fromEntries(entries) });
-  });
+  onSubmit(form, () => go({ page: "visits", ...typedInto(form) }));
   const results = element("div", { id: "visits" }, quiet("Loading…"));
   const canRecompute = session.manages && route.first && route.last && !route.recomputation;
-  const again = button("Recompute these days", () => recompute(route, queryOf({ ...route, period: "" })));
+  const again = button("Recompute these days", () => recomputeAs({ page: "visits", ...typedInto(form) }));
   byId("visits-page").replaceChildren(form, canRecompute ? actions(again) : "", results);
   try {
     if (route.recomputation) await showRecomputation(results, route, signal);
@@ -50,10 +47,23 @@ export async function showVisits(route, signal) {
   }
 }
 
+/** It must change no visit that the form leaves out. @param {Route} typed */
+function recomputeAs(typed) {
+  if (typed.tag || typed.minutes) {
+    throw new Refusal(0, "A recomputation goes only by zone, device and days. Clear the tag and the least dwell.");
+  }
+  if (!typed.first || !typed.last) throw new Refusal(0, "Choose the first and the last day.");
+  return recompute(typed, queryOf({ ...typed, period: "" }));
+}
+
 /** A mistyped id must not pass for one with no visits. @param {import("./api.js").Query} query @param {AbortSignal} signal */
 async function requireKnown({ zone, device }, signal) {
   if (zone) await zoneAt(String(zone), 1, signal);
-  if (device) await json(devicePath(String(device)), {}, { signal });
+  try {
+    if (device) await json(devicePath(String(device)), {}, { signal });
+  } catch (error) {
+    if (!isRefusal(error, 404) || !(await hasHistory(String(device), signal))) throw error;
+  }
 }
 
 /** @param {Route} route @returns {import("./api.js").Query} */

@@ -26,6 +26,9 @@ const LABELS = {
 const CHANGED_MEANWHILE =
   "Somebody else has changed this zone since you opened it, so nothing was saved. Cancel to see it as it is now.";
 
+const SAVED_UNANSWERED =
+  "The zone has changed, probably by your save that got no answer. What you changed since then was not saved. Cancel to see the zone as it is now.";
+
 /** @param {import("./map.js").MapView} view @param {"Polygon" | "Point" | "LineString"} type */
 export function drawZone(view, type) {
   const geometry = /** @type {Shape} */ ({ type, coordinates: type === "Polygon" ? [[]] : [] });
@@ -43,6 +46,7 @@ export function editZone(view, stored) {
   const start = isToCome(zone.properties) && zone.properties.effective_at;
   // The same save sent again, after its answer was lost, takes effect once.
   let attempt = randomId();
+  let unanswered = false;
 
   /** @param {keyof typeof LABELS} name @param {string} placeholder */
   const field = (name, placeholder) => {
@@ -84,7 +88,9 @@ export function editZone(view, stored) {
       // A copy of a refused save is refused too, also once the conflict has gone or the quota has room.
       if (isRefusal(error, 412) || isRefusal(error, 403)) attempt = randomId();
       if (isRefusal(error, 400)) throw new Refusal(400, inFormsWords(reasonFor(error)));
+      unanswered ||= error instanceof Refusal && (error.status === 0 || error.status >= 500);
       if (!isRefusal(error, 412)) throw error;
+      if (unanswered) throw new Refusal(412, SAVED_UNANSWERED);
       throw new Refusal(412, isNew ? `There is a zone '${edited.id}' already. Choose another id.` : CHANGED_MEANWHILE);
     }
   });
@@ -94,7 +100,18 @@ export function editZone(view, stored) {
     ] ??
     `${isNew ? "Click the map to add corners. " : ""}Drag a corner to move it, or a pale dot to add one. Right-click removes one.`;
   const { body, signal } = openPanel(isNew ? "New zone" : `Edit ${zone.id}`);
-  body.append(quiet(hint, start && ` This takes effect at ${moment(start)}.`), form);
+  const next = stored.pending?.find((each) => each.geometry)?.properties.effective_at;
+  body.append(
+    quiet(hint, start && ` This takes effect at ${moment(start)}.`),
+    next
+      ? element(
+          "p",
+          { className: "bad" },
+          `At ${moment(next)} a pending revision replaces what you save here, name and all. "Keep as it is" cancels that.`,
+        )
+      : "",
+    form,
+  );
   const sketch = new Sketch(view, zone, signal, () => (draft.changed = true));
 }
 

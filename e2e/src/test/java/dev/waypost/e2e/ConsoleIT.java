@@ -1,5 +1,9 @@
 package dev.waypost.e2e;
 
+import org.openqa.selenium.support.ui.Select;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -166,12 +170,7 @@ class ConsoleIT {
 
   @Test
   void aDevicesHistoryIsErased() throws Exception {
-    post("zones", ZONES);
-    post(
-        "positions",
-        stay("truck-7", "2026-03-02T08:00:00Z", 600)
-            + stay("truck-8", "2026-03-02T08:00:00Z", 600));
-    await().until(() -> get("visits?exited_from=2026-03-01").get("visits").size() == 2);
+    twoTrucksVisit();
 
     open(cluster.adminKey(), "&device=truck-7");
     tab.press("panel", "Erase history");
@@ -180,6 +179,95 @@ class ConsoleIT {
     tab.browser.switchTo().alert().accept();
     tab.see("panel", "It has left every node's files");
     assertThat(get("visits").findValuesAsText("device")).containsExactly("truck-8");
+  }
+
+  @Test
+  void aViewerWhoMayOnlyReadLosesErasedAlerts() throws Exception {
+    twoTrucksVisit();
+    String key = JSON.readTree(post("keys", "{\"scopes\": [\"read\"]}")).get("key").asText();
+    open(key, "");
+    tab.press("alerts", "exittruck-7");
+    tab.see("panel", "Dwell");
+
+    post("erasures", "{\"device\": \"truck-7\"}");
+
+    tab.awaitGone("panel");
+    await().until(() -> tab.text("alerts"), list -> list.contains("truck-8") && !list.contains("truck-7"));
+  }
+
+  @Test
+  void backDoesNotBringAnErasedAlertBack() throws Exception {
+    twoTrucksVisit();
+    open(cluster.adminKey(), "");
+    tab.press("alerts", "exittruck-7");
+    tab.see("panel", "Dwell");
+    tab.browser.get("about:blank");
+
+    post("erasures", "{\"device\": \"truck-7\"}");
+    tab.browser.navigate().back();
+
+    tab.see("alerts", "truck-8");
+    assertThat(tab.text("app")).doesNotContain("truck-7");
+    assertThat(tab.browser.executeScript("return JSON.stringify(sessionStorage)")).asString().doesNotContain("truck-7");
+  }
+
+  @Test
+  void anImportedDeviceIsFoundAndTheQuestionNamesThePeriodToErase() throws Exception {
+    post("zones", ZONES);
+    importStay("truck-7");
+    open(cluster.adminKey(), "&page=visits&device=truck-7&first=2026-04-01&last=2026-04-01");
+    tab.see("visits", "0 visits");
+    search(".", "No zone or device matches");
+    search("lodz", "z-17");
+    search("truck-7", "retired or imported");
+    tab.press("panel", "truck-7");
+    tab.press("panel", "Erase history");
+    tab.browser.executeScript("arguments[0].value = '2026-03-02T06:30'", tab.find(By.name("from")));
+    tab.browser.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", "Asia/Tokyo"));
+    new Select(tab.find(By.id("clock"))).selectByVisibleText("Local time");
+    tab.see("panel", "From (local)");
+
+    tab.press("panel", "Erase for good");
+
+    var question = tab.browser.switchTo().alert();
+    assertThat(question.getText()).contains("truck-7 from 2026-03-02 06:30:00 +09:00 until now");
+    question.dismiss();
+  }
+
+  @Test
+  void aRecomputationTakesWhatTheFormHoldsNow() throws Exception {
+    post("zones", ZONES);
+    importStay("truck-7");
+    importStay("truck-8");
+    open(cluster.adminKey(), "&page=visits&first=2026-03-01&last=2026-03-31&tag=billed");
+    tab.press("visits-page", "Recompute these days");
+    tab.see("notice", "Clear the tag");
+    tab.find(By.name("tag")).clear();
+    tab.find(By.name("device")).sendKeys("truck-8");
+
+    tab.press("visits-page", "Recompute these days");
+
+    tab.see("visits", "Applying would add 1 visit,");
+    assertThat(tab.text("visits")).doesNotContain("truck-7");
+  }
+
+  @Test
+  void aPanelNoticesItsDeviceAndAJobsExitSaysThatItEnded() throws Exception {
+    open(strictKey(), "&device=van");
+    tab.see("panel", "has no device");
+    String job = "id,lat,lon,radius_m,effective_until\njob,52,21,200,";
+    post("zones", job);
+    post("positions", "device,seq,lat,lon\nvan,1,52,21");
+    tab.see("panel", "52, 21");
+
+    post("zones", job + Instant.now().plusSeconds(5));
+    var seq = new AtomicInteger(1);
+    await().atMost(Duration.ofSeconds(60)).until(() -> {
+      post("positions", "device,seq,lat,lon\nvan,%d,52,21".formatted(seq.incrementAndGet()));
+      return get("alerts").get("alerts").size() == 2;
+    });
+    tab.press("alerts", "exit");
+    tab.see("panel", "The zone reached its end");
   }
 
   @Test
@@ -743,6 +831,25 @@ class ConsoleIT {
     tab.press("panel", "Save");
     tab.see("panel", "Łódź Süd depot east");
     assertThat(get("zones/z-17").get("revision").asInt()).isEqualTo(2);
+  }
+
+  private void twoTrucksVisit() {
+    post("zones", ZONES);
+    post(
+        "positions",
+        stay("truck-7", "2026-03-02T08:00:00Z", 600)
+            + stay("truck-8", "2026-03-02T08:00:00Z", 600));
+    await().until(() -> get("visits?exited_from=2026-03-01").get("visits").size() == 2);
+  }
+
+  private void importStay(String device) {
+    admin.http().post("/v1/positions?history=true&operator=" + operator, stay(device, "2026-03-02T08:00:00Z", 600));
+  }
+
+  private void search(String text, String shown) {
+    tab.find(By.id("find-id")).clear();
+    tab.find(By.id("find-id")).sendKeys(text, Keys.ENTER);
+    tab.see("panel", shown);
   }
 
   private String refusalOf(String field, String keys) {
