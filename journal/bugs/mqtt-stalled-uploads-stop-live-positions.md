@@ -1,0 +1,8 @@
+# Stalled MQTT uploads held up live positions
+- **Found by:** the tester of the clients and connectors, a model.
+- **How it showed:** 2,000 uploads of 39 kB stopped after 1,400 bytes. The operator's next live position waited 45 s.
+- **Cause:** A packet held memory for its declared length until its connection closed, and live positions stood in the same queue.
+- **Fix:** A packet that gets no byte for a second gives up its turn, and keeps only what has come. It asks again when more comes. Long packets also queue apart from short ones.
+- **Wrong guesses:** None. Hanging up would have lost a message of QoS 0 to a short gap in reception.
+- **Cost:** A packet that goes on waits for a new turn. One that trickles keeps its memory, and can delay other long packets.
+- **Test:** `MqttTest.uploadsThatStallHoldUpNobodyAndAreSavedWhenTheyGoOn`.
