@@ -52,9 +52,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    // A restarted peer's name is missing for a moment, and Java would remember that for 10 s.
-    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    forgetFailedLookUpsSoon();
     System.exit(commandLine(args).execute(args));
+  }
+
+  /// A restarted peer's name is missing for a moment, and Java would remember that for 10 s.
+  static void forgetFailedLookUpsSoon() {
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   /// Builds only the command that is named, if one is: reading all their options takes a third of a
