@@ -33,7 +33,8 @@ class FailedLookUpTest {
 
   public static void main(String[] args) throws Exception {
     Main.forgetFailedLookUpsSoon();
-    assertThatThrownBy(() -> InetAddress.getAllByName("peer")).isInstanceOf(UnknownHostException.class);
+    assertThatThrownBy(() -> InetAddress.getAllByName("peer"))
+        .isInstanceOf(UnknownHostException.class);
     Files.writeString(Path.of(args[0]), "127.0.0.1 peer\n");
     Thread.sleep(1_200);
     assertThat(InetAddress.getAllByName("peer")).hasSize(1);

@@ -1,9 +1,5 @@
 package dev.waypost.e2e;
 
-import org.openqa.selenium.support.ui.Select;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,11 +12,13 @@ import dev.waypost.fleet.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,6 +30,7 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
+import org.openqa.selenium.support.ui.Select;
 
 /// The console in Chromium, beyond [ConsoleTour]: bills, long logs, outages and phones. Each case
 /// has an operator of its own.
@@ -192,7 +191,10 @@ class ConsoleIT {
     post("erasures", "{\"device\": \"truck-7\"}");
 
     tab.awaitGone("panel");
-    await().until(() -> tab.text("alerts"), list -> list.contains("truck-8") && !list.contains("truck-7"));
+    await()
+        .until(
+            () -> tab.text("alerts"),
+            list -> list.contains("truck-8") && !list.contains("truck-7"));
   }
 
   @Test
@@ -208,7 +210,9 @@ class ConsoleIT {
 
     tab.see("alerts", "truck-8");
     assertThat(tab.text("app")).doesNotContain("truck-7");
-    assertThat(tab.browser.executeScript("return JSON.stringify(sessionStorage)")).asString().doesNotContain("truck-7");
+    assertThat(tab.browser.executeScript("return JSON.stringify(sessionStorage)"))
+        .asString()
+        .doesNotContain("truck-7");
   }
 
   @Test
@@ -223,7 +227,8 @@ class ConsoleIT {
     tab.press("panel", "truck-7");
     tab.press("panel", "Erase history");
     tab.browser.executeScript("arguments[0].value = '2026-03-02T06:30'", tab.find(By.name("from")));
-    tab.browser.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", "Asia/Tokyo"));
+    tab.browser.executeCdpCommand(
+        "Emulation.setTimezoneOverride", Map.of("timezoneId", "Asia/Tokyo"));
     new Select(tab.find(By.id("clock"))).selectByVisibleText("Local time");
     tab.see("panel", "From (local)");
 
@@ -262,10 +267,14 @@ class ConsoleIT {
 
     post("zones", job + Instant.now().plusSeconds(5));
     var seq = new AtomicInteger(1);
-    await().atMost(Duration.ofSeconds(60)).until(() -> {
-      post("positions", "device,seq,lat,lon\nvan,%d,52,21".formatted(seq.incrementAndGet()));
-      return get("alerts").get("alerts").size() == 2;
-    });
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              post(
+                  "positions", "device,seq,lat,lon\nvan,%d,52,21".formatted(seq.incrementAndGet()));
+              return get("alerts").get("alerts").size() == 2;
+            });
     tab.press("alerts", "exit");
     tab.see("panel", "The zone reached its end");
   }
@@ -843,7 +852,11 @@ class ConsoleIT {
   }
 
   private void importStay(String device) {
-    admin.http().post("/v1/positions?history=true&operator=" + operator, stay(device, "2026-03-02T08:00:00Z", 600));
+    admin
+        .http()
+        .post(
+            "/v1/positions?history=true&operator=" + operator,
+            stay(device, "2026-03-02T08:00:00Z", 600));
   }
 
   private void search(String text, String shown) {

@@ -28,7 +28,9 @@ class KafkaSinkMemoryIT {
                 .awaitHealthy();
         var admin = WaypostClient.connect(cluster.clientOptions())) {
       broker.createTopic("alerts", 64);
-      String sink = "{\"type\": \"kafka\", \"brokers\": \"%s\", \"topic\": \"alerts\"}".formatted(broker.address());
+      String sink =
+          "{\"type\": \"kafka\", \"brokers\": \"%s\", \"topic\": \"alerts\"}"
+              .formatted(broker.address());
       String arrivals =
           IntStream.range(0, TRUCKS)
               .mapToObj(truck -> "truck-" + truck + ",1,52,21\n")
