@@ -50,7 +50,7 @@ public class NetworkReceive implements Receive {
 
   @Override
   public long readFrom(ScatteringByteChannel channel) throws IOException {
-    int before = bytesRead();
+    long before = bytesRead();
     fill(head, channel);
     if (body == null && requiredMemoryAmountKnown()) {
       body = allocate(head.getInt(0));
