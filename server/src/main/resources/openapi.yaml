@@ -829,6 +829,20 @@ paths:
           description: The erasures.
           content: { application/json: { schema: { $ref: "#/components/schemas/ErasureList" } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/erasures/count:
+    get:
+      operationId: countErasures
+      tags: [storage]
+      summary: How many erasures were ever ordered, and how many of them are not done
+      description: The console drops the alerts that it holds when this changes.
+      security: [key: [read]]
+      parameters:
+        - $ref: "#/components/parameters/operator"
+      responses:
+        "200":
+          description: The counts.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ErasureCount" } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/erasures/{id}:
     get:
       operationId: getErasure
@@ -1487,6 +1501,12 @@ components:
         node: { type: string }
         address: { type: string }
         reason: { type: string }
+    ErasureCount:
+      type: object
+      required: [ordered, erasing]
+      properties:
+        ordered: { type: integer, format: int64 }
+        erasing: { type: integer, format: int64 }
     ErasureList:
       type: object
       required: [erasures]

@@ -26,6 +26,15 @@ final class ZoneSearch {
 
   private static String folded(String text) {
     String decomposed = Normalizer.normalize(text, Normalizer.Form.NFKD);
-    return ACCENTS.matcher(decomposed).replaceAll("").toLowerCase(Locale.ROOT);
+    // Unicode does not take these letters apart.
+    return ACCENTS
+        .matcher(decomposed)
+        .replaceAll("")
+        .toLowerCase(Locale.ROOT)
+        .replace('ł', 'l')
+        .replace('ø', 'o')
+        .replace('đ', 'd')
+        .replace('ħ', 'h')
+        .replace('ı', 'i');
   }
 }

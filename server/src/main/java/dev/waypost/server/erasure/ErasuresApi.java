@@ -34,6 +34,8 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
 
   record Wanted(@Nullable String device, @Nullable String from, @Nullable String to) {}
 
+  record Count(long ordered, long erasing) {}
+
   /// `awaiting` is left out of lists, as it takes a call to every node.
   record Shown(
       String id,
@@ -61,6 +63,7 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
   public void addTo(Routes routes) {
     routes.add(POST, "/v1/erasures", Scope.MANAGE, this::eraseDevice);
     routes.add(GET, "/v1/erasures", Scope.MANAGE, this::list);
+    routes.add(GET, "/v1/erasures/count", Scope.READ, this::count);
     routes.add(GET, "/v1/erasures/:id", Scope.MANAGE, this::show);
     routes.add(DELETE, "/v1/operators/:name", Scope.ADMIN, this::eraseOperator);
   }
@@ -152,6 +155,19 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
             .map(order -> brief(order, view))
             .toList();
     call.json(Map.of("erasures", shown));
+  }
+
+  /// Tells a reader that holds alerts when to let go of them. It names no device.
+  private void count(Call call) {
+    ControlView view = node.control().view();
+    long ordered =
+        view.list(ErasureOrders.ALL).values().stream().filter(visibleTo(call, view)).count();
+    long erasing =
+        view.list(ErasureOrders.OPEN).keySet().stream()
+            .flatMap(id -> view.get(ErasureOrders.ALL, id).stream())
+            .filter(visibleTo(call, view))
+            .count();
+    call.json(new Count(ordered, erasing));
   }
 
   private void show(Call call) {
