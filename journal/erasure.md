@@ -1,5 +1,7 @@
 # Erasing a device's history
 
+This is the design of 0.4.0. What it does to the engine has since [changed](erasing-only-the-period.md).
+
 ## The problem
 
 A platform cannot hand drivers' positions to a system that cannot forget them. In 0.3.0 only retention removed history, by age and for everyone.

@@ -100,6 +100,13 @@ final class InProcessNodes implements AutoCloseable {
     return true;
   }
 
+  /// Adds a node to the cluster.
+  Node grow(Path root) throws IOException, InterruptedException {
+    var own = new Address("127.0.0.1", FreePorts.find(Address.PORTS));
+    start(root, NodeConfig.of(own, List.of(first().config().listen()), secret));
+    return nodes.getLast();
+  }
+
   static ConditionFactory await() {
     return Awaitility.await().atMost(PATIENCE).pollInterval(Duration.ofMillis(50));
   }

@@ -2,6 +2,7 @@ package dev.waypost.store;
 
 import static dev.waypost.store.Traffic.erase;
 import static dev.waypost.store.Traffic.save;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,13 +11,17 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.DurableFiles;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -164,6 +169,56 @@ class PurgeTest {
     ShardHistory files = unfiltered(history, save(history));
     assertThat(files.positions().forEachSince(OPERATOR, "truck-7", 0, _ -> false)).isTrue();
     assertThat(Traffic.readPositions(files, EVERYTHING, 1000)).isEqualTo(own);
+  }
+
+  @Test
+  void theOtherHalfOfASplitKeepsNoEnterWhoseExitItLacks() throws IOException {
+    ShardHistory history = open("owner");
+    var group = new AlertWriter();
+    group.beginGroup(DeviceKey.of(OPERATOR, "van"), 0, 0, 1, 1, 1_000, 1, 2);
+    group.enter("clinic".getBytes(UTF_8), 0, 6, 1, 0);
+    group.endGroup();
+    history.append(10_000_000, new PositionBatch(), group.array(), group.size());
+    int slot = DeviceKey.slot(OPERATOR, "van");
+    history.narrow(
+        SlotRange.ALL.split(2).stream()
+            .filter(half -> !half.contains(slot))
+            .findAny()
+            .orElseThrow());
+
+    erase(history, "van", 2_000, 3_000);
+    save(history);
+
+    for (Path file : DurableFiles.list(folder.resolve("owner"))) {
+      assertThat(file).content(ISO_8859_1).doesNotContain("clinic");
+    }
+  }
+
+  @Test
+  @KnownBug("cursor-skips-rows-of-shared-rank")
+  void aPlaceMeansTheSameAfterADeviceOfItsRankIsErased() throws IOException {
+    Map<Long, String> byRank = new HashMap<>();
+    List<String> pair = List.of();
+    for (int number = 0; pair.isEmpty(); number++) {
+      String van = "van-" + number;
+      String other = byRank.put(CodedTrack.rankOf(DeviceKey.of(OPERATOR, van), 0), van);
+      pair = other == null ? pair : List.of(other, van);
+    }
+    var rows = new PositionWriter();
+    pair.forEach(
+        van ->
+            List.of(1, 2).forEach(seq -> rows.add(Position.of(OPERATOR, van, seq, seq, 52, 21))));
+    byte[] bytes = rows.toByteArray();
+    ShardHistory history = open("owner");
+    history.append(10_000_000, new PositionBatch().decode(bytes, 0, bytes.length), new byte[0], 0);
+    String first = Traffic.readPositions(history, EVERYTHING, 9).getFirst().device();
+    var beforeLast =
+        history.positions().read(EVERYTHING, SlotRange.ALL, PositionArchive.Place.START, 3).next();
+
+    erase(history, first, Long.MIN_VALUE, Long.MAX_VALUE);
+    save(history);
+
+    assertThat(history.positions().read(EVERYTHING, SlotRange.ALL, beforeLast, 9).count()).isOne();
   }
 
   @Test

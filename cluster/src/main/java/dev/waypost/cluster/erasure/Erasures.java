@@ -9,6 +9,7 @@ import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.ErasureNotes;
 import dev.waypost.cluster.shard.Shard;
@@ -98,7 +99,13 @@ public final class Erasures {
                   .put(ErasureOrders.OPEN, wanted.id(), ErasureOrders.Stage.ERASING);
         });
     Erasure saved = control.refresh().get(ErasureOrders.ALL, wanted.id()).orElseThrow();
-    hiding.hide(saved);
+    try {
+      hiding.hide(saved);
+    } catch (UnansweredException e) {
+      throw new UnansweredException(
+          "erasure %s is saved and goes on by itself, but is not in force yet: %s"
+              .formatted(saved.id(), e.getMessage()));
+    }
     return saved;
   }
 

@@ -5,8 +5,12 @@ import static dev.waypost.cluster.shard.VanShard.timeOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertIds;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
@@ -16,11 +20,13 @@ import dev.waypost.store.Correction;
 import dev.waypost.store.ErasedVisits;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +129,7 @@ class ErasureNotesTest {
   void anOrderThatIsLoggedLateTakesWhatAFastClockHadDatedAfterIt() throws IOException {
     shard.nowMillis = timeOf(-360);
     send(1, 17);
+    shard.send(List.of(Position.of(OPERATOR, "van", 9_000, timeOf(9_000_000), 52, 21)));
     var order = new Erasure("1", OPERATOR, "van", Long.MIN_VALUE, Long.MAX_VALUE, timeOf(-359));
     shard.nowMillis = timeOf(-300);
     shard.log(List.of(), IntStream.empty());
@@ -224,6 +231,97 @@ class ErasureNotesTest {
 
     assertThat(alertSeqs())
         .isEqualTo(endOfFirstRequest == 18 ? List.of(5L, 10L, 19L, 20L) : List.of(5L, 10L));
+  }
+
+  @Test
+  void anEnterThatWasUndecidedIsDatedAfterThePeriod(@TempDir Path other) throws IOException {
+    double width = 0.00006;
+    shard =
+        new VanShard(
+            other,
+            false,
+            IntStream.range(0, 5)
+                .mapToObj(
+                    i ->
+                        Zone.of(
+                            OPERATOR,
+                            "bay-" + i,
+                            Shape.box(21 + i * width, 52, 21 + (i + 1) * width, 52.0002)))
+                .toList());
+    var noise = new Random(2);
+    List<Position> stop =
+        IntStream.rangeClosed(1, 90)
+            .mapToObj(
+                seq ->
+                    Position.of(
+                        OPERATOR,
+                        "van",
+                        seq,
+                        timeOf(seq),
+                        52.0001 + Math.min(0, seq - 20) * 0.0002 + noise.nextGaussian(0, 1e-5),
+                        21 + 2.5 * width + noise.nextGaussian(0, 1e-5)))
+            .toList();
+    shard.send(stop.subList(0, 25));
+    assertThat(alertSeqs()).isEmpty();
+
+    erase(order(1, 24));
+    shard.send(stop.subList(25, 90));
+
+    assertThat(alertSeqs()).containsExactly(25L);
+  }
+
+  @Test
+  void anErasedSilenceDoesNotResume(@TempDir Path other) throws IOException {
+    shard = new VanShard(other, new OperatorSettings(OPERATOR, true, 0, 5_000, 60_000), List.of());
+    shard.nowMillis = timeOf(1);
+    send(1, 1);
+    shard.nowMillis = timeOf(3);
+    shard.log(List.of(), IntStream.empty());
+    assertThat(shard.alerts()).map(Alert::type).containsExactly(Alert.Type.SILENT);
+
+    erase(order(2, 3));
+    shard.nowMillis = timeOf(4);
+    send(4, 4);
+
+    assertThat(shard.alerts()).map(Alert::type).containsExactly(Alert.Type.SILENT);
+  }
+
+  @Test
+  @KnownBug("erased-place-stays-under-other-time")
+  void aPositionThatIsErasedByItsReceivedAtLeavesNoAlert() throws IOException {
+    shard.send(
+        List.of(
+            new Position(
+                OPERATOR,
+                "van",
+                Position.ABSENT,
+                1,
+                Position.ABSENT,
+                520_000_000,
+                210_000_000,
+                Position.UNKNOWN,
+                Position.UNKNOWN,
+                Position.ABSENT,
+                timeOf(1))));
+
+    erase(order(0, 2));
+
+    assertThat(shard.alerts()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("removal-tells-erased-zone")
+  void aRemovalDoesNotTellItsZone() throws IOException {
+    send(1, 12);
+    Erasure order = order(1, 13);
+    shard.log(List.of(new Command.Erase(order)), IntStream.empty());
+
+    String announced = shard.nextRemovals(order, 9).page().visits().getFirst().episode();
+
+    assertThat(
+            IntStream.range(0, 100)
+                .mapToObj(seq -> AlertIds.episode(OPERATOR, "van", "depot-0", 1, 0, seq)))
+        .doesNotContain(announced);
   }
 
   private Erasure order(int fromSeq, int toSeq) {

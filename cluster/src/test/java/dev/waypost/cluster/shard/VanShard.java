@@ -74,8 +74,12 @@ final class VanShard {
   }
 
   VanShard(Path folder, boolean strict, List<Zone> all) throws IOException {
+    this(folder, new OperatorSettings(OPERATOR, strict), all);
+  }
+
+  VanShard(Path folder, OperatorSettings settings, List<Zone> all) throws IOException {
     this.folder = folder;
-    zones.configure(new OperatorSettings(OPERATOR, strict));
+    zones.configure(settings);
     zones.edit(1_000, all);
     open(ShardState.empty(SlotRange.ALL, zones.catalog()));
   }

@@ -12,9 +12,11 @@ import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Runs;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Haste;
 import dev.waypost.engine.state.Pulse;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
@@ -50,13 +52,16 @@ final class ErasedPlaces {
         device.pace() == Pace.UNKNOWN
             ? 0
             : Pace.lagMillis(device.pace(), world.wallMillis - device.timeMillis());
-    return period.covers(
-        firstMillis, lastMillis, Math.min(firstMillis + lagMillis, world.wallMillis - 1));
+    return covers(firstMillis, lastMillis, Math.min(firstMillis, device.timeMillis()) + lagMillis);
+  }
+
+  /// Whatever the engine holds came before the present entry.
+  private boolean covers(long firstMillis, long lastMillis, long cameMillis) {
+    return period.covers(firstMillis, lastMillis, Math.min(cameMillis, world.wallMillis - 1));
   }
 
   private boolean covers(Fix fix) {
-    return period.covers(
-        fix.timeMillis, fix.timeMillis, Math.min(device.wallAt(fix), world.wallMillis - 1));
+    return covers(fix.timeMillis, fix.timeMillis, device.wallAt(fix));
   }
 
   /// Whether the device has had no position from outside the period. It opens the ledger.
@@ -69,17 +74,22 @@ final class ErasedPlaces {
     if (device.has(Device.OUTAGES)) {
       device.outages().active.forEach(outage -> runs.addAll(outage.late.all()));
     }
-    return runs.stream().allMatch(run -> covers(startOf(run)) && covers(endOf(run)))
+    return runs.stream().allMatch(run -> coversStart(run) && coversEnd(run))
         && (ledger.doubted == null
             || ledger.doubted.entries().allMatch(entry -> covers(entry.fix())));
   }
 
-  private static long startOf(Run run) {
-    return run.isTimed() ? run.fromMillis : run.firstDatedMillis;
+  private boolean coversStart(Run run) {
+    return coversEither(run, run.fromMillis, run.firstDatedMillis);
   }
 
-  private static long endOf(Run run) {
-    return run.isTimed() ? run.toMillis : run.datedMillis;
+  private boolean coversEnd(Run run) {
+    return coversEither(run, run.toMillis, run.datedMillis);
+  }
+
+  private boolean coversEither(Run run, long ownMillis, long datedMillis) {
+    long millis = run.isTimed() ? ownMillis : datedMillis;
+    return datedMillis == 0 ? covers(millis) : covers(millis, millis, datedMillis);
   }
 
   /// It opens the ledger.
@@ -98,16 +108,20 @@ final class ErasedPlaces {
     }
     eraseSuspects();
     if (covers(device.believedTimeMillis())) {
+      // Its waiting positions must still meet the revisions of their time.
+      ZoneView view = device.view(new ZoneView());
       device.unplace();
+      device.setView(view.version(), view.undatedVersion(), view.timeMillis());
       device.setBelieved(withoutPlace(), 0, 0, 0);
     }
     device.operator().tally.countWatches(device, -1);
     erasePulse();
+    eraseTrail();
     device.operator().tally.countWatches(device, 1);
   }
 
   private void erase(Ledger ledger) {
-    if (!ledger.judged.isEmpty() && covers(startOf(ledger.judged.getFirst()))) {
+    if (!ledger.judged.isEmpty() && coversStart(ledger.judged.getFirst())) {
       device.setFirst(device.firstSeq(), 0);
     }
     ledger.judged.forEach(this::erase);
@@ -168,8 +182,8 @@ final class ErasedPlaces {
     if (run == null) {
       return;
     }
-    run.fromPlace = covers(startOf(run)) ? Run.NOWHERE : run.fromPlace;
-    run.toPlace = covers(endOf(run)) ? Run.NOWHERE : run.toPlace;
+    run.fromPlace = coversStart(run) ? Run.NOWHERE : run.fromPlace;
+    run.toPlace = coversEnd(run) ? Run.NOWHERE : run.toPlace;
     run.follows = Run.NOWHERE; // It has no time, and a search finds it again.
     if (run.rows != null) {
       var rest = new Backlog();
@@ -211,6 +225,19 @@ final class ErasedPlaces {
     believed.timeMillis = device.believedTimeMillis();
     believed.unobservedDs = device.believedUnobservedDs();
     return believed;
+  }
+
+  private void eraseTrail() {
+    Haste haste = world.watches.hastes.get(device.index());
+    if (haste != null) {
+      List<Haste.Waypoint> rest =
+          haste.trail().stream().filter(point -> !covers(point.timeMillis())).toList();
+      world.watches.hastes.set(
+          device.index(),
+          device.has(Device.PLACED)
+              ? new Haste(haste.at(), haste.fast(), haste.alerted(), rest)
+              : null);
+    }
   }
 
   /// A `silent` gives the believed place if that is the later one, so the pulse can then stay.

@@ -10,6 +10,7 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.erasure.Erasures;
 import dev.waypost.formats.value.TimeReader;
+import dev.waypost.formats.value.TypedIds;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Ids;
@@ -74,6 +75,7 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
       throw Problem.badRequest("an erasure needs a device");
     }
     Ids.encode("device", wanted.device());
+    requireSameSpelling(call.operator(), wanted.device());
     long from = wanted.from() == null ? Long.MIN_VALUE : Params.millis(wanted.from(), "from");
     long to = wanted.to() == null ? Long.MAX_VALUE : Params.millis(wanted.to(), "to");
     Erasure order = orderOf(call, call.operator(), wanted.device(), from, to);
@@ -82,6 +84,20 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
     }
     requireRoom(order);
     carryOut(call, order);
+  }
+
+  /// An erasure of a device that never reported succeeds, so it would pass for one of its
+  /// look-alike.
+  private void requireSameSpelling(String operator, String device) {
+    String usual = TypedIds.usualSpelling(device).strip();
+    if (!usual.equals(device)
+        && !usual.isEmpty()
+        && node.queries().device(operator, device).isEmpty()
+        && node.queries().device(operator, usual).isPresent()) {
+      throw Problem.badRequest(
+          "there is no device '%s', but there is '%s'"
+              .formatted(TypedIds.spelledOut(device), TypedIds.spelledOut(usual)));
+    }
   }
 
   /// Every node and every shard keeps each order for good.
