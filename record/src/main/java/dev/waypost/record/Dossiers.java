@@ -277,7 +277,9 @@ public final class Dossiers {
         dossier.openVisits(judged, visit -> visit).stream()
             .filter(visit -> stays.containsKey(visit.episode()))
             .filter(
-                visit -> period.covers(visit.enteredAtMillis(), visit.endMillis(), Long.MAX_VALUE))
+                visit ->
+                    period.covers(
+                        visit.enteredAtMillis(), visit.lastInsideAtMillis(), Long.MAX_VALUE))
             .map(Visit::episode)
             .collect(Collectors.toCollection(TreeSet::new));
     Erasing.Outcome outcome = engine.erasing().erase(period, ended);

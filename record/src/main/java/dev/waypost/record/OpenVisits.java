@@ -70,7 +70,11 @@ public final class OpenVisits {
                 stays.dossier.openVisits(
                     Objects.requireNonNull(raw.get(device)),
                     visit -> amended.getOrDefault(visit.episode(), visit))));
-    visits.removeIf(visit -> !selection.picks(visit) || !visit.overlaps(selection));
+    visits.removeIf(
+        visit ->
+            !selection.picks(visit)
+                || !visit.overlaps(selection)
+                || log.isErased(selection.operator(), visit));
     return visits;
   }
 

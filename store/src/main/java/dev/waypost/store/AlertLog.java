@@ -378,6 +378,10 @@ public final class AlertLog {
     }
   }
 
+  Erased erased() {
+    return erased;
+  }
+
   private AlertRecords unerased(AlertRecords records) {
     return UnerasedRecords.of(records, erased);
   }

@@ -104,8 +104,7 @@ record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecor
       Alert alert = item.toAlert();
       all.add(alert);
       if (covers(own, record, alert.episode(), item.sinceMillis(), item.timeMillis())
-          || own.stream()
-              .anyMatch(each -> record.stamp() < each.ended().getOrDefault(alert.episode(), 0L))) {
+          || own.stream().anyMatch(each -> each.hidesOpen(alert.episode(), record.stamp()))) {
         lost.add(alert);
       } else {
         item.copyTo(kept, item.flags());

@@ -8,6 +8,7 @@ import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertLog.Wanted;
@@ -209,6 +210,12 @@ public final class VisitLog {
     AlertLog.Page page = log.read(operator, slots, from, throughStamp, limit, changes);
     int count = changes.settle(period -> overlay(period, from.stamp(), page.next().stamp()));
     return new AlertLog.Page(changes.groups(), count, page.next(), page.complete(), page.expired());
+  }
+
+  /// Whether an unfinished visit began before the end of an erased period, and so would tell of it.
+  public boolean isErased(String operator, Visit open) {
+    return log.erased().of(DeviceKey.of(operator, open.device()), 0).stream()
+        .anyMatch(each -> each.covers(open.enteredAtMillis(), open.endMillis(), Long.MAX_VALUE));
   }
 
   /// Unfinished visits of the selection's operator, with their amendments.

@@ -94,9 +94,7 @@ final class Hiding {
 
   /// On the owner, takes an order one turn further. The answer says when that has been logged.
   CompletableFuture<?> advance(Shard shard, Erasure order) throws IOException {
-    if (Level.isBeforeV4(control.view())) {
-      throw new IllegalStateException("this node has yet to hear that the upgrade is over");
-    }
+
     if (shard.history().erased().withId(order.id()) == null) {
       return shard.log(new Command.Erase(order));
     }

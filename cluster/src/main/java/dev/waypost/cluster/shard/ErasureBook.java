@@ -8,6 +8,7 @@ import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Erased;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 ///                        | optionally: signed judged time | the place up to which visits are announced
 /// erased-visits/ID/...   text episode*, until they have left the files
 /// erased-stays/ID/STAMP  text episode*, of the stays that the entry with that stamp ended
-/// erasure-ahead/ID       nothing. The device has an open stay that may yet reach the period
+/// erasure-ahead/ID       text episode*, of those that are undecided. It is there while the device
+///                        has an open stay that may yet reach the period
 /// ```
 final class ErasureBook {
   private static final String ERASURES = "erasure/";
@@ -127,8 +129,28 @@ final class ErasureBook {
     return idsUnder(AHEAD);
   }
 
-  void setAhead(String id, boolean isAhead) {
-    notes.compute(AHEAD + id, (_, _) -> isAhead ? new byte[0] : null);
+  void addAhead(String id, Collection<String> undecided) {
+    notes.putIfAbsent(AHEAD + id, new byte[0]);
+    add(id, AHEAD + id, undecided);
+  }
+
+  /// Notes which of the stays that were undecided still are, given all that may reach the period.
+  void keepAhead(String id, List<String> open) {
+    List<String> undecided = undecidedOf(id);
+    if (undecided.retainAll(Set.copyOf(open))) {
+      changed.add(id);
+      notes.remove(AHEAD + id);
+      addAhead(id, undecided);
+    }
+    if (open.isEmpty()) {
+      notes.remove(AHEAD + id);
+    }
+  }
+
+  private List<String> undecidedOf(String id) {
+    List<String> episodes = new ArrayList<>();
+    forEachText(notes.getOrDefault(AHEAD + id, new byte[0]), episodes::add);
+    return episodes;
   }
 
   boolean hasChanged() {
@@ -157,7 +179,13 @@ final class ErasureBook {
                     note,
                     episode -> ended.put(episode, Long.valueOf(key.substring(stays.length())))));
     return new Erased.Logged(
-        step.order, step.stamp, step.hiddenStamp, episodes, ended, step.judgedMillis);
+        step.order,
+        step.stamp,
+        step.hiddenStamp,
+        episodes,
+        ended,
+        step.judgedMillis,
+        Set.copyOf(undecidedOf(id)));
   }
 
   private static void forEachText(byte[] note, Consumer<String> action) {

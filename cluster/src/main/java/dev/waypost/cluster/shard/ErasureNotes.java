@@ -92,7 +92,7 @@ public final class ErasureNotes {
       return;
     }
     var decided = new ErasedDecisions(history.erased(), stamp, alerts);
-    decided.approached().forEach(id -> book.setAhead(id, true));
+    decided.approached().forEach(id -> book.addAhead(id, List.of()));
     for (String id : book.ahead()) {
       Step step = requireNonNull(book.get(id));
       Erasing erasing = ((Engine) engine).erasing();
@@ -101,7 +101,7 @@ public final class ErasureNotes {
         decided.end(id, outcome.ended());
         book.put(step.judgedUpTo(outcome.judgedMillis()));
       }
-      book.setAhead(id, erasing.hasStayBeforeEndOf(step.order()));
+      book.keepAhead(id, erasing.staysBeforeEndOf(step.order()));
     }
     decided.takeOut().forEach((id, episodes) -> book.addStays(id, stamp, episodes));
     publishChanges();
@@ -118,7 +118,9 @@ public final class ErasureNotes {
     Dossiers.Ended ended = dossiers.erase(step.stamp(), order, engine);
     book.addVisits(order.id(), "open", ended.visits());
     book.addStays(order.id(), step.stamp(), ended.closedInRecord());
-    book.setAhead(order.id(), order.device() != null);
+    if (order.device() != null) {
+      book.addAhead(order.id(), engine.erasing().staysBeforeEndOf(order));
+    }
     book.put(step.judgedUpTo(ended.judgedMillis()));
   }
 

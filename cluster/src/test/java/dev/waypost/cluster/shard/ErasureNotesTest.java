@@ -324,6 +324,22 @@ class ErasureNotesTest {
         .doesNotContain(announced);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStayLastSeenBeforeThePeriodIsHiddenUnlessItProvesToHaveEnded(boolean hasBacklog)
+      throws IOException {
+    send(1, 16);
+
+    erase(order(22, 27));
+    assertThat(alertSeqs()).containsExactly(5L, 10L);
+    shard.reopen();
+    send(hasBacklog ? 17 : 30, 32);
+    shard.settle();
+
+    assertThat(alertSeqs())
+        .isEqualTo(hasBacklog ? List.of(5L, 10L, 15L, 20L, 27L, 30L) : List.of(5L, 10L));
+  }
+
   private Erasure order(int fromSeq, int toSeq) {
     return new Erasure("1", OPERATOR, "van", timeOf(fromSeq), timeOf(toSeq), shard.nowMillis);
   }

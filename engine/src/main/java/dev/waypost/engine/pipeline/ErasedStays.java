@@ -14,11 +14,16 @@ import java.util.function.LongPredicate;
 /// Ends some of a device's open stays with no alert. Its next position inside such a zone begins a
 /// new one.
 record ErasedStays(Pipeline pipeline, Device device) {
-  boolean anyBeganBefore(long millis) {
+  List<String> begunBefore(long millis) {
     Episodes open = device.episodes();
-    return open != null
-        && Arrays.stream(open.zones())
-            .anyMatch(zone -> open.enteredAtMillis(open.find(zone)) < millis);
+    return open == null
+        ? List.of()
+        : Arrays.stream(open.zones())
+            .map(open::find)
+            .filter(pair -> open.enteredAtMillis(pair) < millis)
+            .mapToObj(pair -> pipeline.transitions.episode(device, open, pair))
+            .sorted()
+            .toList();
   }
 
   /// Ends those that began at certain times and those that are named, and returns their episodes.

@@ -70,9 +70,11 @@ public final class Erasing {
     return new Outcome(ended, judgedMillis(), false);
   }
 
-  /// Whether the device has an open stay that [#endStays] may yet end.
-  public boolean hasStayBeforeEndOf(Erasure order) {
-    return pipeline.table.find(keyOf(order), device) && stays.anyBeganBefore(order.endMillis());
+  /// The episodes of the device's open stays that [#endStays] may yet end.
+  public List<String> staysBeforeEndOf(Erasure order) {
+    return pipeline.table.find(keyOf(order), device)
+        ? stays.begunBefore(order.endMillis())
+        : List.of();
   }
 
   private static byte[] keyOf(Erasure order) {
@@ -93,11 +95,10 @@ public final class Erasing {
     var places = new ErasedPlaces(world, device, period);
     long judgedMillis = judgedMillis();
     boolean losesPlace = device.has(Device.PLACED) && places.covers(judgedMillis);
-    // The positions that wait may yet end a stay before the period.
-    long untilMillis = isWaiting() ? judgedMillis : Long.MAX_VALUE;
+    // A stay that was last seen before the period may yet prove to have ended before it.
     List<String> ended =
         stays.end(
-            millis -> losesPlace || places.covers(millis, Math.max(millis, untilMillis)),
+            millis -> losesPlace || places.covers(millis, Math.max(millis, judgedMillis)),
             overlapping);
     if (places.coversAll()) {
       Forgetting.remove(pipeline, device);
@@ -115,9 +116,5 @@ public final class Erasing {
     return device.has(Device.PLACED | Device.INSIDE)
         ? device.believedTimeMillis()
         : Position.ABSENT;
-  }
-
-  private boolean isWaiting() {
-    return device.isHeldUp() || device.heldPositions() > 0 || device.operator().arrears.hasQueue();
   }
 }

@@ -1,0 +1,221 @@
+package dev.waypost.cluster.shard;
+
+import static dev.waypost.cluster.shard.VanShard.OPERATOR;
+import static dev.waypost.cluster.shard.VanShard.timeOf;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.Alert;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Erasure;
+import dev.waypost.model.Position;
+import dev.waypost.store.Visit;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/// Erases a random period at a random moment of disordered trips. For a long run, add
+/// `-Dseeds=5000`.
+class ErasureTwinTest {
+  private static final int POSITIONS = 150;
+
+  /// The van is parked outside every zone for the last so many.
+  private static final int PARKED = 12;
+
+  /// The town has limits that are never reached, so that the engine keeps speeds and signs of life.
+  private static final List<Zone> ZONES =
+      List.of(
+          Zone.of(OPERATOR, "depot", Shape.circle(21, 52, 80)),
+          Zone.of(OPERATOR, "town", Shape.circle(21, 52, 400))
+              .withRules(new ZoneRules(null, null, null, false, null, 86_400_000L, 500.0)));
+
+  @TempDir Path folder;
+
+  /// The positions from `from` up to `to` are erased before the batch numbered `moment` comes.
+  private record Trip(
+      double[] lats, List<List<Integer>> batches, int[] pauses, int moment, int from, int to) {
+    static Trip of(long seed) {
+      var random = new SplittableRandom(seed);
+      double[] lats = new double[POSITIONS + 1];
+      int ring = 3;
+      for (int seq = 1; seq <= POSITIONS; seq++) {
+        int step =
+            seq > POSITIONS - PARKED ? 1 : random.nextInt(3) == 0 ? random.nextInt(-1, 2) : 0;
+        ring = Math.clamp(ring + step, 0, 3);
+        lats[seq] = 52 + ring * 0.0015 + random.nextInt(100) * 1e-7;
+      }
+      List<List<Integer>> batches = new ArrayList<>();
+      for (int seq = 1; seq <= POSITIONS; seq = batches.getLast().getLast() + 1) {
+        batches.add(
+            IntStream.rangeClosed(seq, Math.min(POSITIONS, seq + random.nextInt(12)))
+                .boxed()
+                .toList());
+      }
+      for (int left = random.nextInt(6); left > 0; left--) {
+        int index = random.nextInt(1, batches.size() - 3);
+        List<Integer> delayed = random.nextInt(4) == 0 ? batches.get(index) : batches.remove(index);
+        batches.add(random.nextInt(index, batches.size() + 1), delayed);
+      }
+      int[] pauses = random.ints(batches.size(), 0, 5).map(n -> n == 0 ? 70_000 : 0).toArray();
+      int from = random.nextInt(1, POSITIONS - 2 * PARKED - 30);
+      return new Trip(
+          lats,
+          batches,
+          pauses,
+          random.nextInt(batches.size()),
+          from,
+          from + random.nextInt(1, 30));
+    }
+
+    Erasure order(long nowMillis) {
+      return new Erasure("1", OPERATOR, "van", timeOf(from), timeOf(to), nowMillis);
+    }
+
+    boolean overlaps(long firstMillis, long lastMillis) {
+      return firstMillis < timeOf(to) && lastMillis >= timeOf(from);
+    }
+
+    /// @param shift how far east the positions of the period are moved, in degrees
+    void send(VanShard shard, int firstBatch, int endBatch, double shift) throws IOException {
+      for (int i = firstBatch; i < endBatch; i++) {
+        shard.nowMillis += pauses[i];
+        shard.send(
+            batches.get(i).stream()
+                .map(
+                    seq ->
+                        Position.of(
+                            OPERATOR,
+                            "van",
+                            seq,
+                            timeOf(seq),
+                            lats[seq],
+                            21 + (seq >= from && seq < to ? shift : 0)))
+                .toList());
+      }
+    }
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void thePeriodGoesAndTheRestIsAsWithNoErasure(long seed) throws IOException {
+    Trip trip = Trip.of(seed);
+    boolean strict = seed % 4 != 0;
+    var twin = new VanShard(folder.resolve("twin"), strict, ZONES);
+    trip.send(twin, 0, trip.batches.size(), 0);
+    twin.settle();
+    var shard = new VanShard(folder.resolve("erased"), strict, ZONES);
+
+    trip.send(shard, 0, trip.moment, 0);
+    shard.erase(trip.order(shard.nowMillis));
+    var usage = shard.engine().queries().usage(OPERATOR);
+    shard.reopen();
+    assertThat(shard.engine().queries().usage(OPERATOR))
+        .usingRecursiveComparison()
+        .ignoringFieldsMatchingRegexes(".*Bytes")
+        .isEqualTo(usage);
+    for (int batch = trip.moment; batch < trip.batches.size(); batch++) {
+      trip.send(shard, batch, batch + 1, 0);
+      assertThat(shard.engine().queries().openEpisodes(OPERATOR, "van", null))
+          .noneMatch(open -> trip.overlaps(open.enteredAtMillis(), open.lastInsideAtMillis()));
+    }
+    shard.settle();
+
+    assertThat(shard.engine().count(Counter.FAULTS)).isZero();
+    List<Alert> alerts = shard.alerts();
+    List<Visit> visits = shard.closedVisits();
+    assertThat(alerts)
+        .noneMatch(alert -> trip.overlaps(alert.enteredAtMillis(), alert.timeMillis()));
+    assertThat(alerts.stream().collect(Collectors.groupingBy(Alert::episode)).values())
+        .allSatisfy(
+            stay ->
+                assertThat(stay)
+                    .map(Alert::type)
+                    .containsExactly(Alert.Type.ENTER, Alert.Type.EXIT));
+    assertThat(visits)
+        .noneMatch(visit -> trip.overlaps(visit.enteredAtMillis(), visit.endMillis()));
+    assertThat(spansOf(visits)).doesNotHaveDuplicates();
+
+    if (!strict) {
+      return; // The track filter learns from every position, so erased ones may decide any visit.
+    }
+    // Only an erased position can show that a visit begins at the first one after the period.
+    Map<Boolean, List<Visit>> isTouched =
+        twin.closedVisits().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    visit -> trip.overlaps(visit.enteredAtMillis() - 1, visit.endMillis())));
+    List<Visit> touched = requireNonNull(isTouched.get(true));
+    assertThat(
+            spansOf(
+                visits.stream()
+                    .filter(visit -> touched.stream().noneMatch(whole -> isPartOf(visit, whole)))
+                    .toList()))
+        .as(
+            "seed %d: %d to %d erased before batch %d of %s, pauses %s",
+            seed,
+            trip.from,
+            trip.to,
+            trip.moment,
+            trip.batches.stream().map(some -> some.getFirst() + "-" + some.getLast()).toList(),
+            Arrays.toString(trip.pauses))
+        .containsExactlyInAnyOrderElementsOf(spansOf(requireNonNull(isTouched.get(false))));
+  }
+
+  /// Any state that keeps an erased place, or a hash of it, makes the two differ.
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theEngineIsTheSameWhereverTheErasedPositionsWere(long seed) throws IOException {
+    assertThat(stateAfterErasure(Trip.of(seed), 1e-5))
+        .isEqualTo(stateAfterErasure(Trip.of(seed), 0));
+  }
+
+  private String stateAfterErasure(Trip trip, double shift) throws IOException {
+    var shard = new VanShard(folder.resolve("shifted-" + shift), true, ZONES);
+    trip.send(shard, 0, trip.moment, shift);
+    shard.erase(trip.order(shard.nowMillis));
+    var state = new ByteArrayOutputStream();
+    shard.engine().capture().writeTo(state);
+    byte[] digest = new ByteWriter().i64(shard.engine().digest()).toByteArray();
+    return HexFormat.of()
+        .formatHex(state.toByteArray())
+        .replace(HexFormat.of().formatHex(digest), "");
+  }
+
+  private static boolean isPartOf(Visit part, Visit whole) {
+    return part.zone().equals(whole.zone())
+        && part.enteredAtMillis() >= whole.enteredAtMillis()
+        && part.endMillis() == whole.endMillis();
+  }
+
+  private static List<String> spansOf(List<Visit> visits) {
+    return visits.stream()
+        .map(
+            visit ->
+                "%s %d-%d"
+                    .formatted(
+                        visit.zone(),
+                        (visit.enteredAtMillis() - timeOf(0)) / 10_000,
+                        (visit.endMillis() - timeOf(0)) / 10_000))
+        .toList();
+  }
+}
