@@ -62,8 +62,8 @@ final class ErasuresCommand {
       String meant = TypedDevice.meant(device, operator, cluster);
       if (!meant.equals(device)) {
         throw new IllegalArgumentException(
-            "nothing is saved as \"%s\". If you mean \"%s\", which looks the same, give that id"
-                .formatted(TypedIds.spelledOut(device), meant));
+            "there is no device '%s', but there is '%s'"
+                .formatted(TypedIds.spelledOut(device), TypedIds.spelledOut(meant)));
       }
       String path = HttpApi.path("/v1/erasures", "operator", operator.name());
       outcome.print(client.http(), Answers.post(client.http(), path, body));

@@ -20,7 +20,7 @@ class TypedDeviceTest {
       InProcessNodes.Outcome erasure =
           nodes.run("erasures", "add", PASTED, "--operator", "default");
       assertThat(erasure.exitCode()).isNotZero();
-      assertThat(erasure.err()).contains("WX<U+00A0>12345", "\"WX 12345\"");
+      assertThat(erasure.err()).contains("WX<U+00A0>12345", "'WX 12345'");
     }
   }
 }
