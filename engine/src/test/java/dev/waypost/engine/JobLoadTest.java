@@ -9,6 +9,7 @@ import static dev.waypost.engine.Trip.START_MILLIS;
 import static dev.waypost.engine.Trip.TRUCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.tick.Allowance;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
@@ -17,6 +18,8 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +86,19 @@ class JobLoadTest {
 
     assertThat(cpuOf(() -> trip.send(track))).isLessThan(MOST_CPU);
     trip.expect("enter A 50001");
+  }
+
+  @Test
+  void aTruckThatStandsInALongScheduleIsChargedForIt() {
+    save(3_650, i -> job("A", i % 2 == 0 ? A : ELSEWHERE, List.of(TRUCK)).withEffectiveAt(hour(i)));
+    trip.stay(IN, 3);
+    trip.allowance = new Allowance(20_000, Map.of(), Set.of(), 100);
+    List<Position> track = trip.record(IN, 300);
+    trip.wallMillis = trip.timeMillis;
+
+    trip.send(track);
+
+    assertThat(trip.engine.isBehind(OPERATOR)).isTrue();
   }
 
   @Test

@@ -68,6 +68,9 @@ public enum Provision {
   /// them by device. Before, it kept every later date of that zone.
   JOB_DATES_BY_DEVICE(Rules.V5),
 
+  /// A position among very many of its device's job zones counts as work.
+  JOB_ZONES_ARE_METERED(Rules.V5),
+
   /// A late backlog that is whole is read at once, also while its operator's clock stands still.
   WHOLE_BACKLOG_IS_READ_AT_ONCE(Rules.V5),
 

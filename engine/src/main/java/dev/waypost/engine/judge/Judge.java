@@ -81,6 +81,7 @@ public final class Judge {
     UnseenSilence.amidDates(world, device, fix, edits);
     if ((device.flags() & (Device.PLACED | UNUSUAL)) != Device.PLACED
         || (isRevisedForAll(device, device.operator()) && mayMeetEdit(device))
+        || jobs.workOfStep(device, place.latE7, place.lonE7) > 0
         || jobs.areRevised(device, view)
         || (place.looksAround && docks.mayBeInReach(device, place))
         || fix.timeMillis >= device.nextLingerMillis()
@@ -100,6 +101,7 @@ public final class Judge {
     Operator operator = device.operator();
     setView(device, fix);
     UnseenSilence.amidDates(world, device, fix, edits);
+    jobs.chargeStep(device, latE7, lonE7);
     boolean wasTentative = device.has(Device.TENTATIVE);
     boolean hasLeft = wasTentative && borderline.review(device, fix, place, decidedSeq, flags);
     transitions.at(fix, noiseMeters, decidedSeq, flags);

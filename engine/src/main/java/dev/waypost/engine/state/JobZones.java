@@ -7,6 +7,7 @@ import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.Provision;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -24,6 +25,9 @@ public final class JobZones {
           | Device.TENTATIVE
           | Device.GAPS
           | Device.LEAP;
+
+  /// Comparing a position with up to this many costs its operator no work.
+  private static final int FEW = 256;
 
   private final World world;
   private final Revisions revisions;
@@ -55,6 +59,25 @@ public final class JobZones {
     JobList list = device.rows.jobs[device.index()];
     if (list != null) {
       update(device, list);
+    }
+  }
+
+  /// The [Meter]'s work for a position at this place. It counts only revisions that every replica's
+  /// list has.
+  public int workOfStep(Device device, int latE7, int lonE7) {
+    if (!device.has(Device.JOBS)
+        || list(device, device.view(own)).size() <= FEW
+        || !world.has(Provision.JOB_ZONES_ARE_METERED)) {
+      return 0;
+    }
+    int count = concerning(device, latE7, lonE7).size() - overNear;
+    return count > FEW ? count : 0;
+  }
+
+  public void chargeStep(Device device, int latE7, int lonE7) {
+    int work = world.aside ? 0 : workOfStep(device, latE7, lonE7);
+    if (work > 0) {
+      world.meter.chargeWork(device, work);
     }
   }
 
