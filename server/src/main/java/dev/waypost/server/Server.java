@@ -108,7 +108,7 @@ public final class Server implements AutoCloseable {
             node.catalog()::checkedMillis,
             ClusterShards.timer(registry));
     var edits = new CatalogAccess(node.catalog(), node.shards(), node.control());
-    var details = new CatalogDetails(node.catalog());
+    var details = new CatalogDetails(node);
     var alerts = new AlertsApi(node.feed(), node.shares().readers(), details);
     ingest = new Ingest(shards, budget, credit);
     ticking =

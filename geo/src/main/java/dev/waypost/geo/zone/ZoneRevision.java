@@ -42,11 +42,10 @@ public record ZoneRevision(Zone zone, int number, long version, long editTimeMil
             : Math.max(effective - 1, Math.min(insideMillis, own.editTimeMillis()));
     ZoneRevision shape = null;
     for (ZoneRevision earlier : upTo.reversed()) {
-      if (!earlier.zone().deleted()) {
-        shape = earlier;
-        if (earlier.isDueBy(until)) {
-          break;
-        }
+      shape = earlier.zone().deleted() ? shape : earlier;
+      // What lies behind a deletion that was in force is another zone of the same id.
+      if (shape != null && earlier.isDueBy(until)) {
+        break;
       }
     }
     return shape;

@@ -1,6 +1,6 @@
 package dev.waypost.server.sink;
 
-import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.Node;
 import dev.waypost.formats.zone.GeoJson;
 import dev.waypost.model.Alert;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogDetails implements ZoneDetails {
   private final Descriptions<String> properties;
 
-  public CatalogDetails(Catalog catalog) {
-    properties = new Descriptions<>(ZoneHistories.in(catalog), GeoJson::properties);
+  public CatalogDetails(Node node) {
+    properties = new Descriptions<>(ZoneHistories.in(node), GeoJson::properties);
   }
 
   @Override

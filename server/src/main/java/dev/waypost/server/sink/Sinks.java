@@ -63,7 +63,7 @@ public final class Sinks implements AutoCloseable {
     this.node = node;
     clients = new WebhookClients(vertx);
     this.networks = networks;
-    tags = new ZoneTags(ZoneHistories.in(node.catalog()));
+    tags = new ZoneTags(ZoneHistories.in(node));
     node.peers().register(STATUS, this::answer);
     node.control().watch(_ -> reconcile());
     node.shards().watch(this::reconcile);

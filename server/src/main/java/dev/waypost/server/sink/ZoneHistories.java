@@ -1,6 +1,8 @@
 package dev.waypost.server.sink;
 
+import dev.waypost.cluster.Node;
 import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.catalog.ErasedZones;
 import dev.waypost.geo.zone.ZoneRevision;
 import java.util.List;
 
@@ -16,12 +18,14 @@ public interface ZoneHistories {
     return 0;
   }
 
-  /// A node's copy of the catalog, as it changes.
-  static ZoneHistories in(Catalog catalog) {
+  /// A node's copy of the catalog, as it changes, without the zones of erased operators.
+  static ZoneHistories in(Node node) {
+    Catalog catalog = node.catalog();
     return new ZoneHistories() {
       @Override
       public List<ZoneRevision> revisions(String operator, String zone, int wanted) {
-        return catalog.revisions(operator, zone, wanted);
+        return ErasedZones.of(node.control().view(), operator)
+            .restOf(catalog.revisions(operator, zone, wanted));
       }
 
       @Override

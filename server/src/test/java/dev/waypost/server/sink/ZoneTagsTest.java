@@ -78,6 +78,19 @@ class ZoneTagsTest {
   }
 
   @Test
+  void aDeletionIsNeverDescribedByAnEarlierZoneOfItsId() {
+    Zone deletion = Zone.deletion("acme", "dock");
+    history =
+        List.of(
+            tagged("a", 1, null),
+            new ZoneRevision(deletion, 2, 2, EDIT_MILLIS),
+            tagged("b", 3, 2 * EDIT_MILLIS),
+            new ZoneRevision(deletion, 4, 4, EDIT_MILLIS));
+
+    assertThat(tagsOf(4, 3 * EDIT_MILLIS)).containsExactly("b");
+  }
+
+  @Test
   void anExitAlsoHasTheTagsOfItsEnter() {
     history = List.of(tagged("a", 1, null), tagged("b", 2, null), tagged("c", 3, null));
 
