@@ -242,6 +242,9 @@ public final class Owner implements Ownership {
     led.look(crew, now);
     fullDisk = watch.fullDisk(crew);
     queue.close(fullDisk);
+    if (fullDisk != null) {
+      scheduler.onOutage(Holdup.GRACE, now);
+    }
     queue.slow(operator -> owners.verdicts().isSlowed(operator, shard.engine()));
 
     if (!clock.vote(ClockReading.ofOwn(), crew.clocks(), crew.voters().size(), now)) {

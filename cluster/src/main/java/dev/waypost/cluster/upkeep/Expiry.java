@@ -14,8 +14,11 @@ import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,18 +81,43 @@ public final class Expiry {
       }
     }
     long quotaBytes = RetentionPolicy.in(control.view()).spoolQuotaBytes();
+    spooled.values().removeIf(bytes -> bytes <= quotaBytes);
+    if (!spooled.isEmpty()) {
+      forgetUnawaited(spooled.keySet());
+    }
     Map<String, String> reasons = new HashMap<>();
-    spooled.forEach(
-        (operator, bytes) -> {
-          if (bytes > quotaBytes) {
-            reasons.put(
-                operator,
-                "a sink of operator '"
-                    + operator
-                    + "' is so far behind that its spool is full; repair the sink's receiver, or remove the sink");
-          }
-        });
+    for (String operator : spooled.keySet()) {
+      reasons.put(
+          operator,
+          "a sink of operator '"
+              + operator
+              + "' is so far behind that its spool is full; repair the sink's receiver, or remove the sink");
+    }
     shards.local().forEach(shard -> shard.refuse(reasons));
+  }
+
+  /// A spool that no sink awaits any more stays until retention gets to it, which may be put off.
+  private void forgetUnawaited(Set<String> operators) {
+    Set<String> awaiting = new HashSet<>();
+    try {
+      for (Shard shard : shards.local()) {
+        awaiting.addAll(awaitingSpools(shard.history(), undelivered.in(shard)));
+      }
+      operators.retainAll(awaiting);
+    } catch (IOException e) {
+      LOG.debug("The sinks' places cannot be read for now", e);
+    }
+  }
+
+  /// The operators that have yet to receive something of their spools.
+  static List<String> awaitingSpools(ShardHistory history, Map<String, Long> undelivered) {
+    return history.segments().stream()
+        .flatMap(
+            id ->
+                id.spooled().stream()
+                    .filter(
+                        name -> undelivered.getOrDefault(name, Long.MAX_VALUE) <= id.lastStamp()))
+        .toList();
   }
 
   void applyTo(Shard shard) throws IOException {

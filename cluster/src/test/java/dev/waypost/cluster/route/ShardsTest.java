@@ -4,6 +4,7 @@ import static dev.waypost.cluster.route.TestShards.FIRST;
 import static dev.waypost.cluster.route.TestShards.IDS;
 import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -39,6 +40,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -431,6 +433,30 @@ class ShardsTest {
     await().until(() -> !cluster.owner(FIRST).equals(owner));
     drive(2);
     assertComplete(cluster.owner(FIRST));
+  }
+
+  @Test
+  void noDeviceFallsSilentWhileFullDisksRefuseIt() {
+    NodeId owner = cluster.owner(FIRST);
+    Shard shard = requireNonNull(cluster.nodes.get(owner).shards().local(FIRST));
+    Callable<Integer> alerts =
+        () ->
+            shard
+                .history()
+                .alerts()
+                .read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100_000)
+                .alerts();
+    drive(1);
+    long drivenNanos = System.nanoTime();
+    cluster.fullDisks.addAll(IDS.stream().filter(id -> !id.equals(owner)).toList());
+    await()
+        .until(
+            () ->
+                requireNonNull(shard.owner()).objectionTo(rows(SlotRange.ALL, rounds)).isPresent());
+    long limitMillis = Duration.ofNanos(System.nanoTime() - drivenNanos).plusSeconds(3).toMillis();
+    IDS.forEach(id -> cluster.zones(id).setSilentAfter(limitMillis));
+
+    await().during(Duration.ofSeconds(6)).until(alerts, count -> count == rounds * TRUCKS);
   }
 
   private boolean hasSkipped(NodeId id) {

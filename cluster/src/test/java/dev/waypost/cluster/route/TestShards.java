@@ -60,6 +60,11 @@ final class TestShards implements AutoCloseable {
       writer.configure(new OperatorSettings(OPERATOR, true));
     }
 
+    synchronized void setSilentAfter(long millis) {
+      long version = writer.configure(new OperatorSettings(OPERATOR, true, 0, millis, 60_000));
+      waiting.headMap(version, true).values().forEach(waiter -> waiter.complete(null));
+    }
+
     /// Adds a zone from longitude 21 to `east`.
     long add(String id, double east) {
       return add(List.of(id), east);

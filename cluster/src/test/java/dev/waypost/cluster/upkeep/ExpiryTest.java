@@ -49,6 +49,17 @@ class ExpiryTest {
   }
 
   @Test
+  void aSpoolCountsAgainstItsOperatorOnlyWhileASinkAwaitsIt() {
+    log(10);
+    history.cut();
+    history.retain(20, new Retention(0, 10, 0, Map.of("acme", 0L)));
+
+    assertThat(Expiry.awaitingSpools(history, Map.of("acme", 10L))).containsExactly("acme");
+    assertThat(Expiry.awaitingSpools(history, Map.of("acme", 11L))).isEmpty();
+    assertThat(Expiry.awaitingSpools(history, Map.of())).isEmpty();
+  }
+
+  @Test
   void theOldestPositionsOfANodeGoFirstWhicheverShardHasThemAndAlertsLast(@TempDir Path folder)
       throws IOException {
     ShardHistory busy = history;

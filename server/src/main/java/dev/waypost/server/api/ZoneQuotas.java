@@ -5,10 +5,15 @@ import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.StagedZones.Growth;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.LimitException;
+import dev.waypost.cluster.limit.LimitVerdict;
+import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.OperatorLimits;
+import dev.waypost.cluster.limit.Verdicts;
+import dev.waypost.geo.zone.Zone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -35,13 +40,15 @@ final class ZoneQuotas {
 
   private final Supplier<SavedZones> saved;
   private final OperatorLimits limits;
+  private final Verdicts verdicts;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition editEnded = lock.newCondition();
 
   /// What the edits under way would add.
   private final Map<Account, Long> underWay = new HashMap<>();
 
-  ZoneQuotas(Supplier<SavedZones> saved, OperatorLimits limits) {
+  ZoneQuotas(Supplier<SavedZones> saved, OperatorLimits limits, Verdicts verdicts) {
+    this.verdicts = verdicts;
     this.saved = saved;
     this.limits = limits;
   }
@@ -54,6 +61,20 @@ final class ZoneQuotas {
   /// Throws [LimitException] if the zones would take an operator over a quota.
   void requireRoom(StagedZones zones) {
     requireRoom(zones, Map.of());
+  }
+
+  /// Throws [LimitException] if some of the `staged` zones name devices of an operator that has its
+  /// share of a node's memory, since each device keeps its own job zones there.
+  void requireMemory(List<Zone> some, StagedZones staged) {
+    for (Zone zone : some) {
+      LimitVerdict verdict = verdicts.all().getOrDefault(zone.operator(), LimitVerdict.GO_ON);
+      if (zone.rules().onlyDevices() != null
+          && verdict.limit().equals(MemoryBudget.KEY)
+          && Objects.requireNonNull(staged.growth().get(zone.operator())).bytes() > 0) {
+        String reason = MemoryBudget.refusal(zone.operator(), MemoryBudget.Use.DEVICES);
+        throw new LimitException(MemoryBudget.KEY, reason + ", so job zones are refused", false);
+      }
+    }
   }
 
   /// Runs an edit if its zones fit. If they might not fit beside those of other edits, it first

@@ -60,7 +60,7 @@ public final class ZoneUploads implements AutoCloseable {
   public ZoneUploads(Catalog catalog, Shares shares, UsageWatch usage) {
     this.catalog = catalog;
     memory = shares.memory();
-    quotas = new ZoneQuotas(() -> catalog.store().saved(), shares.limits());
+    quotas = new ZoneQuotas(() -> catalog.store().saved(), shares.limits(), shares.verdicts());
     ZoneQuotas.ALL.forEach(quota -> usage.track(quota.limit(), () -> used(quota.used())));
   }
 
@@ -153,6 +153,7 @@ public final class ZoneUploads implements AutoCloseable {
       }
       if (counted) {
         quotas.requireRoom(zones);
+        quotas.requireMemory(batch, zones);
       }
     }
 

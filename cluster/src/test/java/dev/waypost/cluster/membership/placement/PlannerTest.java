@@ -53,6 +53,17 @@ class PlannerTest {
   }
 
   @Test
+  void shardsThatAreFullOfDevicesSplitOneAtATime() {
+    PlannerSimulation cluster = new PlannerSimulation(2, 12, node -> "rack-" + node % 3).settle();
+
+    assertThat(
+            Planner.plan(
+                cluster.view, cluster.health.withDevices(40_000_000), Planner.Scope.BALANCE))
+        .filteredOn(next -> next.splitAt() != 0)
+        .hasSize(1);
+  }
+
+  @Test
   void slowMachinesOwnLessOnceTheyAreShortOfTime() {
     PlannerSimulation cluster = new PlannerSimulation(7, 100, _ -> "").settle();
     Map<NodeId, Double> slowness = new HashMap<>();
