@@ -82,18 +82,22 @@ final class ClockFaults {
     }
   }
 
-  /// Looks for a time that has many places, or two that are far apart. Two near ones are no fault:
-  /// a buffer often ends with the live position again, as the receiver has refined it.
+  /// Looks for a time that has many places, or for times in a row that each have two far apart. One
+  /// copy that differs is no fault: the first is judged, as it was live.
   private void findSharedTimes() {
     otherPlaces.forEach(
         (at, others) -> {
           SavedRow row = rows.get(at);
           if (!isRounded(at)
               && (others.size() == Limits.RESET_POSITIONS
-                  || !others.stream().allMatch(row::isWithinReachOf))) {
-            found(row, row);
+                  || (!isLoneCopy(at) && !others.stream().allMatch(row::isWithinReachOf)))) {
+            found(row, otherPlaces.containsKey(at + 1) ? rows.get(at + 1) : row);
           }
         });
+  }
+
+  private boolean isLoneCopy(int at) {
+    return !otherPlaces.containsKey(at + 1) && (isJoined(at) || isJoined(at + 1));
   }
 
   /// Whether a row's time is cut to a minute or a second, as the next or the last one is.

@@ -123,6 +123,11 @@ record ErasedStretches(List<Hole> holes) {
     return new ErasedStretches(holes.stream().map(hole -> hole.along(track)).toList());
   }
 
+  /// How far a device has been judged whose last place was erased, or `Long.MIN_VALUE`.
+  long judgedMillis() {
+    return holes.stream().mapToLong(Hole::judgedMillis).reduce(Long.MIN_VALUE, Math::max);
+  }
+
   /// The published visits, but for those that are about to be hidden or cannot be judged again.
   List<Visit> without(List<Visit> published) {
     return published.stream()

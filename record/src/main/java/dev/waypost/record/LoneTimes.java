@@ -36,7 +36,31 @@ final class LoneTimes {
         rows.add(row);
       }
     }
+    placeThoseWithNoFix(rows);
     return rows;
+  }
+
+  /// A receiver with no fix may give any time. Such a row still fills its place in the count, so
+  /// that no time goes unobserved.
+  private static void placeThoseWithNoFix(List<SavedRow> rows) {
+    int nextFix = 0;
+    for (int i = 1; i < rows.size(); i++) {
+      SavedRow last = rows.get(i - 1);
+      SavedRow row = rows.get(i);
+      if (row.hasFix() || !row.countsOnFrom(last)) {
+        continue;
+      }
+      while (nextFix < rows.size() && (nextFix < i || !rows.get(nextFix).hasFix())) {
+        nextFix++;
+      }
+      boolean isAhead =
+          nextFix < rows.size()
+              && rows.get(nextFix).seq() > row.seq()
+              && rows.get(nextFix).timeMillis() < row.timeMillis();
+      if (isAhead || row.timeMillis() < last.timeMillis()) {
+        rows.set(i, row.takenAt(last.timeMillis()));
+      }
+    }
   }
 
   private static boolean liesOutside(SavedRow last, SavedRow row, SavedRow next) {

@@ -206,7 +206,12 @@ final class Review {
         present.status() != null && present.place() == null && !present.isEnd()
             ? saved.lastMillisBeforeRetirement()
             : OptionalLong.empty();
-    liveMillis = retiredMillis.orElse(Present.judgedMillis(present.status()));
+    long judgedMillis = Present.judgedMillis(present.status());
+    liveMillis =
+        retiredMillis.orElse(
+            judgedMillis == Long.MIN_VALUE
+                ? ErasedStretches.in(archive, read.period()).judgedMillis()
+                : judgedMillis);
     isOvertaken =
         archive.history().lastStamp() > present.stamp()
             && saved.rows().stream().anyMatch(this::mayBeNewer);
@@ -244,6 +249,11 @@ final class Review {
       throw new UnreviewableException.InPart(Unjudged.Cause.NOT_KEPT, window.period().fromMillis());
     }
     if (rows.isEmpty() && !canGoBack) {
+      if (isSound
+          && !Dossier.diverge(dossier.stays())
+          && !ErasedStretches.in(archive, window.period()).holes().isEmpty()) {
+        return ReviewVerdict.of(dossier.done(), List.of()); // Its late positions have been erased.
+      }
       throw new UnreviewableException(isSound ? Unjudged.Cause.NOT_KEPT : Unjudged.Cause.CLOCK);
     }
     if (track.endsAtFault() && !track.hasDelays()) {

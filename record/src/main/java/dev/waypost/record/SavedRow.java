@@ -66,7 +66,7 @@ record SavedRow(
     return new SavedRow(position, event, number, arrivalMillis, version, isImported, millis);
   }
 
-  /// Its position with another counter, and with the time at which it counts as taken.
+  /// Its position with another counter, and, if it has a fix, the time at which it counts as taken.
   Position numbered(long epoch, long seq) {
     boolean hasFloor = position.floor() != ABSENT && seq() != ABSENT && seq != ABSENT;
     return new Position(
@@ -74,7 +74,7 @@ record SavedRow(
         position.device(),
         epoch,
         seq,
-        isTimed() ? timeMillis : ABSENT,
+        isTimed() && hasFix() ? timeMillis : position.timeMillis(),
         position.latE7(),
         position.lonE7(),
         position.accuracyDm(),

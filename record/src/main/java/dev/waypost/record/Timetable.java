@@ -142,6 +142,7 @@ final class Timetable {
             ? row.timeMillis() - leadMillis
             : last.millis + row.timeMillis() - last.row.timeMillis();
     millis = bound.isImported() ? millis : Math.min(millis, bound.arrivalMillis());
+    millis = row.isTimed() ? millis : row.timeMillis(); // The engine dates it by this clock.
     Turn turn = row.isImported() ? imported(row, bound, millis) : live(row, bound, millis);
     last = turn;
     lastLive = row.isImported() || turn.source == Source.HISTORY ? lastLive : turn;

@@ -72,7 +72,7 @@ final class TrackReader {
       if (row.isImported() && !row.isIn(period)) {
         return number < MOST_READ;
       }
-    } else if (row.isIn(period)) {
+    } else if (row.isIn(period) || (outside == 0 && !row.hasFix())) {
       outside = 0;
     } else if (outside == 2 * BESIDE) {
       rows.remove(rows.size() - BESIDE);

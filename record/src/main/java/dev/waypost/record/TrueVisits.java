@@ -211,9 +211,11 @@ record TrueVisits(
     return Math.min(stretches.getFirst().firstMillis, job.fromMillis());
   }
 
-  /// Whether a position of this time would lie within what is compared. There must be a stretch.
+  /// Whether a position of this time came late for what is compared. There must be a stretch.
   boolean spans(Recomputation job, long millis) {
-    return millis >= firstMillis(job) && millis < stretches.getLast().lastMillis;
+    return millis >= firstMillis(job)
+        && millis < stretches.getLast().lastMillis
+        && millis <= job.throughMillis();
   }
 
   void writeTo(ByteWriter out) {

@@ -47,8 +47,7 @@ final class Jobs {
     }
   }
 
-  private static Rejudging judged(LoneShard shard, Recomputation job, long lateMillis)
-      throws IOException {
+  static Rejudging judged(LoneShard shard, Recomputation job, long lateMillis) throws IOException {
     var room = Rejudging.Room.in(shard.folder, () -> false);
     long keptFromMillis = shard.archive().keptFromMillis().applyAsLong(job.operator());
     var run = new Rejudging(job, shard, SlotRange.ALL, keptFromMillis, lateMillis, room);

@@ -240,6 +240,58 @@ class RecomputingAsLiveTest {
     gives();
   }
 
+  @Test
+  void rowsWithNoFixAndNoDateStillFillTheirPlaces() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(50, 5, 40);
+    rows.subList(20, 28)
+        .replaceAll(row -> Position.of(OPERATOR, Story.DEVICE, row.seq(), 1_000, 0, 0));
+    shard.deliver(
+        rows.stream()
+            .map(
+                row ->
+                    new Delivery(
+                        row.latE7() == 0
+                            ? row
+                            : Story.copy(row, row.seq(), START_MILLIS + 5_000 * row.seq()),
+                        START_MILLIS + 5_000 * row.seq()))
+            .toList());
+    findsNothing("0 to 3");
+  }
+
+  @Test
+  void oneCopyWithAnotherPlaceIsNoFault() throws IOException {
+    shard.edit(DOCK);
+    van.drive(exported(trip(50, 5, 40), millis -> millis + 7_000));
+    shard.send(exported(trip(21).subList(20, 21), millis -> millis + 7_000));
+    findsNothing("5 to 40");
+  }
+
+  @Test
+  void noZoneReachesADeviceAtItsLastPlaceBeforeAnErasedPeriod() throws IOException {
+    List<Position> rows = Van.asleep(trip(200, 0, 12), 30, 180);
+    van.drive(rows.subList(0, 30));
+    shard.erase(Story.DEVICE, minute(11), Long.MAX_VALUE);
+    shard.passUntil(minute(31));
+    shard.edit(DOCK);
+    van.drive(rows.subList(30, 50));
+    findsNothing();
+  }
+
+  @Test
+  void repeatsOfPositionsThatCameAfterTheJobDoNotMakeItStartAgain() throws IOException {
+    List<Position> rows = trip(40, 5, 15);
+    van.drive(rows.subList(0, 30));
+    shard.edit(DOCK.withEffectiveAt(minute(0)));
+    Recomputation job = van.job();
+    van.drive(rows.subList(30, 40));
+    try (Rejudging judged = Jobs.judged(shard, job, shard.nowMillis())) {
+      shard.send(rows.subList(38, 40));
+      assertThat(Jobs.publish(shard, judged)).isEmpty();
+    }
+    findsNothing("5 to 15");
+  }
+
   private void gives(String... visits) throws IOException {
     van.recompute();
     findsNothing(visits);

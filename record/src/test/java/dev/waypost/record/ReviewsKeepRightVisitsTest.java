@@ -163,6 +163,18 @@ class ReviewsKeepRightVisitsTest {
   }
 
   @Test
+  void anErasureOfTheLastPlaceDoesNotStopIt() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(110, 5, 15, 25, 35);
+    van.upload(without(rows.subList(0, 80), 10, 30));
+    shard.send(rows.subList(10, 30)).erase(Story.DEVICE, minute(70), minute(85));
+    shard.passUntil(shard.nowMillis() + 1_000);
+    van.upload(rows.subList(85, 100));
+    assertThat(van.visits()).containsExactly("5 to 15", "25 to 35");
+    assertThat(Unjudged.since(shard.record.notes, OPERATOR, 0)).isEmpty();
+  }
+
+  @Test
   void aClockThatWasSetBackSinceDoesNotStopIt() throws IOException {
     shard.edit(DOCK);
     List<Position> rows = trip(200, 5, 15, 45, 55);

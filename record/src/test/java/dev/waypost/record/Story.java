@@ -32,7 +32,9 @@ final class Story {
   enum Kind {
     LIVE,
     /// Its day is uploaded three days later, and the operator acts between two uploads.
-    RECORDING
+    RECORDING,
+    /// It is live, but its clock is two hours slow.
+    SLOW_CLOCK
   }
 
   @FunctionalInterface
@@ -57,7 +59,7 @@ final class Story {
 
   Story(int seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    kind = Kind.values()[random.nextInt(Kind.values().length)];
+    kind = random.nextInt(2) == 1 ? Kind.RECORDING : seed % 4 == 0 ? Kind.SLOW_CLOCK : Kind.LIVE;
     drive();
     for (int i = random.nextInt(4); i > 0; i--) {
       dated.add(datedZone(i));
@@ -181,9 +183,7 @@ final class Story {
   ///
   /// @param known the dated revisions that are saved beforehand
   LoneShard tell(Path folder, List<Zone> known, List<Position> withheld) throws IOException {
-    CatalogWriter zones = Town.zones();
-    known.forEach(zone -> zones.edit(START_MILLIS - 1_000, zone.states()));
-    var shard = new LoneShard(zones, Files.createTempDirectory(folder, "shard"));
+    LoneShard shard = shardWith(folder, known);
     shard.passUntil(kind == Kind.RECORDING ? START_MILLIS + 3 * DAY : 0);
     Set<Position> unsent = Set.copyOf(withheld);
     int sent = 0;
@@ -202,13 +202,23 @@ final class Story {
     return shard.settle();
   }
 
+  static LoneShard shardWith(Path folder, List<Zone> known) throws IOException {
+    CatalogWriter zones = Town.zones();
+    known.forEach(zone -> zones.edit(START_MILLIS - 1_000, zone.states()));
+    return new LoneShard(zones, Files.createTempDirectory(folder, "shard"));
+  }
+
   private void send(LoneShard shard, List<Position> some, Set<Position> unsent) throws IOException {
     List<Position> rows = some.stream().filter(each -> !unsent.contains(each)).toList();
     if (kind == Kind.RECORDING) {
       shard.passUntil(shard.nowMillis() + pauseMillis);
       shard.send(rows.stream().map(each -> each.withFloor(each.seq())).toList());
     } else {
-      shard.deliver(Delivery.timely(rows));
+      long slowMillis = kind == Kind.SLOW_CLOCK ? 2 * HOUR : 0;
+      shard.deliver(
+          Delivery.timely(rows).stream()
+              .map(each -> new Delivery(each.position(), each.millis() + slowMillis))
+              .toList());
     }
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.store.Visit;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,6 +56,23 @@ class TwinsTest {
   }
 
   @Test
+  @KnownBug("recomputing-beside-clock-faults")
+  void norAfterFaultsOfTheClockOrTheCounter() {
+    hold(
+        "garbled",
+        (story, _) ->
+            foundAfter(story, Delivery.garbled(Delivery.timely(story.positions), story.random))
+                .stream()
+                .filter(each -> !each.startsWith("CLOCK"))
+                .toList());
+  }
+
+  private List<String> foundAfter(Story story, List<Delivery> deliveries) throws IOException {
+    LoneShard shard = Story.shardWith(folder, story.dated).deliver(deliveries).settle();
+    return found(shard, START_MILLIS - DAY, shard.nowMillis() + DAY);
+  }
+
+  @Test
   void latePositionsGiveTheTwinsVisits() {
     hold(
         "late",
@@ -70,26 +88,30 @@ class TwinsTest {
 
   @Test
   void soDoImportsThatOverlapLivePositionsAlsoIfTheyThenComeLive() {
-    hold(
-        "imported",
-        (story, twin) -> {
-          List<Position> late = story.someStretches();
-          LoneShard shard = story.tell(folder, story.dated, late);
-          Set<Position> exact = Set.copyOf(late);
-          shard.importHistory(
-              story.positions.stream()
-                  .map(
-                      each ->
-                          Story.copy(
-                              each,
-                              Position.ABSENT,
-                              exact.contains(each)
-                                  ? each.timeMillis()
-                                  : each.timeMillis() / 1000 * 1000))
-                  .toList());
-          recompute(shard);
-          return differences(story.random.nextBoolean() ? shard.send(late) : shard, twin);
-        });
+    hold("imported", this::afterImport);
+  }
+
+  @Test
+  @KnownBug("rare-stories-differ-from-their-twins")
+  void alsoInTheRarestStories() {
+    hold("rarest", IntStream.of(661, 671, 735), this::afterImport);
+  }
+
+  private List<String> afterImport(Story story, LoneShard twin) throws IOException {
+    List<Position> late = story.someStretches();
+    LoneShard shard = story.tell(folder, story.dated, late);
+    Set<Position> exact = Set.copyOf(late);
+    shard.importHistory(
+        story.positions.stream()
+            .map(
+                each ->
+                    Story.copy(
+                        each,
+                        Position.ABSENT,
+                        exact.contains(each) ? each.timeMillis() : each.timeMillis() / 1000 * 1000))
+            .toList());
+    recompute(shard);
+    return differences(story.random.nextBoolean() ? shard.send(late) : shard, twin);
   }
 
   @Test
@@ -154,13 +176,20 @@ class TwinsTest {
   }
 
   private void hold(String name, Law law) {
+    hold(
+        name,
+        IntStream.concat(IntStream.range(FIRST, FIRST + TRIPS), IntStream.of(RARE)).distinct(),
+        law);
+  }
+
+  private void hold(String name, IntStream seeds, Law law) {
     SortedMap<Integer, String> broken = new ConcurrentSkipListMap<>();
-    IntStream.concat(IntStream.range(FIRST, FIRST + TRIPS), IntStream.of(RARE))
-        .distinct()
+    seeds
         .parallel()
         .forEach(
             seed -> {
               var story = new Story(seed);
+
               try {
                 List<String> wrong = law.check(story, story.tell(folder, story.dated, List.of()));
                 if (!wrong.isEmpty()) {

@@ -1,0 +1,9 @@
+# A few seeded stories differ from their twins
+
+This is open. The developer, a model, found it in stories 100 to 799 of `TwinsTest`. `alsoInTheRarestStories` has the three that are left, and is marked as a known bug. Their causes have not been traced.
+
+| Story | What differs |
+|---|---|
+| 661 | After an import fills its gaps, the last stay is in the next bay |
+| 671 | A recording's job zone begins 42 ms before a reclassification, and a recomputation disputes the open stay |
+| 735 | After an import, a device with no `seq` has 10 s less unobserved time |
