@@ -23,7 +23,7 @@ Unless a row says otherwise, the others lost by argument.
 |---|---|---|
 | Waiting positions of the period | They lose their places and keep their numbers | Taking them out opens a gap, which is then waited for, and every run would have to be cut in two. Judging them at once would end the wait for a backlog early |
 | Stays that do not overlap | They go on | Locating the device afresh is simpler, but it ends a stay that only the exit margin keeps open |
-| A stay that a later backlog carries over the period | The shard ends it after that entry | The engine could end it at the very position, but it would need every period of every device, also of those it has never heard, in its snapshot |
+| A stay that a later backlog carries over the period | The engine ends it at that very position. The shard lends it the periods for each entry, so they are in no snapshot | Ending it after the entry was built first. A backlog in one request then lost the rest of the stay |
 | An open stay that was last seen before the period | It is hidden until a position shows whether it reached the period | Ending it at once was built first. The twin test then lost or shortened a visit outside the period in 48 of 1,000 trips |
 | How reruns learn of the restart | From the erasure's note | A row in the track would need a new kind of event, and both bits for those are in use |
 | The check that nothing is forgotten | Two trips differ only in where the erased positions were, and their engines must then be equal byte for byte | A table of fields by reflection cannot see into state that lies encoded, and says only that someone has thought of a field |

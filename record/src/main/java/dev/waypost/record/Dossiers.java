@@ -306,7 +306,8 @@ public final class Dossiers {
     return outcome;
   }
 
-  private void putErased(long stamp, Erasure order, Set<String> ended) {
+  /// Forgets the open stays that an erasure has ended.
+  public void putErased(long stamp, Erasure order, Set<String> ended) {
     Dossier dossier = get(order.operator(), requireNonNull(order.device())).erased(stamp, order);
     put(
         dossier.withStays(

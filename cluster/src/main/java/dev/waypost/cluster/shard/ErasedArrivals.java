@@ -30,6 +30,10 @@ public final class ErasedArrivals {
             .reduce(Long.MIN_VALUE, Math::max);
   }
 
+  long endMillis() {
+    return endMillis;
+  }
+
   /// An encoded entry without such rows, so that they never reach a disk.
   public byte[] sift(byte[] entry) {
     if (endMillis == Long.MIN_VALUE) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.cluster.shard.ErasureBook.Step;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.pipeline.ErasedCrossings;
 import dev.waypost.engine.pipeline.Erasing;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ByteReader;
@@ -22,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// Carries out a shard's erasures, and keeps them in its [ErasureBook]. Each is logged in two
 /// steps, and either may be repeated. [Command.Erase] takes the period out of the device's state
@@ -32,6 +35,9 @@ public final class ErasureNotes {
   private final ShardHistory history;
   private volatile ErasedArrivals arrivals;
   private boolean isBetweenSteps;
+
+  /// Set from [#follow] to [#sift], if a device of this shard has an erasure.
+  private @Nullable ErasedCrossings crossings;
 
   ErasureNotes(NavigableMap<String, byte[]> notes, ShardHistory history) {
     book = new ErasureBook(notes);
@@ -82,8 +88,15 @@ public final class ErasureNotes {
       }
     }
     publishChanges();
+    if (arrivals.endMillis() > Long.MIN_VALUE && engine.rules().has(Provision.EXACT_ERASURE)) {
+      crossings = ((Engine) engine).erasing().watch(arrivals.endMillis(), this::ordersOf);
+    }
     var all = new ErasedArrivals.Rows(entry, rows);
     return isBetweenSteps ? arrivals.sift(all) : all;
+  }
+
+  private List<Erasure> ordersOf(byte[] key) {
+    return history.erased().of(key, 0).stream().map(Erased.Logged::order).toList();
   }
 
   /// Takes out of an entry's alerts and corrections all that an earlier erasure covers.
@@ -92,6 +105,14 @@ public final class ErasureNotes {
       return;
     }
     var decided = new ErasedDecisions(history.erased(), stamp, alerts);
+    if (crossings != null) {
+      for (ErasedCrossings.Crossing each : crossings.stop()) {
+        decided.end(each.order().id(), each.ended());
+        dossiers.putErased(stamp, each.order(), Set.copyOf(each.ended()));
+        book.put(requireNonNull(book.get(each.order().id())).judgedUpTo(each.judgedMillis()));
+      }
+      crossings = null;
+    }
     decided.approached().forEach(id -> book.addAhead(id, List.of()));
     for (String id : book.ahead()) {
       Step step = requireNonNull(book.get(id));

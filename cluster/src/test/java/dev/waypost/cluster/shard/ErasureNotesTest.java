@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertIds;
+import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Degrees;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
@@ -25,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -229,8 +233,7 @@ class ErasureNotesTest {
     send(endOfFirstRequest + 1, 22);
     shard.settle();
 
-    assertThat(alertSeqs())
-        .isEqualTo(endOfFirstRequest == 18 ? List.of(5L, 10L, 19L, 20L) : List.of(5L, 10L));
+    assertThat(alertSeqs()).containsExactly(5L, 10L, 18L, 20L);
   }
 
   @Test
@@ -338,6 +341,50 @@ class ErasureNotesTest {
 
     assertThat(alertSeqs())
         .isEqualTo(hasBacklog ? List.of(5L, 10L, 15L, 20L, 27L, 30L) : List.of(5L, 10L));
+  }
+
+  @Test
+  void thePlacesThatASpeedIsMeasuredFromGoToo(@TempDir Path other) throws IOException {
+    var limit = new ZoneRules(null, null, null, false, null, null, 50.0);
+    shard =
+        new VanShard(
+            other,
+            true,
+            List.of(Zone.of(OPERATOR, "town", Shape.circle(21, 52, 9_000)).withRules(limit)));
+    double lon = 21.0123456;
+    shard.send(
+        IntStream.rangeClosed(1, 30)
+            .mapToObj(
+                seq ->
+                    Position.of(
+                        OPERATOR,
+                        "van",
+                        seq,
+                        timeOf(0) + 1_000L * seq,
+                        52 + seq * 1e-4,
+                        seq < 10 ? 21.0123 : lon))
+            .toList());
+    byte[] place = new ByteWriter().i32(Degrees.toE7(lon)).toByteArray();
+    assertThat(shard.checkpoint()).containsSequence(place);
+
+    erase(order(1, 4));
+
+    assertThat(HexFormat.ofDelimiter(" ").formatHex(shard.checkpoint()))
+        .doesNotContain(HexFormat.ofDelimiter(" ").formatHex(place));
+  }
+
+  @Test
+  @KnownBug("later-ended-enter-stays-in-files")
+  void theEnterOfAStayThatReachesThePeriodLaterIsToLeaveTheFiles() throws IOException {
+    send(1, 16);
+    Erasure order = order(17, 18);
+    erase(order);
+    long purgedThrough = shard.logged(order).hiddenStamp();
+
+    send(18, 19);
+    shard.settle();
+
+    assertThat(shard.history().erased().hiddenAfter(purgedThrough).all()).isNotEmpty();
   }
 
   private Erasure order(int fromSeq, int toSeq) {

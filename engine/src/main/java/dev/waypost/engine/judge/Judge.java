@@ -85,6 +85,7 @@ public final class Judge {
         || jobs.areRevised(device, view)
         || (place.looksAround && docks.mayBeInReach(device, place))
         || fix.timeMillis >= device.nextLingerMillis()
+        || (world.erasedSteps != null && world.erasedSteps.endsStays(device, fix.timeMillis))
         || speeding.mayConcern(device, fix, place)
         || (moves(device, place) && (device.has(Device.IN_MARGIN) || !staysClear(device, place)))) {
       return false;
@@ -95,6 +96,9 @@ public final class Judge {
 
   /// Judges a position, which `decidedSeq` settled.
   public void believe(Device device, Fix fix, Place place, long decidedSeq, int flags) {
+    if (world.erasedSteps != null) {
+      world.erasedSteps.endStays(device, fix.timeMillis);
+    }
     int latE7 = place.latE7;
     int lonE7 = place.lonE7;
     float noiseMeters = place.noiseMeters;

@@ -29,6 +29,15 @@ record ErasedStays(Pipeline pipeline, Device device) {
   /// Ends those that began at certain times and those that are named, and returns their episodes.
   List<String> end(LongPredicate began, Set<String> named) {
     redateEnters(began);
+    List<String> ended = close(began, named);
+    device.rows.episodes.settle(device.index());
+    pipeline.waits.countWaiting(device);
+    pipeline.world.meter.charge(device, 0);
+    return ended;
+  }
+
+  /// The part of that which may be done while a position is being judged.
+  List<String> close(LongPredicate began, Set<String> named) {
     if (device.episodeCount() == 0) {
       return List.of();
     }
@@ -39,19 +48,16 @@ record ErasedStays(Pipeline pipeline, Device device) {
       String episode = pipeline.transitions.episode(device, open, pair);
       if (began.test(open.enteredAtMillis(pair)) || named.contains(episode)) {
         ended.add(episode);
-        close(open, pair);
+        closePair(open, pair);
       }
     }
     device.episodesChanged();
-    device.rows.episodes.settle(device.index());
     device.operator().tally.openPairs -= ended.size();
-    pipeline.waits.countWaiting(device);
-    pipeline.world.meter.charge(device, 0);
     return ended.stream().sorted().toList();
   }
 
   /// The pin has the pair worked out afresh at the next position, though no edge is crossed.
-  private void close(Episodes open, int pair) {
+  private void closePair(Episodes open, int pair) {
     int zone = open.zone(pair);
     int revision = open.revision(pair);
     open.removeInMargin(revision);

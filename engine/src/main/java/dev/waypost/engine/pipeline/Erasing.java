@@ -12,6 +12,7 @@ import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /// Takes an [ErasedPeriod] out of the engine's state, between two ticks, and nothing else. A device
 /// keeps its place in its sequence, its other positions and its other stays. No alert is raised.
@@ -68,6 +69,14 @@ public final class Erasing {
     }
     List<String> ended = stays.end(millis -> millis < order.endMillis(), Set.of());
     return new Outcome(ended, judgedMillis(), false);
+  }
+
+  /// Has the ticks that follow end each stay at the very position that would carry it into a
+  /// period.
+  public ErasedCrossings watch(long endMillis, Function<byte[], List<Erasure>> ordersByKey) {
+    var crossings = new ErasedCrossings(pipeline, endMillis, ordersByKey);
+    world.erasedSteps = crossings;
+    return crossings;
   }
 
   /// The episodes of the device's open stays that [#endStays] may yet end.

@@ -83,6 +83,9 @@ public final class World {
   private long delaysNumber;
   private Pins pinsInUse = new Pins();
 
+  /// Null unless the shard has an erasure.
+  public @Nullable ErasedSteps erasedSteps;
+
   public World(ZoneCatalog catalog, Spill spill) {
     this(catalog, new Operators(catalog), spill, null);
   }

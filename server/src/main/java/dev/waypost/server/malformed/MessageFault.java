@@ -48,15 +48,20 @@ record MessageFault(
     String device = order.device();
     return lastMillis <= order.orderedMillis()
         && (reader == null
-            ? mayBeOf(order.operator()) && (device == null || mentions(device, "\\p{Alnum}"))
+            ? mayBeOf(order.operator())
+                && (device == null || isCut() || mentions(device, "\\p{Alnum}"))
             : reader.equals(order.operator()));
+  }
+
+  private boolean isCut() {
+    return message.endsWith("…");
   }
 
   /// The name may also have stood in the part of the message that was not kept.
   private boolean mayBeOf(String operator) {
     return operator.equals(Objects.requireNonNullElse(subject.operator, Ids.DEFAULT_OPERATOR))
         || mentions(operator, "[\\w-]")
-        || (message.endsWith("…") && !message.contains("operator"));
+        || (isCut() && !message.contains("operator"));
   }
 
   /// Whether an id stands anywhere, as it is or as in a URL, with no `idCharacter` next to it.

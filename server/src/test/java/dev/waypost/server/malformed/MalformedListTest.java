@@ -137,4 +137,15 @@ class MalformedListTest {
         .map(fault -> fault.subject().cause())
         .containsExactlyInAnyOrder("other,2,x", "acme,van-21,x", "acme-west,2,x", "for other");
   }
+
+  @Test
+  void anErasureTakesAMessageThatWasCutBeforeItsDevice() {
+    list.causesOf("acme", "traccar", "admin", ("x".repeat(500) + " van").getBytes(UTF_8))
+        .accept("bad time");
+    var order = new Erasure("1", "acme", "van", 0, 1, nowMillis);
+
+    list.removeIf(fault -> fault.isErasedBy(order));
+
+    assertThat(list.newest(null, 9)).isEmpty();
+  }
 }
