@@ -187,6 +187,9 @@ class OverlookedTest {
     assertThat(positions(text).seqs()).containsExactly(1L, 2L);
     assertThat(positions(text).refused()).isEmpty();
 
+    String sentAt = text.replace("\"seq\":2,", "\"seq\":2,\"epoch\":1772352000,");
+    assertThat(positions(sentAt).rows()).isEqualTo(positions(text).rows());
+
     var undated = positions(text.replace("\"seq\":2,", ""));
     assertThat(undated.seqs()).containsExactly(1L);
     assertThat(undated.refused()).singleElement().asString().contains("may be no fix");

@@ -5,7 +5,6 @@ import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Ids;
 import java.util.Map;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// What the reader of positions must be told, because the input may not say.
@@ -99,17 +98,8 @@ public record PositionOptions(
 
   /// The names of the fields. A device that is given is not replaced by a member whose name often
   /// means something else, such as `"unit": "km/h"`.
-  FieldNames<PositionField> names() {
+  public FieldNames<PositionField> names() {
     return device == null ? PositionField.NAMES.with(columns) : plainNames();
-  }
-
-  /// The names of the members that say whose a position is.
-  public Predicate<String> operatorNames() {
-    FieldNames<PositionField> names = names();
-    return member -> {
-      FieldNames.Match<PositionField> match = names.find(member);
-      return match != null && match.field() == PositionField.OPERATOR;
-    };
   }
 
   /// The same without those vague names.

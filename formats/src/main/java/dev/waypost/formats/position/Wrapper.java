@@ -103,8 +103,8 @@ final class Wrapper {
 
   /// Makes `row` of its own fields, and returns whether they have a place.
   boolean giveOwnFix(PositionBuilder row) {
-    tail.forEach((field, member) -> row.set(field, member.value()));
-    head.forEach(row::set);
+    tail.forEach((field, member) -> head.putIfAbsent(field, member.value()));
+    head.forEach((field, value) -> row.set(field, holdsForRows(field, value) ? value : null));
     return row.has(PositionField.LAT) && row.has(PositionField.LON);
   }
 

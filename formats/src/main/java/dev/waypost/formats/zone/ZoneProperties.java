@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Sorts a draft's properties into those that we act on and those that we only keep. KML and CSV
@@ -48,6 +49,9 @@ final class ZoneProperties {
           ZoneField.ONLY_DEVICES,
           ZoneField.SILENT_AFTER_S,
           ZoneField.SPEEDING_ABOVE_MPS);
+
+  /// Words for an empty cell that a person might also write for a job with no truck yet.
+  private static final Pattern NOBODY = Pattern.compile("(?i)none|unknown|\\?{1,2}");
 
   private final ZoneDraft draft;
   private final ZoneOptions options;
@@ -110,6 +114,11 @@ final class ZoneProperties {
   /// An empty array is a zone for no device, and an empty cell one for all.
   private @Nullable List<String> onlyDevices() {
     String text = text(ZoneField.ONLY_DEVICES);
+    if (text != null && NOBODY.matcher(text).matches()) {
+      throw new FormatException(
+          "only_devices %s could mean all devices or none: leave it empty for all, or write [] for none"
+              .formatted(quote(text)));
+    }
     if (text == null || Numbers.isMissing(text)) {
       return null;
     }

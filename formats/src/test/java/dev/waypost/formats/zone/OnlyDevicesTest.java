@@ -19,6 +19,12 @@ class OnlyDevicesTest {
     assertThat(inCell(cell)).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"None", "unknown", "?"})
+  void aWordThatCouldAlsoMeanNoDeviceIsRefused(String cell) {
+    assertThatThrownBy(() -> inCell(cell)).hasMessageContaining("all devices or none");
+  }
+
   @Test
   void anArrayMayBePostgreSqls() {
     assertThat(inCell("{truck-7,\"van 8, old\",NULL}")).containsExactly("truck-7", "van 8, old");

@@ -16,7 +16,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.waypost.formats.position.PositionBuilder;
+import dev.waypost.formats.position.PositionField;
 import dev.waypost.formats.position.PositionOptions;
+import dev.waypost.formats.text.FieldNames;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.ApiJson;
@@ -28,7 +30,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,7 @@ public final class OsmAndJson implements Closeable {
   private final PositionOptions options;
   private final Consumer<String> refused;
   private final PositionBuilder row;
-  private final Predicate<String> namesOperator;
+  private final FieldNames<PositionField> names;
   private final @Nullable String device;
   private final @Nullable String operator;
   private final JsonParser in;
@@ -84,7 +85,7 @@ public final class OsmAndJson implements Closeable {
     this.options = options;
     this.refused = refused;
     row = new PositionBuilder(options);
-    namesOperator = options.operatorNames();
+    names = options.names();
     try (JsonParser whole = message.open()) {
       whole.nextToken();
       Map<String, String> head = valuesOf(whole, "");
@@ -196,14 +197,23 @@ public final class OsmAndJson implements Closeable {
       in.skipChildren();
       return values;
     }
+    int operatorRank = Integer.MAX_VALUE;
     for (String name; (name = in.nextFieldName()) != null; ) {
-      String member = path + "/" + (namesOperator.test(name) ? "operator" : name);
+      String member = path + "/" + name;
       JsonToken first = in.nextToken();
-      if (!WANTED.contains(member) && !(path.isEmpty() && namesOperator.test(name))) {
+      boolean hasText = first.isScalarValue() && first != JsonToken.VALUE_NULL;
+      FieldNames.Match<PositionField> match = path.isEmpty() && hasText ? names.find(name) : null;
+      if (match != null
+          && match.field() == OPERATOR
+          && match.rank() <= operatorRank
+          && !in.getText().isBlank()) {
+        operatorRank = match.rank();
+        values.put("/operator", in.getText());
+      } else if (!WANTED.contains(member)) {
         in.skipChildren();
       } else if (first.isStructStart()) {
         values.putAll(valuesOf(in, member));
-      } else if (first != JsonToken.VALUE_NULL) {
+      } else if (hasText) {
         values.put(member, in.getText());
       }
     }

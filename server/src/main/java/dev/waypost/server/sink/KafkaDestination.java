@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -124,9 +125,11 @@ final class KafkaDestination implements Destination {
     }
   }
 
-  /// Leaves the window once the record is settled. A `send` that throws makes no callback.
+  /// Leaves the window once the record is settled. A `send` that throws may call back too.
   private Future<RecordMetadata> send(
       Producer<byte[], byte[]> current, ProducerRecord<byte[], byte[]> record) {
+    var settled = new CompletableFuture<Boolean>();
+    var _ = settled.thenRun(window::leave);
     try {
       return current.send(
           record,
@@ -136,11 +139,11 @@ final class KafkaDestination implements Destination {
                 discard(current);
               }
             } finally {
-              window.leave();
+              settled.complete(true);
             }
           });
     } catch (RuntimeException e) {
-      window.leave();
+      settled.complete(true);
       throw e;
     }
   }

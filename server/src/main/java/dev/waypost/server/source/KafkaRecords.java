@@ -100,11 +100,9 @@ final class KafkaRecords {
   private Consumer<String> causesOf(ConsumerRecord<byte[], byte[]> record) {
     Consumer<String> list = way.causesOf(source.operator(), source.name(), record.value());
     return cause -> {
-      String placed =
-          "partition " + record.partition() + ", offset " + record.offset() + ": " + cause;
-      malformed = placed;
+      malformed = "partition " + record.partition() + ", offset " + record.offset() + ": " + cause;
       unlisted = true;
-      list.accept(placed);
+      list.accept(cause);
     };
   }
 }

@@ -62,7 +62,7 @@ class MessageReaderTest {
       String member, @Nullable String keyOf, boolean ignores, @Nullable String savedFor) {
     read(
         """
-        {"location": {"timestamp": 1772352000, "coords": {"latitude": 52, "longitude": 21}}, "%s": "acme"}"""
+        {"location": {"timestamp": 1772352000, "coords": {"latitude": 52, "longitude": 21}}, "%s": "acme", "operator_name": "Vodafone"}"""
             .formatted(member),
         PositionOptions.actingFor(keyOf, ignores));
 

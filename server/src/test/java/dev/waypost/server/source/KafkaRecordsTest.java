@@ -3,6 +3,7 @@ package dev.waypost.server.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.server.malformed.ListedCauses;
 import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.message.WayIn;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -15,11 +16,12 @@ import org.junit.jupiter.api.Test;
 
 class KafkaRecordsTest {
   private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
+  private final MalformedList list = new MalformedList(() -> 0);
   private final KafkaRecords records =
       new KafkaRecords(
           new KafkaSource(
               "s", "acme", "b:1", "t", MessageFormat.POSITIONS, "g", 3, Map.of(), false),
-          new WayIn("kafka", new MalformedList(() -> 0), registry));
+          new WayIn("kafka", list, registry));
 
   @Test
   void aKeyThatIsNoTextNamesNoDevice() {
@@ -71,6 +73,21 @@ class KafkaRecordsTest {
     assertThat(devices("wóz".getBytes(UTF_8), "seq,lat,lon\n" + "1,1,1\n".repeat(20_000)))
         .hasSize(20_000)
         .containsOnly("wóz");
+  }
+
+  @Test
+  void recordsWithTheSameFaultAreOneItemAndPushNoOtherOut() {
+    byte[] key = "van".getBytes(UTF_8);
+    devices(key, "{\"seq\":1,\"lon\":1}");
+    for (int offset = 1; offset <= 200; offset++) {
+      records.read(
+          new ConsumerRecord<>("t", 0, offset, key, "{\"seq\":1,\"lat\":1}".getBytes(UTF_8)),
+          true,
+          _ -> true);
+    }
+
+    assertThat(ListedCauses.of(list, "acme"))
+        .containsExactlyInAnyOrder("line 1: lat is missing", "line 1: lon is missing");
   }
 
   private List<String> devices(byte[] key, String value) {
