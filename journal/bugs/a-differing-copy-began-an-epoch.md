@@ -24,7 +24,7 @@ The first try dropped any lone position that a judged run spans. That lost true 
 So the position must have a `seq`, and lie within half a step of when that run had the number.
 
 It cures the four devices' saved rows and passes the unit tests. It was nearly dropped for failing `SimulationTest`'s seeds 1029 and 1211, which was [another bug](upload-passes-its-floor.md).
-With it, two more audits showed wrong alerts only for devices with no `seq`, among those listed. So that kind is still open.
+With it, two more audits showed wrong alerts only for devices with no `seq`, among those listed. That kind has [its own fix](known-differing-copy-without-seq.md).
 
 ## Not covered
 

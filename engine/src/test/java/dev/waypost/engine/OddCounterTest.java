@@ -50,6 +50,9 @@ class OddCounterTest {
       int steps = stored ? Math.min(seq - 30, 60 - seq) : Math.max(0, seq - 89);
       road.arrives(stored ? 5 : 0, timeless(seq, 100.0 * steps));
     }
+    for (int second = 0; second < 100; second++) {
+      road.play().seconds(1);
+    }
     assertThat(road.alerts(Alert.Type.ENTER)).extracting(Alert::seq).containsExactly(1L);
   }
 

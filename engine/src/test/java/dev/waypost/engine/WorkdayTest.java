@@ -11,6 +11,7 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,6 +20,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Scores seeded [Workday] runs against the truth. Each place lies in a zone of its own, so the
 /// enters show what was judged, and in what order. For a long run, add `-Dseeds=20000`.
@@ -40,6 +43,21 @@ class WorkdayTest {
   @Test
   void aSoundTrackerIsTakenAtItsWord() {
     assertThat(wrong(Fault.NONE, Story.seeds(300))).isEmpty();
+  }
+
+  /// In turn: a gap that is too short to notice, a counter that skips beside whole minutes, and a
+  /// shuffled batch that comes before its counter's stride is known.
+  @Test
+  @KnownBug("sound-trackers-still-misjudged")
+  void soIsEveryOther() {
+    assertThat(wrong(Fault.NONE, LongStream.of(111_545, 1_118, 107_185))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REBOOT, 8", "CLOCK, 10", "REBOOT_AND_CLOCK, 14", "DIFFERING_COPY, 3"})
+  void fewWithAFaultAreMisjudged(Fault fault, int mostPercent) {
+    assertThat(wrong(fault, Story.seeds(200)))
+        .hasSizeLessThanOrEqualTo((int) Story.seeds(200).count() * mostPercent / 100);
   }
 
   private static List<String> wrong(Fault fault, LongStream seeds) {

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.Inputs;
 import dev.waypost.formats.value.TimeReader;
+import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.testing.Seeds;
 import java.io.ByteArrayInputStream;
@@ -319,6 +321,34 @@ class PositionReaderTest {
                     "<!DOCTYPE gpx [<!ENTITY e \"van\">]><gpx><trk><name>&e;</name></trk></gpx>"))
         .isInstanceOf(FormatException.class)
         .hasMessageContaining("malformed XML");
+  }
+
+  @Test
+  void anExportTellsReplayThatASpeedsUnitIsAGuess() throws IOException {
+    var saved = new PositionWriter();
+    new PositionBuilder(PositionOptions.DEFAULT)
+        .set(PositionField.DEVICE, "van")
+        .set(PositionField.SEQ, "1")
+        .set(PositionField.LAT, "52")
+        .set(PositionField.LON, "21")
+        .set(PositionField.SPEED_MPS, "20")
+        .set(PositionField.CLUSTER_GUESSED_SPEED, "true")
+        .writeTo(saved);
+    var bytes = new ByteArrayOutputStream();
+    var csv = new PositionCsvWriter(bytes, true);
+    PositionCursor row = PositionCursor.over(saved.toByteArray());
+    row.next();
+    csv.write(row, Position.ABSENT);
+    csv.flush();
+    PositionOptions file = PositionOptions.DEFAULT.asFile((_, _) -> false);
+    var replayed = new PositionWriter();
+    try (var reader = PositionReader.open(bytes.toByteArray(), file, _ -> {})) {
+      reader.forReplay().next(replayed);
+    }
+
+    assertThat(GuessedSpeed.isMarked(row.speedDmps())).isTrue();
+    assertThat(replayed.toByteArray()).isEqualTo(saved.toByteArray());
+    assertThat(positions(bytes.toString(UTF_8), file).rows().getFirst().speedDmps()).isEqualTo(200);
   }
 
   @Test

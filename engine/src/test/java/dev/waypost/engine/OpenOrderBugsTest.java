@@ -1,0 +1,135 @@
+package dev.waypost.engine;
+
+import static dev.waypost.engine.Trip.IN;
+import static dev.waypost.engine.Trip.OUT;
+import static dev.waypost.model.Position.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.recall.KeptTracks;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Allowance;
+import dev.waypost.engine.tick.Delay;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Hindrance;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Rules;
+import dev.waypost.testing.KnownBug;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/// The same positions should give the same alerts, and in these cases they do not.
+class OpenOrderBugsTest {
+  @Test
+  @KnownBug("metering-changes-garbled-devices-alerts")
+  void theAllowanceChangesNoAlertOfAGarbledDevice() {
+    assertThat(garbled(new Allowance(3_000, Map.of(), Set.of(), 50)))
+        .isEqualTo(garbled(Allowance.UNMETERED));
+  }
+
+  private static List<String> garbled(Allowance allowance) {
+    Trip trip = new Trip().strict();
+    trip.edit(Trip.zone("A", Shape.circle(21, 52.009, 400)));
+    trip.allowance = allowance;
+    Random random = new Random(3);
+    List<Position> rows = new ArrayList<>();
+    for (int i = 1; i < 2_000; i++) {
+      boolean garbled = i > 400 && i <= 1_900;
+      if (i > 400 || (i + 20) % 100 < 40) {
+        var place =
+            new Trip.Place(21 + 0.015 * Math.cos(i / 16.0), 52 + 0.009 * Math.sin(i / 16.0));
+        long seq = garbled ? random.nextInt(1, 400) : i;
+        rows.add(
+            Trip.at(place, seq, Trip.timeOf(garbled ? random.nextInt(1, 7_500) : i) - Limits.DAY));
+      }
+    }
+    trip.send(rows);
+    for (int tick = 0; tick < 20_000; tick++) {
+      trip.pass(Duration.ofMillis(250));
+    }
+    return trip.alerts().stream().map(Trip::line).toList();
+  }
+
+  @Test
+  @KnownBug("replay-after-retention-judged-again")
+  void aRoundThatIsSentAgainAtItsOwnPaceIsHarmlessOnceItsTrackIsDropped() {
+    Road road = new Road().zone("dock", 250, 350, ZoneRules.DEFAULT);
+    List<Position> round = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      round.add(road.at(ABSENT, i, 150 * (1 - Math.cos(Math.PI * i / 15))));
+      road.arrives(i, round.getLast());
+    }
+    road.play().engine.recalls().answerFrom(new KeptTracks(Spill.HEAP));
+    for (int i = 3; i < 30; i++) {
+      road.arrives(60.0 + i, round.get(i));
+    }
+    assertThat(road.visited()).containsExactly("dock");
+  }
+
+  @Test
+  @KnownBug("known-replay-differs-after-failover")
+  void aPositionThatJustMissedItsWaitMissesItInAReplayToo() {
+    Trip trip = Trip.nearA().strict();
+    trip.delays = Map.of(Tick.EVERYONE, Delay.LEAST);
+    PositionWriter export = new PositionWriter();
+    List<Position> taken = Trip.join(trip.record(OUT, 2), trip.record(IN, 2));
+    Position straggler = taken.remove(2);
+    send(trip, taken, export);
+    trip.pass(Duration.ofMillis(Limits.SMALL_GAP_WAIT_MILLIS + Delay.LEAST.leadMillis() + 1));
+    send(trip, List.of(straggler), export);
+
+    Replay replay = new Replay(trip.zones.catalog());
+    AlertWriter out = new AlertWriter();
+    add(replay, export, out);
+    replay.finish(out);
+    assertThat(out.cursor().drain()).isEqualTo(trip.alerts());
+  }
+
+  /// The replay makes the edit when it was saved, which is all that an export says of it.
+  @Test
+  @KnownBug("replay-ends-an-edits-grace-early")
+  void anEditsGraceEndsInAReplayWhenItDidInTheShard() {
+    Trip trip = new Trip();
+    Replay replay = new Replay(trip.zones.catalog());
+    AlertWriter out = new AlertWriter();
+    PositionWriter export = new PositionWriter();
+    trip.stepMillis = 1_000;
+    send(trip.seconds(2), trip.record(IN, 3), export);
+    add(replay, export, out);
+
+    replay.advanceTo(trip.seconds(9).wallMillis, out);
+    trip.zones.edit(trip.wallMillis, List.of(Trip.zone("A", Trip.A)));
+    replay.advanceTo(trip.wallMillis, out);
+
+    trip.pass(Duration.ofMillis(900)).pass(Duration.ofMillis(9_800));
+    send(trip, trip.record(OUT, 9), export);
+    add(replay, export, out);
+    assertThat(out.cursor().drain()).isEqualTo(trip.alerts());
+  }
+
+  private static void send(Trip trip, List<Position> positions, PositionWriter export) {
+    trip.send(positions);
+    for (Position position : positions) {
+      export.add(position.withReceivedAt(trip.wallMillis));
+      export.markLogged(trip.wallMillis, 0, Rules.CURRENT, Hindrance.NONE);
+    }
+  }
+
+  private static void add(Replay replay, PositionWriter export, AlertWriter out) {
+    for (PositionCursor row = PositionCursor.over(export.toByteArray()); row.next(); ) {
+      replay.waits().note(row);
+    }
+    replay.add(export.array(), 0, export.size(), out);
+    export.clear();
+  }
+}
