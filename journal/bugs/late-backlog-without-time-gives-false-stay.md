@@ -10,6 +10,6 @@ A run with no times was never sure to be late, so it was held for a minute. By t
 
 A run whose numbers lie within a remembered gap, and above the first three, is late at once.
 
-`OddCounterTest.lateNumbersWithNoTimesThatFillAGapAreNoNewCount` covers it.
+`OddCounterTest.lateNumbersWithNoTimesThatFillAGapAreNoNewCount` fails without the fix.
 
 The backlog's own visit is not recovered, since nothing dates it.

@@ -3,7 +3,9 @@ package dev.waypost.engine;
 import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -13,6 +15,26 @@ class BriefClockTest {
     SOUND,
     REBOOTS,
     NONE
+  }
+
+  @Test
+  void aSleepBeforeAWildClockCountsOnlyForTheStaysThatItLiesIn() {
+    Road road =
+        new Road()
+            .zone("town", -100, 900, ZoneRules.DEFAULT)
+            .zone("depot", 310, 810, Trip.LINGER_300);
+    for (int i = 0; i < 20; i++) {
+      road.arrives(i, road.at(i + 1L, i, 0));
+    }
+    for (int i = 0; i < 52; i++) {
+      double error = i < 25 ? -7_300 * 86_400.0 : 0;
+      road.arrives(20_000.0 + i, road.at(i + 21L, 20_000 + error + i, 20.0 * i));
+    }
+    assertThat(road.alerts(Alert.Type.EXIT))
+        .extracting(exit -> exit.dwellMillis() / 10_000)
+        .containsExactly(2L, 2_004L);
+    assertThat(road.alerts(Alert.Type.EXIT).getFirst().unobservedMillis()).isZero();
+    assertThat(road.alerts(Alert.Type.LINGER)).isEmpty();
   }
 
   @ParameterizedTest

@@ -44,7 +44,7 @@ class OddCounterTest {
 
   @Test
   void lateNumbersWithNoTimesThatFillAGapAreNoNewCount() {
-    road.zone("depot", -50, 50, ZoneRules.DEFAULT);
+    road.zone("depot", -150, 150, ZoneRules.DEFAULT);
     for (int seq = 1; seq <= 118; seq++) {
       boolean stored = seq > 30 && seq < 60;
       int steps = stored ? Math.min(seq - 30, 60 - seq) : Math.max(0, seq - 89);

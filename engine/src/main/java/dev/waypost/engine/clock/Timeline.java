@@ -10,6 +10,7 @@ import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DoubtfulSteps;
@@ -24,6 +25,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.model.Provision;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Takes positions in sequence, makes sense of their times and accounts for the gaps between them,
@@ -459,11 +461,39 @@ public final class Timeline {
   /// Returns to the clock that the device left, which shows how long it was away.
   private void goBack(Device device, Fix fix) {
     long silenceMillis = fix.timeMillis - device.timeMillis() + device.clockErrorMillis();
-    resetClock(device, fix, -device.clockErrorMillis());
+    long wokeMillis = firstTimeOnThisClock(device) - device.clockErrorMillis();
+    // If it has been live, the time that it was away lies before this clock, and not after it.
+    long sleptMillis =
+        world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL)
+                && world.hasTrueClock
+                && !world.aside
+                && Pace.isLive(device.pace())
+                && Times.isWild(device.clockErrorMillis(), 0)
+            ? silenceMillis - Math.max(0, fix.arrivedAt - device.heardAt())
+            : 0;
+    sleptMillis = Unobserved.isSilence(device, sleptMillis) ? sleptMillis : 0;
+    resetClock(device, fix, sleptMillis - device.clockErrorMillis());
     device.setClockErrorMillis(0);
+    if (sleptMillis > 0) {
+      Unobserved.insertSleep(
+          device, wokeMillis + sleptMillis - device.usualIntervalMillis() / 2, sleptMillis);
+      silenceMillis -= sleptMillis;
+    }
     if (Unobserved.isSilence(device, silenceMillis)) {
       Unobserved.add(device, fix.timeMillis, silenceMillis);
     }
+  }
+
+  /// For a clock that is out by years.
+  private static long firstTimeOnThisClock(Device device) {
+    List<Run> runs = device.has(Device.LEDGER) ? device.ledger().judged.reversed() : List.of();
+    return runs.stream()
+        .filter(Run::isTimed)
+        .mapToLong(run -> run.fromMillis)
+        .dropWhile(millis -> Times.isWild(millis, device.timeMillis()))
+        .takeWhile(millis -> !Times.isWild(millis, device.timeMillis()))
+        .min()
+        .orElse(device.timeMillis());
   }
 
   /// Goes over to the clock of a position that the old clock would have timed at `estimateMillis`.

@@ -391,6 +391,13 @@ public final class Episodes {
     }
   }
 
+  /// Moves back the starts before a time.
+  void antedate(long beforeMillis, long millis) {
+    for (int at = 0; at < openingsEnd; at += OPENING_WORDS) {
+      openings[at + TIME] -= openings[at + TIME] < beforeMillis ? millis : 0;
+    }
+  }
+
   /// No open pair was entered before this.
   long firstEnteredAtMillis() {
     long first = Long.MAX_VALUE;

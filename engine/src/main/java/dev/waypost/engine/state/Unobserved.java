@@ -32,6 +32,16 @@ public final class Unobserved {
     }
   }
 
+  /// Adds a sleep that has only now come to light to the episodes that were open when it ended.
+  public static void insertSleep(Device device, long endMillis, long millis) {
+    int tenths = tenths(millis);
+    device.addUnobservedDs(tenths);
+    if (device.has(Device.INSIDE)) {
+      device.episodesToChange().antedate(endMillis, millis);
+      device.episodesToChange().skipUnobserved(endMillis - 100L * tenths, endMillis);
+    }
+  }
+
   private static int carried(Device device) {
     return (byte) (Trait.UNOBSERVED_REST.of(device) << 1) >> 1;
   }
