@@ -4,7 +4,7 @@ A tester of the fixes to erasure, a model, found it. A van was retired, and the 
 
 **Cause.** The retirement was repeated at the last position that was left, so the stay seemed to end before the erased period.
 
-**Fix.** A stay that a retirement or an edit ends between the last position and the hole counts only if the record has it.
+**Fix.** A stay that a retirement or a later edit ends between the last position and the hole counts only if the record has it.
 
 **Test.** `RecomputingAsLiveTest.anErasedVisitOfARetiredDeviceDoesNotComeBack`.
 

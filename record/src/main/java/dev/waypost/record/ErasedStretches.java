@@ -1,5 +1,7 @@
 package dev.waypost.record;
 
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.Alert;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /// The holes that erasure has left in a track. What is left on either side of one would look like a
@@ -68,20 +71,22 @@ record ErasedStretches(List<Hole> holes) {
           && visit.endMillis() <= nextMillis;
     }
 
-    /// Whether a retirement or an edit has ended it after the last position that is left. Erased
-    /// ones may have come first.
-    private boolean mayHaveGoneOn(Visit visit) {
+    /// Whether a retirement, or a later edit, has ended it at the last position that is left.
+    /// Erased ones may have come first.
+    private boolean mayHaveGoneOn(Visit visit, ToLongFunction<Visit> editMillis) {
       return visit.endMillis() >= lastMillis
           && visit.endMillis() < fromMillis
-          && (visit.flags() & (Alert.RETIRED | Alert.ZONE_EDIT)) != 0;
+          && ((visit.flags() & Alert.RETIRED) != 0
+              || ((visit.flags() & Alert.ZONE_EDIT) != 0
+                  && editMillis.applyAsLong(visit) >= fromMillis));
     }
 
     /// When a true visit begins, given the erasure. If it lies next to the hole, only the record
     /// shows whether it reached into it.
-    private long startOf(Visit visit, List<Visit> published) {
+    private long startOf(Visit visit, List<Visit> published, ToLongFunction<Visit> editMillis) {
       long entered = visit.enteredAtMillis();
       Stream<Visit> others = published.stream().filter(other -> other.zone().equals(visit.zone()));
-      if (mayHaveGoneOn(visit)) {
+      if (mayHaveGoneOn(visit, editMillis)) {
         return others.anyMatch(
                 other ->
                     other.enteredAtMillis() <= visit.endMillis() && other.endMillis() >= entered)
@@ -137,13 +142,14 @@ record ErasedStretches(List<Hole> holes) {
   }
 
   /// What the erasures leave of the true visits.
-  List<Visit> restOf(List<Visit> truth, List<Visit> published, UnobservedTime unobserved)
+  List<Visit> restOf(List<Visit> truth, List<Visit> published, Archive archive, Present present)
       throws IOException, UnreviewableException {
+    var unobserved = new UnobservedTime(archive, present);
     List<Visit> left = truth;
     for (Hole hole : holes) {
       List<Visit> rest = new ArrayList<>();
       for (Visit visit : left) {
-        long start = hole.startOf(visit, published);
+        long start = hole.startOf(visit, published, ended -> editMillis(ended, archive, present));
         if (start == visit.enteredAtMillis()) {
           rest.add(visit);
         } else if (start < visit.endMillis()) {
@@ -156,6 +162,19 @@ record ErasedStretches(List<Hole> holes) {
       left = rest;
     }
     return left;
+  }
+
+  /// From when the revision of a true visit's exit governs.
+  private static long editMillis(Visit visit, Archive archive, Present present) {
+    ZoneCatalog catalog = archive.edits().catalog();
+    Revisions revisions = catalog.revisions();
+    int each =
+        revisions.latest(
+            revisions.find(catalog.operator(present.dossier().operator()), visit.zone()));
+    while (revisions.number(each) > visit.revision()) {
+      each = revisions.previous(each);
+    }
+    return revisions.fromMillis(each);
   }
 
   void writeTo(ByteWriter out) {

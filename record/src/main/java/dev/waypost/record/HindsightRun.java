@@ -50,7 +50,7 @@ final class HindsightRun {
   TrueVisits judge(int rowsAtOnce, long nowMillis, boolean isAllKept)
       throws IOException, UnreviewableException {
     for (Selection period : parts(rowsAtOnce)) {
-      var window = new Window(period, 0, true, TrackReader.read(track, period, catalog));
+      var window = new Window(period, 0, true, TrackReader.read(track, period, archive));
       timekeeping.see(window.rows());
       long faultMillis = Long.MIN_VALUE;
       for (SavedTrack sound : SoundStretches.of(window, null)) {

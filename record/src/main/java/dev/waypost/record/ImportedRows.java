@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /// Sifts imported history, which may repeat itself and the positions that came live.
 final class ImportedRows {
@@ -21,12 +22,26 @@ final class ImportedRows {
   /// Those that repeat no live position. Another system's export may have another counter or none,
   /// and times in whole seconds or minutes. Both lists are in order of time.
   static List<SavedRow> beside(List<SavedRow> live, List<SavedRow> imported) {
-    return imported.stream().filter(row -> row.hasFix() && !repeatsAny(row, live)).toList();
+    return IntStream.range(0, imported.size())
+        .filter(
+            i ->
+                imported.get(i).hasFix()
+                    && !repeatsAny(imported.get(i), roundingMillis(imported, i), live))
+        .mapToObj(imported::get)
+        .toList();
   }
 
-  private static boolean repeatsAny(SavedRow row, List<SavedRow> live) {
+  /// One time in sixty falls on a whole minute by chance, but then its neighbours do not.
+  private static long roundingMillis(List<SavedRow> rows, int at) {
+    return rows.subList(Math.max(0, at - 1), Math.min(rows.size(), at + 2)).stream()
+            .allMatch(row -> row.timeMillis() % Limits.MINUTE == 0)
+        ? Limits.MINUTE
+        : Limits.SECOND;
+  }
+
+  private static boolean repeatsAny(SavedRow row, long reach, List<SavedRow> live) {
     long millis = row.timeMillis();
-    long reach = millis % Limits.MINUTE == 0 ? Limits.MINUTE : Limits.SECOND;
+
     int found =
         Collections.binarySearch(
             live, row.takenAt(millis - Math.max(Limits.SECOND - 1, reach / 2)), BY_TIME);

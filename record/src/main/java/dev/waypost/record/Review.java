@@ -294,7 +294,7 @@ final class Review {
     List<Visit> standing = erased.without(published(archive, present, window.period(), versions));
     Map<String, List<Visit>> published = byZone(standing);
     Map<String, List<Visit>> truth =
-        byZone(erased.restOf(run.visits(), standing, new UnobservedTime(archive, present)));
+        byZone(erased.restOf(run.visits(), standing, archive, present));
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
     var findings = new Findings(present, versions);

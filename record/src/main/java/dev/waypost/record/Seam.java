@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /// Where one engine has taken over a track from another, which judged by other zones. A stay that
 /// both have goes on. Any other ends, or begins, as it would at an edit.
@@ -29,11 +30,13 @@ record Seam(List<Visit> earlier, long lastMillis, long nextMillis, List<Visit> w
       }
     }
     for (Visit visit : later) {
-      if (visit.enteredAtMillis() > lastMillis) {
+      if (visit.enteredAtMillis() > lastMillis
+          || (!open.containsKey(visit.zone()) && atSeam(visit).isEmpty())) {
         all.add(visit);
-      } else if (visit.endMillis() > lastMillis) {
+      } else {
         Visit start = open.remove(visit.zone());
-        long sinceMillis = visit.unobservedMillis() - unobservedAtSeam(visit);
+        long sinceMillis =
+            visit.unobservedMillis() - atSeam(visit).map(Visit::unobservedMillis).orElse(0L);
         if (start != null) {
           all.add(Splice.joined(start, visit, start.unobservedMillis() + sinceMillis));
         } else if (visit.endMillis() > nextMillis) {
@@ -54,10 +57,7 @@ record Seam(List<Visit> earlier, long lastMillis, long nextMillis, List<Visit> w
     return all;
   }
 
-  private long unobservedAtSeam(Visit visit) {
-    return warmedUp.stream()
-        .filter(open -> open.episode().equals(visit.episode()))
-        .mapToLong(Visit::unobservedMillis)
-        .sum();
+  private Optional<Visit> atSeam(Visit visit) {
+    return warmedUp.stream().filter(open -> open.episode().equals(visit.episode())).findAny();
   }
 }

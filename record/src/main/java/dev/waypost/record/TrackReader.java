@@ -56,14 +56,14 @@ final class TrackReader {
     if (reader.number == MOST_READ) {
       throw new UnreviewableException(Unjudged.Cause.TOO_MANY_POSITIONS);
     }
-    return isWhole ? reader.rows : null;
+    return isWhole ? UntimedRows.placed(archive, reader.rows) : null;
   }
 
   /// Those of a part of a gathered track.
-  static List<SavedRow> read(GatheredTracks.Track track, Selection part, ZoneCatalog catalog) {
-    var reader = new TrackReader(catalog, part);
+  static List<SavedRow> read(GatheredTracks.Track track, Selection part, Archive archive) {
+    var reader = new TrackReader(archive.edits().catalog(), part);
     track.forEach(reader::take);
-    return reader.rows;
+    return UntimedRows.placed(archive, reader.rows);
   }
 
   private boolean take(PositionCursor cursor) {

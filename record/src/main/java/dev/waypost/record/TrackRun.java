@@ -118,8 +118,8 @@ final class TrackRun {
   }
 
   /// No engine goes back to older zones, so another takes over, warmed up on the last positions.
+  /// What the first has left undecided, the second decides.
   private void startOver(List<SavedRow> recent, Turn before, Turn turn) {
-    run.engine().finish(run.alerts());
     List<Visit> earlier = visits();
     run = newRun();
     run.setRecorded(true);
@@ -132,6 +132,7 @@ final class TrackRun {
             turn.version());
       }
     }
+    run.alerts().clear();
     seam =
         new Seam(
             earlier, before.row().timeMillis(), turn.row().timeMillis(), OpenVisits.of(status()));

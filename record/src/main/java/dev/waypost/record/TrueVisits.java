@@ -128,14 +128,14 @@ record TrueVisits(
             .filter(other -> other.throughMillis() > job.throughMillis())
             .toList();
     var outcome = new Comparison(new Findings(present, versions).renewing());
-    var unobserved = new UnobservedTime(archive, present);
+
     Map<String, List<Visit>> mended = new TreeMap<>(published);
     mended.keySet().removeIf(zone -> !job.hasZone(zone));
     for (Stretch stretch : stretches) {
       outcome.needsEarlier |= stretch.start == Edge.CUT && stretch.firstMillis >= job.fromMillis();
       outcome.needsLater |= stretch.end == Edge.CUT && stretch.decidedMillis < untilMillis;
       Map<String, List<Visit>> truth =
-          Review.byZone(erased.restOf(stretch.visits, standing, unobserved));
+          Review.byZone(erased.restOf(stretch.visits, standing, archive, present));
       truth.keySet().forEach(zone -> mended.putIfAbsent(zone, List.of()));
       long latest = stretch.latestMillis(present.status());
       mended.replaceAll(

@@ -1,12 +1,16 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.Rerun;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.LateStretch;
+import dev.waypost.model.Position;
 import dev.waypost.store.Selection;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +21,59 @@ final class UntimedRows {
   /// Those of the present count that came in time, by their counter.
   private final NavigableMap<Long, SavedRow> timely = new TreeMap<>();
 
-  private long filledMillis = Long.MIN_VALUE;
+  /// The moments at which late ones came: by the first of each run, its last.
+  private final NavigableMap<Long, Long> late = new TreeMap<>();
 
-  private UntimedRows() {}
+  /// A wait depends on the operator's settings and the device's habits. So an engine is given the
+  /// positions as they came, and says which were late.
+  private UntimedRows(Archive archive, List<SavedRow> came) {
+    Position first = came.getFirst().position();
+    var run = new Rerun(archive.edits(), first.operator(), first.device(), archive.hasTrueClock());
+    for (SavedRow row : came) {
+      run.add(row.position(), row.arrivalMillis(), row.version());
+      noteLate(run);
+    }
+    run.engine().finish(run.alerts());
+    noteLate(run);
+  }
+
+  private void noteLate(Rerun run) {
+    run.alerts().clear();
+    for (LateStretch stretch : run.engine().takeLate()) {
+      long fromMillis =
+          cameLate(stretch.fromMillis())
+              ? late.floorKey(stretch.fromMillis())
+              : stretch.fromMillis();
+      SortedMap<Long, Long> covered = late.subMap(fromMillis, stretch.toMillis() + 1);
+      long toMillis = covered.values().stream().reduce(stretch.toMillis(), Math::max);
+      covered.clear();
+      late.put(fromMillis, toMillis);
+    }
+  }
+
+  private boolean cameLate(long millis) {
+    Map.Entry<Long, Long> run = late.floorEntry(millis);
+    return run != null && millis <= run.getValue();
+  }
 
   /// Leaves out repeats, which come at other times than what they repeat.
   ///
-  /// @param came positions that came live, in order of arrival
-  static List<SavedRow> placed(List<SavedRow> came) {
-    var count = new UntimedRows();
-    return came.stream()
-        .map(row -> row.isTimed() ? row : count.place(row))
+  /// @param rows in order of arrival
+  static List<SavedRow> placed(Archive archive, List<SavedRow> rows) {
+    if (rows.stream().allMatch(UntimedRows::keepsItsTime)) {
+      return rows;
+    }
+    var count =
+        new UntimedRows(
+            archive, rows.stream().filter(row -> row.isPosition() && !row.isImported()).toList());
+    return rows.stream()
+        .map(row -> keepsItsTime(row) ? row : count.place(row))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  private static boolean keepsItsTime(SavedRow row) {
+    return row.isTimed() || !row.isPosition();
   }
 
   /// A dossier knows only when its late positions came. Returns the earliest time that they get.
@@ -41,7 +85,7 @@ final class UntimedRows {
             .withDevice(dossier.device())
             .between(dossier.fromMillis() - 2 * Limits.LATE_BACKLOG_MILLIS, dossier.toMillis() + 1);
     List<SavedRow> came = Window.read(archive, period, 0).positions(false);
-    return placed(came).stream()
+    return came.stream()
         .filter(
             row -> !row.isTimed() && row.arrivalMillis() >= dossier.latecomers().firstCameMillis())
         .mapToLong(SavedRow::timeMillis)
@@ -61,24 +105,14 @@ final class UntimedRows {
     }
     Map.Entry<Long, SavedRow> before = timely.lowerEntry(row.seq());
     Map.Entry<Long, SavedRow> after = timely.higherEntry(row.seq());
-    if (before != null && after != null) {
-      long steps = after.getKey() - before.getKey();
-      if (isLate(row, steps - 1, after.getValue())) {
-        long fromMillis = before.getValue().timeMillis();
-        double stepMillis =
-            (double) Math.max(0, after.getValue().timeMillis() - fromMillis) / steps;
-        return row.takenAt(fromMillis + Math.round(stepMillis * (row.seq() - before.getKey())));
-      }
-      filledMillis = row.arrivalMillis();
+    if (before != null && after != null && cameLate(row.arrivalMillis())) {
+      long fromMillis = before.getValue().timeMillis();
+      double stepMillis =
+          (double) Math.max(0, after.getValue().timeMillis() - fromMillis)
+              / (after.getKey() - before.getKey());
+      return row.takenAt(fromMillis + Math.round(stepMillis * (row.seq() - before.getKey())));
     }
     timely.put(row.seq(), row);
     return row;
-  }
-
-  private boolean isLate(SavedRow row, long missing, SavedRow after) {
-    boolean isSmall = missing <= Limits.SMALL_GAP_POSITIONS && filledMillis < after.arrivalMillis();
-    return after.position().floor() > row.seq()
-        || row.arrivalMillis() - Math.max(filledMillis, after.arrivalMillis())
-            > (isSmall ? Limits.SMALL_GAP_WAIT_MILLIS : Limits.OUTAGE_WAIT_MILLIS);
   }
 }

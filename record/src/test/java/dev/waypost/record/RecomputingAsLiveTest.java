@@ -15,8 +15,11 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.store.Visit;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -290,6 +293,43 @@ class RecomputingAsLiveTest {
       assertThat(Jobs.publish(shard, judged)).isEmpty();
     }
     findsNothing("5 to 15");
+  }
+
+  @Test
+  void aVisitThatADateEndsBeforeAnErasedPeriodIsAdded() throws IOException {
+    van.upload(Van.asleep(trip(130, 5, 100), 20, 100));
+    shard.erase(Story.DEVICE, minute(100), minute(110));
+    shard.edit(DOCK.withEffectiveAt(minute(0)).withEffectiveUntil(minute(40)));
+    gives("5 to 40");
+  }
+
+  @Test
+  void aStayIsWholeWhereverHistoryMeetsLivePositions() throws IOException {
+    for (int seed = 0; seed < 150; seed++) {
+      var random = new SplittableRandom(seed);
+      List<Position> rows = new ArrayList<>();
+      for (int i = 0, stop = random.nextInt(1, 5); i < 48; i++) {
+        stop += i >= 36 ? 1 : random.nextInt(5) > 0 ? 0 : 2 * random.nextInt(2) - 1;
+        rows.add(
+            Position.of(
+                OPERATOR,
+                Story.DEVICE,
+                i + 1L,
+                START_MILLIS + 1_000L * i,
+                Town.lat(i % 7 / 14.0),
+                Town.lon(44 * stop)));
+      }
+      List<List<String>> both = new ArrayList<>();
+      for (int first : new int[] {0, random.nextInt(3, 20)}) {
+        LoneShard own = new Van(Files.createTempDirectory(folder, "shard")).shard;
+        own.edit(DOCK);
+        own.deliver(Delivery.timely(rows.subList(first, 48))).edit(Zone.deletion(OPERATOR, "far"));
+        own.settle().importHistory(rows.subList(0, first));
+        Jobs.apply(own, Jobs.begin(own, minute(-1), minute(1)));
+        both.add(own.visits().stream().map(Trial::times).toList());
+      }
+      assertThat(both.getLast()).as("walk %d", seed).isEqualTo(both.getFirst());
+    }
   }
 
   private void gives(String... visits) throws IOException {

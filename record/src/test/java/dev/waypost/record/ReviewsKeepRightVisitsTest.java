@@ -12,12 +12,14 @@ import static dev.waypost.record.Van.trip;
 import static dev.waypost.record.Van.without;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -197,6 +199,21 @@ class ReviewsKeepRightVisitsTest {
     shard.send(rows.subList(12, 48)).settle();
     assertThat(van.visits()).containsExactly("5 to 15", "45 to 55");
     assertThat(Jobs.preview(shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
+  }
+
+  @Test
+  void alsoIfTheOperatorWaitsLessLongForThem() throws IOException {
+    shard.zones.configure(new OperatorSettings(OPERATOR, false, 0, 0, 5_000));
+    shard.edit(DOCK);
+    List<Delivery> all = new ArrayList<>();
+    for (Position row : trip(62, 5, 20, 27, 42)) {
+      long second = row.seq() > 12 && row.seq() <= 34 ? 52 : row.seq() - 1;
+      all.add(
+          new Delivery(Story.copy(row, row.seq(), Position.ABSENT), START_MILLIS + 1_000 * second));
+    }
+    assertThat(shard.deliver(all).settle().visits())
+        .map(Trial::times)
+        .containsExactly("dock 5000-20000", "dock 27000-42000");
   }
 
   @Test
