@@ -17,6 +17,7 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -214,6 +215,25 @@ class ReviewsKeepRightVisitsTest {
     assertThat(shard.deliver(all).settle().visits())
         .map(Trial::times)
         .containsExactly("dock 5000-20000", "dock 27000-42000");
+  }
+
+  @Test
+  @KnownBug("stay-across-clock-step-is-not-split")
+  void aStayIsSplitThoughItsStartHasMovedWithTheClock() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(2_600, 5, 1_210, 1_240, 2_550);
+    shard.deliver(
+        without(rows, 1_200, 1_260).stream()
+            .map(
+                row ->
+                    new Delivery(
+                        Story.copy(
+                            row, row.seq(), row.timeMillis() + (row.seq() > 2_400 ? HOUR : 0)),
+                        row.timeMillis()))
+            .toList());
+
+    shard.send(rows.subList(1_200, 1_260)).settle();
+    assertThat(van.visits()).hasSize(2);
   }
 
   @Test
