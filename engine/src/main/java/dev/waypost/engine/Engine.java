@@ -108,6 +108,11 @@ public final class Engine implements ShardEngine {
     pipeline.digest.addAlerts(out.array(), size, out.size() - size);
   }
 
+  /// See [CatalogChange#zonesOfSilentDevices].
+  public int[] zonesOfSilentDevices() {
+    return CatalogChange.zonesOfSilentDevices(pipeline).toIntArray();
+  }
+
   /// The engine that goes on in the next generation. This one is of no more use.
   public Engine moveTo(ZoneCatalog next, Survivors survivors) throws IOException {
     new CatalogChange(pipeline, survivors).renumber();

@@ -147,6 +147,18 @@ class CompactionTest {
   }
 
   @Test
+  void aDeletedZoneIsHeldUntilTheDeviceThatSleptInItReports() throws IOException {
+    trip.stay(IN, 6).sleep(ofDays(1)).edit(zone("A", A));
+    trip.sleep(ofDays(1)).edit(DELETED);
+    trip.sleep(ofDays(9)).compact(trip.wallMillis - ofDays(10).toMillis()).sleep(ofDays(90));
+    assertThat(trip.engine.zonesOfSilentDevices()).containsExactly(0);
+
+    trip.timeMillis = trip.wallMillis;
+    trip.stay(IN, 6).seconds(100);
+    assertThat(trip.engine.zonesOfSilentDevices()).isEmpty();
+  }
+
+  @Test
   void aDeviceThatEditsHavePinnedInManyZonesGoesOn() throws IOException {
     addExpiredJobs();
     trip.stay(IN, 6).sleep(ofDays(1));

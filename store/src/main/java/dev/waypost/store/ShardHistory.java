@@ -79,6 +79,19 @@ public final class ShardHistory {
     return new ShardHistory(folder, manifest, background, sizes, Set.of()).narrowedTo(slots);
   }
 
+  /// The same, but `expired` segments need no files.
+  public static ShardHistory open(
+      SegmentFolder folder,
+      SlotRange slots,
+      Manifest manifest,
+      Executor background,
+      Set<SegmentId> expired)
+      throws IOException {
+    folder.deleteUnfinished();
+    return new ShardHistory(folder, manifest, background, SegmentSizes.DEFAULT, expired)
+        .narrowedTo(slots);
+  }
+
   /// The history at a checkpoint of any replica, all of whose segments are in the folder. `slots`
   /// are as for [#open].
   public ShardHistory skipTo(SlotRange slots, Manifest manifest) throws IOException {

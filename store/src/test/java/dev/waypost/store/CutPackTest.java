@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +43,33 @@ class CutPackTest {
       var restarted = new SegmentFolder(root.resolve("owner"));
       assertDamaged(() -> ShardHistory.open(restarted, SlotRange.ALL, saved, Runnable::run));
     }
+  }
+
+  @Test
+  @KnownBug("old-releases-cut-pack-passes-for-whole")
+  void aPackWithNoListedLengthIsNotShortenedOnASoundReplica() throws IOException {
+    var sound = new SegmentFolder(root.resolve("sound"));
+    ShardHistory history =
+        ShardHistory.open(
+            sound, SlotRange.ALL, Manifest.empty(SlotRange.ALL), Runnable::run, Traffic.SMALL);
+    new Traffic(5, SlotRange.ALL).entries(600).forEach(entry -> entry.appendTo(history));
+    history.setPacking(new Packing(200_000, Long.MAX_VALUE));
+    Traffic.save(history);
+    Manifest saved = Traffic.save(history);
+    SegmentId pack = saved.segments().getFirst();
+    var owner = new SegmentFolder(root.resolve("owner"));
+    try (PageReader whole = sound.open(pack);
+        var cut = Files.newOutputStream(owner.file(pack))) {
+      Pack.forEach(
+          whole,
+          part -> {
+            part.pages().copyTo(cut);
+            return false;
+          });
+    }
+
+    assertThat(owner.lengthsOf(saved.positions(), saved.alerts()))
+        .doesNotContainEntry(pack.fileName(), owner.sizeBytes(pack));
   }
 
   private static void assertDamaged(ThrowingCallable use) {

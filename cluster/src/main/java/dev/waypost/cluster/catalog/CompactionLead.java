@@ -2,12 +2,20 @@ package dev.waypost.cluster.catalog;
 
 import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.Generations;
+import dev.waypost.catalog.Precondition;
+import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
+import dev.waypost.geo.EditRules;
+import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Horizon;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Survivors;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Provision;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +56,9 @@ final class CompactionLead {
     /// The time from which the shards need their zones' history, if it is time to look and they do
     /// not need all.
     OptionalLong neededFromMillis();
+
+    /// See [HeldIds].
+    IntSet heldZones(int generation);
 
     /// Returns once this node's copy has the record.
     void log(byte[] record);
@@ -94,9 +105,30 @@ final class CompactionLead {
       if (cluster.standings().stream().anyMatch(node -> node.freeBytes < bytes)) {
         throw new IOException("a node has less free disk than twice the catalog's size");
       }
+      renewHeldIds(store.catalog(), next.get());
       LOG.info("Compacting the zone catalog up to version {}", next.get().version());
     }
     return next;
+  }
+
+  /// Saves again each deletion that would be forgotten although its id is held. The new revision is
+  /// after the horizon, and so keeps the zone's numbers going.
+  private void renewHeldIds(ZoneCatalog zones, Horizon next) {
+    if (next.forgottenMillis() == Long.MIN_VALUE) {
+      return;
+    }
+    Survivors survivors = generations.survivors(zones, next);
+    for (int zone : cluster.heldZones(zones.horizon().generation())) {
+      if (survivors.zone(zone) == Revisions.NONE) {
+        Zone deletion =
+            zones.revisions().read(zones.revisions().governing(zone, next.view())).zone();
+        long nowMillis = cluster.nowMillis();
+        byte[] stage = new StagedZones(zones, nowMillis).addAll(List.of(deletion)).lastStage();
+        cluster.log(
+            CatalogRecords.commit(
+                nowMillis, new long[0], stage, Precondition.ABSENT, EditRules.VERBATIM));
+      }
+    }
   }
 
   private CompactionPlan afterCopies(CompactionPlan plan, Horizon next, ZoneStore store) {

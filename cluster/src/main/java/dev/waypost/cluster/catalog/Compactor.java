@@ -12,6 +12,7 @@ import dev.waypost.cluster.upkeep.NeededZones;
 import dev.waypost.geo.zone.Horizon;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class Compactor implements AutoCloseable {
   private final Peers peers;
   private final Control control;
   private final NeededZones needed;
+  private final HeldIds held;
   private final List<Chore> chores;
   private long weighedNanos = System.nanoTime();
   private int collectionsOwed;
@@ -54,6 +56,7 @@ public final class Compactor implements AutoCloseable {
     this.control = control;
     generations = catalog.generations();
     needed = new NeededZones(shards, control);
+    held = new HeldIds(shards);
     peers.register(STANDING, _ -> new Standing(oldestVersion(), copied, generations.freeBytes()));
     Gauge.builder(
             "waypost.catalog.size",
@@ -134,6 +137,11 @@ public final class Compactor implements AutoCloseable {
       }
       weighedNanos = System.nanoTime();
       return needed.fromMillis(catalog::nowMillis);
+    }
+
+    @Override
+    public IntSet heldZones(int generation) {
+      return held.in(generation);
     }
 
     @Override

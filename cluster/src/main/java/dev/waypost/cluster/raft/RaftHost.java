@@ -7,6 +7,7 @@ import dev.waypost.cluster.raft.ReplicaFolder.Identity;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -188,10 +189,21 @@ public final class RaftHost implements AutoCloseable {
     return replicaFolder(directory, name).newestCopy().map(ReplicaFolder::root);
   }
 
-  /// Whether the folder of a host has any data of a group, set aside or not.
-  public static boolean holdsData(Path directory, String name) throws IOException {
-    return replicaFolder(directory, name).holdsData()
-        || setAsideCopyIn(directory, name).isPresent();
+  /// In the folder of any host: the folders of a group's replica and of its newest copy that was
+  /// set aside, as far as they hold data.
+  public static List<Path> foldersWithData(Path directory, String name) throws IOException {
+    ReplicaFolder own = replicaFolder(directory, name);
+    return Stream.concat(
+            own.holdsData() ? Stream.of(own.root()) : Stream.of(),
+            setAsideCopyIn(directory, name).stream())
+        .toList();
+  }
+
+  /// The machine's state in the checkpoint of such a folder.
+  public static InputStream openCheckpointIn(Path folder) throws IOException {
+    Path file = new ReplicaFolder("", folder, folder).checkpoint();
+    CheckpointFile.verify(file);
+    return CheckpointFile.openState(file);
   }
 
   /// The copies of some groups' replicas that were set aside, each with its reason.

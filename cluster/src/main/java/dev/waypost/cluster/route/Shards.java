@@ -43,6 +43,7 @@ import dev.waypost.store.SegmentFolder;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -294,6 +295,16 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
         : group.barrier().thenApply(_ -> group.isLeader());
   }
 
+  /// Whether a replica is meant to stay here, on a disk that is too full for it to be sent entries.
+  public boolean lacksRoomFor(Shard shard) {
+    return node.disk().isFull()
+        && control
+            .view()
+            .get(GroupPlacement.TABLE, shard.group())
+            .filter(placement -> placement.wanted().contains(self))
+            .isPresent();
+  }
+
   public @Nullable Shard local(String group) {
     ShardMachine machine = machines.get(group);
     return machine == null ? null : machine.shard();
@@ -322,6 +333,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   @Override
   public Optional<SlotRange> slotsOf(String group) {
     return Optional.ofNullable(local(group)).map(Shard::slots);
+  }
+
+  @Override
+  public SlotRange slotsAt(InputStream checkpoint) throws IOException {
+    return ShardMachine.slotsAt(checkpoint);
   }
 
   @Override

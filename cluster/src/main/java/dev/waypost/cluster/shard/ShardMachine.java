@@ -17,14 +17,11 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
-import dev.waypost.store.Manifest;
-import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,6 +88,10 @@ public final class ShardMachine implements Machine {
   /// Whether the reply to an entry says that it was applied.
   public static boolean wasApplied(byte @Nullable [] reply) {
     return Arrays.equals(reply, APPLIED);
+  }
+
+  public static SlotRange slotsAt(InputStream checkpoint) throws IOException {
+    return Preamble.readFrom(checkpoint).ledger().slots();
   }
 
   public void attach(RaftGroup opened) {
@@ -161,7 +162,7 @@ public final class ShardMachine implements Machine {
       new MissedSplits(node).keep(current, preamble.ledger().slots().to());
     }
     if (current != null && node.disk().isSpent() && !group().isCaughtUp()) {
-      makeRoom(current.history(), preamble.manifest());
+      new EarlyExpiry(folder()).makeRoom(current.history(), preamble.manifest());
     }
     try {
       if (current != null) {
@@ -172,22 +173,6 @@ public final class ShardMachine implements Machine {
     }
     node.segments().fetchMissing(name, folder(), preamble.manifest(), sender);
     awaitCatalog(preamble.ledger().catalogVersion());
-  }
-
-  /// Deletes the positions that a later checkpoint has let expire, if its segments need their room.
-  /// A crash before it is installed then has this replica, which is behind, rebuilt.
-  private static void makeRoom(ShardHistory history, Manifest later) throws IOException {
-    if (history.folder().missing(later).isEmpty()) {
-      return;
-    }
-    List<SegmentId> kept = later.positions().segments();
-    long expiredStamp =
-        kept.isEmpty() ? later.positions().headAfterStamp() : kept.getFirst().afterStamp();
-    for (SegmentId segment : history.segments()) {
-      if (segment.kind() == SegmentId.Kind.POSITIONS && segment.lastStamp() <= expiredStamp) {
-        Files.deleteIfExists(history.folder().file(segment));
-      }
-    }
   }
 
   /// Leaves the engine on disk.
@@ -215,7 +200,8 @@ public final class ShardMachine implements Machine {
               ShardState.segments(folder(), node.archive()),
               preamble.ledger().slots(),
               preamble.manifest(),
-              background);
+              background,
+              new EarlyExpiry(folder()).goneFrom(preamble.manifest()));
       ShardState state =
           new ShardState(
               preamble,

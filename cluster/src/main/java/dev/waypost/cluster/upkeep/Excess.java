@@ -2,6 +2,7 @@ package dev.waypost.cluster.upkeep;
 
 import static dev.waypost.store.SegmentId.Kind.ALERTS;
 import static dev.waypost.store.SegmentId.Kind.POSITIONS;
+import static java.util.stream.Collectors.toMap;
 
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
@@ -17,11 +18,28 @@ public record Excess(long alertsThroughStamp, long positionsThroughStamp) {
 
   /// Of all of a node's replicas together. Spools have a limit of their own.
   static Excess of(List<ShardHistory> histories, long limitBytes) {
+    return of(histories.stream().collect(toMap(history -> history, _ -> NONE)), limitBytes);
+  }
+
+  /// The same, without a part of each history.
+  static Excess of(Map<ShardHistory, Excess> histories, long limitBytes) {
     NavigableMap<Long, Long> alerts = bytesByStamp(histories, ALERTS);
     long alertBytes = alerts.values().stream().mapToLong(Long::longValue).sum();
     return new Excess(
         newestBeyond(alerts, limitBytes),
         newestBeyond(bytesByStamp(histories, POSITIONS), limitBytes - alertBytes));
+  }
+
+  /// What has expired or been archived.
+  static Excess goneFromDisk(ShardHistory history) {
+    return new Excess(goneFromDisk(history, ALERTS), goneFromDisk(history, POSITIONS));
+  }
+
+  private static long goneFromDisk(ShardHistory history, SegmentId.Kind kind) {
+    return history.segments().stream()
+        .filter(each -> each.kind() == kind && each.spooled().isEmpty() && !each.isArchived())
+        .mapToLong(SegmentId::afterStamp)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   Excess max(Excess other) {
@@ -35,11 +53,16 @@ public record Excess(long alertsThroughStamp, long positionsThroughStamp) {
   }
 
   private static NavigableMap<Long, Long> bytesByStamp(
-      List<ShardHistory> histories, SegmentId.Kind kind) {
+      Map<ShardHistory, Excess> histories, SegmentId.Kind kind) {
     NavigableMap<Long, Long> bytesByStamp = new TreeMap<>();
-    for (ShardHistory history : histories) {
+    for (Map.Entry<ShardHistory, Excess> each : histories.entrySet()) {
+      ShardHistory history = each.getKey();
+      Excess gone = each.getValue();
+      long goneStamp = kind == ALERTS ? gone.alertsThroughStamp : gone.positionsThroughStamp;
       for (SegmentId segment : history.segments()) {
-        if (segment.kind() == kind && segment.spooled().isEmpty()) {
+        if (segment.kind() == kind
+            && segment.spooled().isEmpty()
+            && segment.lastStamp() > goneStamp) {
           // The halves of a split share the files from before it.
           long bytes = history.sizeBytes(segment) * history.slots().size() / segment.slots().size();
           bytesByStamp.merge(segment.lastStamp(), bytes, Long::sum);

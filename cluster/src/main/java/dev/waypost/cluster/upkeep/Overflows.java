@@ -1,12 +1,16 @@
 package dev.waypost.cluster.upkeep;
 
+import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.store.ShardHistory;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /// Holds every node to the limit on size. Only an owner can drop history, so a node that holds too
@@ -17,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /// ```
 public final class Overflows {
   private static final String MESSAGE = "overflow/1";
+  private static final String GONE = "gone-from-disk/1";
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private record Overflow(long limitBytes, Excess excess) {
@@ -33,6 +38,10 @@ public final class Overflows {
   public Overflows(Shards shards) {
     this.shards = shards;
     shards.serve(MESSAGE, Shards.Freshness.COMMITTED, this::hear);
+    shards.serve(
+        GONE,
+        Shards.Freshness.COMMITTED,
+        (shard, _) -> Json.write(Excess.goneFromDisk(shard.history())));
   }
 
   /// On the owner: the history that does not fit on some node of this shard.
@@ -42,17 +51,40 @@ public final class Overflows {
         .max(told != null && told.limitBytes() == limitBytes ? told.excess() : Excess.NONE);
   }
 
-  /// Does not wait. A replica that is behind does not count, as its history may be long gone.
+  /// Does not wait. A replica that is behind may list history that is long gone. So it counts only
+  /// if a full disk holds it back, and only for what its owner still has on disk.
   public void tellOwners(long limitBytes) {
-    List<Shard> current = shards.local().stream().filter(shards::isCurrent).toList();
-    Excess excess = excessOf(current, limitBytes);
+    Map<Shard, CompletableFuture<Excess>> gone = new HashMap<>();
+    for (Shard shard : shards.local()) {
+      if (shards.isCurrent(shard)) {
+        gone.put(shard, CompletableFuture.completedFuture(Excess.NONE));
+      } else if (shards.lacksRoomFor(shard)) {
+        gone.put(shard, askWhatIsGone(shard));
+      }
+    }
+    var _ =
+        CompletableFuture.allOf(gone.values().toArray(CompletableFuture[]::new))
+            .thenRunAsync(() -> tellOwners(limitBytes, gone), Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<Excess> askWhatIsGone(Shard shard) {
+    return shards
+        .ask(shard.slots().from(), GONE, new byte[0], TIMEOUT)
+        .thenApply(answer -> Json.read(answer.bytes(), Excess.class))
+        .exceptionally(_ -> new Excess(Long.MAX_VALUE, Long.MAX_VALUE));
+  }
+
+  private void tellOwners(long limitBytes, Map<Shard, CompletableFuture<Excess>> gone) {
+    Map<ShardHistory, Excess> histories = new HashMap<>();
+    gone.forEach((shard, answer) -> histories.put(shard.history(), answer.resultNow()));
+    Excess excess = Excess.of(histories, limitBytes);
     byte[] message =
         new ByteWriter()
             .varint(limitBytes)
             .varint(excess.alertsThroughStamp())
             .varint(excess.positionsThroughStamp())
             .toByteArray();
-    for (Shard shard : current) {
+    for (Shard shard : gone.keySet()) {
       if (!excess.equals(Excess.NONE) && !shard.isOwner()) {
         var _ = shards.ask(shard.slots().from(), MESSAGE, message, TIMEOUT);
       }

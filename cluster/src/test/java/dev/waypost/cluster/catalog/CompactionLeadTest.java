@@ -17,6 +17,7 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -91,6 +92,10 @@ class CompactionLeadTest implements CompactionLead.Cluster {
     neededFromMillis = movedMillis;
     compact();
     assertThat(catalog.current().saved().revisions("acme", "first0")).isEmpty();
+    assertThat(catalog.current().saved().revisions("acme", "first9"))
+        .as("held by a silent device")
+        .extracting(ZoneRevision::number)
+        .containsExactly(3);
   }
 
   @Test
@@ -136,6 +141,11 @@ class CompactionLeadTest implements CompactionLead.Cluster {
   @Override
   public OptionalLong neededFromMillis() {
     return OptionalLong.of(neededFromMillis);
+  }
+
+  @Override
+  public IntSet heldZones(int generation) {
+    return IntSet.of(catalog.current().catalog().revisions().find("acme", "first9"));
   }
 
   @Override

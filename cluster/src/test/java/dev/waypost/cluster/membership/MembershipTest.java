@@ -22,6 +22,7 @@ import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -288,6 +289,45 @@ class MembershipTest {
     setAsideEverywhere("shard-0", "the zones of catalog version 7 are no longer kept");
 
     cluster.write();
+  }
+
+  @Test
+  void anOverrideStartsNoHalfEmptyBesideACopyFromBeforeItsSplit() throws IOException {
+    cluster.start(0, 1, 2).write();
+    cluster.awaitEqualLogs();
+    RaftHost raft = cluster.node(0).foothold().raft();
+    raft.group("shard-0").checkpoint().join();
+    Path copy = Files.createDirectories(raft.directory().resolve("set-aside/shard-0/earlier"));
+    Files.copy(raft.folder("shard-0").resolve("checkpoint"), copy.resolve("checkpoint"));
+    cluster.awaitStatus(ClusterStatus::settled);
+    Change split = new Change();
+    Mover.halves(cluster.control(0).refresh().placement("shard-0"), 1)
+        .forEach(half -> split.put(GroupPlacement.TABLE, half.group(), half));
+    cluster.control(0).commit(split);
+
+    assertThatThrownBy(() -> cluster.admin(0).override(true)).hasMessageContaining("split off");
+  }
+
+  @Test
+  @KnownBug("known-rolled-back-disk-loses-acknowledged")
+  void twoNodesServeNothingLessThanWasAcknowledgedAfterOneOfTheirDisksWentBack()
+      throws IOException {
+    cluster.start(0, 1, 2).write();
+    cluster.stop(0, 1, 2);
+    cluster.rollBack(2, 0);
+
+    cluster.start(1, 2).write();
+  }
+
+  @Test
+  @KnownBug("wiped-first-node-founds-second-cluster")
+  void aWipedNodeWithNoJoinFoundsNoSecondClusterWhileTheOthersAreDown() throws IOException {
+    String id = cluster.start(0, 1, 2).awaitHealthy().id();
+    cluster.stop(0, 1, 2);
+    DurableFiles.deleteTree(cluster.folder(0));
+    cluster.alone = Set.of(0);
+
+    assertThat(Founding.of(cluster.start(0).control(0).view()).clusterId()).isEqualTo(id);
   }
 
   private void setAsideEverywhere(String group, String reason) throws IOException {

@@ -73,6 +73,11 @@ final class ToyShards implements ReplicaKind, Splitter {
   }
 
   @Override
+  public SlotRange slotsAt(InputStream checkpoint) throws IOException {
+    return Json.read(checkpoint.readAllBytes(), State.class).slots();
+  }
+
+  @Override
   public long devicesOf(String group) {
     return 0;
   }

@@ -5,6 +5,7 @@ import static dev.waypost.cluster.route.TestShards.IDS;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Command;
@@ -57,6 +58,45 @@ class OverflowsTest {
     assertThat(overflows.get(roomy).of(cluster.replica(roomy, SECOND), 9 * limitBytes))
         .as("once the limit is raised")
         .isEqualTo(new Excess(0, 0));
+  }
+
+  @Test
+  void aFollowerThatItsFullDiskHoldsBackStillTellsOfItsExcess() throws IOException {
+    cluster = new TestShards(folder, Rest.AUTO);
+    Map<NodeId, Overflows> overflows = new HashMap<>();
+    cluster.nodes.forEach((id, node) -> overflows.put(id, new Overflows(node.shards())));
+    retry(() -> cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, UPPER.from()).join());
+    SegmentId older = writeSegment(SECOND, UPPER);
+    writeSegment(FIRST, LOWER);
+    NodeId roomy = cluster.owner(SECOND);
+    long limitBytes = cluster.replica(roomy, SECOND).history().sizeBytes(older);
+    cluster.nodes.get(roomy).shards().delete(FIRST);
+    NodeId other = cluster.owner(FIRST);
+    NodeId full =
+        IDS.stream().filter(id -> !id.equals(roomy) && !id.equals(other)).findAny().orElseThrow();
+    cluster.control.commit(
+        new Change()
+            .put(GroupPlacement.TABLE, FIRST, GroupPlacement.ofShard(LOWER, IDS))
+            .put(GroupPlacement.TABLE, SECOND, GroupPlacement.ofShard(UPPER, IDS)));
+    cluster.fullDisks.add(full);
+    retry(
+        () -> {
+          cluster.send(UPPER);
+          assertThat(cluster.nodes.get(full).shards().isCurrent(cluster.replica(full, SECOND)))
+              .isFalse();
+        });
+
+    retry(
+        () -> {
+          overflows.get(full).tellOwners(limitBytes);
+          NodeId owner = cluster.owner(SECOND);
+          assertThat(
+                  overflows
+                      .get(owner)
+                      .of(cluster.replica(owner, SECOND), limitBytes)
+                      .positionsThroughStamp())
+              .isEqualTo(older.lastStamp());
+        });
   }
 
   private SegmentId writeSegment(String group, SlotRange slots) {

@@ -2,11 +2,14 @@ package dev.waypost.engine.pipeline;
 
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Operator;
+import dev.waypost.engine.state.PairTimes;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Provision;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.Consumer;
 
 /// Readies every device for the next generation of the catalog. All state that holds a handle must
@@ -29,6 +32,7 @@ public final class CatalogChange {
   /// @param alertsOffset where the alerts of this change begin
   public void catchUp(int alertsOffset) {
     forEachDevice(
+        pipeline,
         device -> {
           if (horizon.isAfter(device.view(view)) || !device.survives(survivors)) {
             catchUp(device);
@@ -37,7 +41,7 @@ public final class CatalogChange {
     if (pipeline.world.has(Provision.ALERTS_CARRY_DROPPED_ZONES)) {
       var dropped = new DroppedZones(pipeline.world, survivors);
       pipeline.world.alerts.setDroppedZonesFrom(alertsOffset, dropped::namedBy);
-      forEachDevice(dropped::keepFor);
+      forEachDevice(pipeline, dropped::keepFor);
     }
   }
 
@@ -54,7 +58,7 @@ public final class CatalogChange {
 
   /// Afterwards the pipeline can only be captured.
   public void renumber() {
-    forEachDevice(this::renumber);
+    forEachDevice(pipeline, this::renumber);
     if (pipeline.world.has(Provision.RETIRED_ARE_RENUMBERED)) {
       Device standIn = new Device(pipeline.world.aside()).moveTo(0);
       for (Operator operator : pipeline.world.operators.select(null)) {
@@ -77,7 +81,15 @@ public final class CatalogChange {
     device.renumber(survivors);
   }
 
-  private void forEachDevice(Consumer<Device> action) {
+  /// The zones in which an edit has given some device an alert since its last position. That
+  /// position would open the next stay too, so the revisions' numbers alone tell the two apart.
+  public static IntSet zonesOfSilentDevices(Pipeline pipeline) {
+    IntSet zones = new IntOpenHashSet();
+    forEachDevice(pipeline, device -> PairTimes.forEachZone(device, zones::add));
+    return zones;
+  }
+
+  private static void forEachDevice(Pipeline pipeline, Consumer<Device> action) {
     Device device = new Device(pipeline.world);
     for (int index = 0; index < pipeline.table.size(); index++) {
       if (!device.moveTo(index).has(Device.VACANT)) {

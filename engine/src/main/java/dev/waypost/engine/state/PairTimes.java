@@ -7,6 +7,7 @@ import dev.waypost.engine.storage.ZoneNotes;
 import dev.waypost.geo.zone.Survivors;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// The times of one device's alerts that were logged ahead of its positions, by zone. A backlog may
@@ -70,6 +71,18 @@ public final class PairTimes {
   /// The time that no alert of the pair may come before.
   public static long lastMillis(Device device, int zone) {
     return of(device, zone).lastMillis;
+  }
+
+  /// The zones that have such a time.
+  public static void forEachZone(Device device, IntConsumer action) {
+    if (device.has(Device.PINS)) {
+      PairTimes own = device.pairTimes();
+      if (own.sharing == null) {
+        own.byZone.keySet().forEach(action::accept);
+      } else {
+        own.sharing.forEach((zone, _) -> action.accept(zone));
+      }
+    }
   }
 
   private static Times of(Device device, int zone) {

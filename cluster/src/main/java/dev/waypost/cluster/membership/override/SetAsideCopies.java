@@ -19,22 +19,38 @@ import java.util.TreeSet;
 /// What the nodes have set aside of a shard that has no replica left. An override goes on from such
 /// a copy, and never starts the shard empty while there is one.
 final class SetAsideCopies {
-  private static final Method<String, Copy[]> LIST =
-      new Method<>("group.copies/1", String.class, Copy[].class);
+  private static final Method<Wanted, Copy[]> LIST =
+      new Method<>("group.copies/1", Wanted.class, Copy[].class);
   private static final Method<GroupPlacement, Boolean> BRING_BACK =
       new Method<>("group.bringBack/1", GroupPlacement.class, Boolean.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /// @param wholeState it lies within an earlier state of the node, which only an administrator can
-  ///   vouch for
-  record Copy(NodeId node, String path, boolean wholeState) {}
+  /// What keeps an override from going on from a copy, if it has not done so.
+  enum Kind {
+    REPLICA("see in that node's log why it cannot run"),
+    WHOLE_STATE("vouch for it with `cluster override --data`"),
+    BEFORE_SPLIT("that is from before the shard was split off, and cannot run. Restore a backup");
+
+    final String remedy;
+
+    Kind(String remedy) {
+      this.remedy = remedy;
+    }
+  }
+
+  record Copy(NodeId node, String path, Kind kind) {}
+
+  /// @param lower the shards that it may have been split from
+  private record Wanted(GroupPlacement shard, List<String> lower) {}
 
   private final Peers peers;
   private final RaftHost raft;
+  private final LocalReplicas keeper;
 
   SetAsideCopies(Peers peers, RaftHost raft, LocalReplicas keeper) {
     this.peers = peers;
     this.raft = raft;
+    this.keeper = keeper;
     peers.register(LIST, this::here);
     peers.register(
         BRING_BACK,
@@ -50,9 +66,15 @@ final class SetAsideCopies {
   List<Copy> neededBy(Survey survey, GroupPlacement group) {
     List<Copy> copies = new ArrayList<>();
     if (group.isShard() && survey.survivorOf(group).isEmpty()) {
+      List<String> lower =
+          survey.view().shardMap().all().stream()
+              .filter(shard -> shard.slots().from() < group.slots().from())
+              .map(GroupPlacement::group)
+              .toList();
       for (NodeId node : new TreeSet<>(survey.reports().keySet())) {
         try {
-          copies.addAll(List.of(Peers.await(peers.call(node, LIST, group.group(), TIMEOUT))));
+          copies.addAll(
+              List.of(Peers.await(peers.call(node, LIST, new Wanted(group, lower), TIMEOUT))));
         } catch (PeerException e) {
           throw new IllegalStateException(
               "node %s does not say whether it has set a copy of %s aside; upgrade it, or stop it to go on without"
@@ -70,7 +92,7 @@ final class SetAsideCopies {
     boolean any = false;
     for (GroupPlacement group : groups) {
       for (Copy copy : neededBy(survey, group)) {
-        if (!copy.wholeState) {
+        if (copy.kind == Kind.REPLICA) {
           any |= Peers.await(peers.call(copy.node, BRING_BACK, group, TIMEOUT));
         }
       }
@@ -85,26 +107,38 @@ final class SetAsideCopies {
       Copy copy = copies.getFirst();
       throw new IllegalStateException(
           "%s has no replica left, but node %s has a copy in %s; %s, or move it out of the data folder to start the shard empty"
-              .formatted(
-                  group.group(),
-                  survey.name(copy.node),
-                  copy.path,
-                  copy.wholeState
-                      ? "vouch for it with `cluster override --data`"
-                      : "see in that node's log why it cannot run"));
+              .formatted(group.group(), survey.name(copy.node), copy.path, copy.kind.remedy));
     }
   }
 
-  private Copy[] here(String group) throws IOException {
+  private Copy[] here(Wanted wanted) throws IOException {
     NodeId self = peers.self().id();
+    String group = wanted.shard.group();
+    int slot = wanted.shard.slots().from();
     List<Copy> copies = new ArrayList<>();
     RaftHost.setAsideCopyIn(raft.directory(), group)
-        .ifPresent(path -> copies.add(new Copy(self, path.toString(), false)));
+        .ifPresent(path -> copies.add(new Copy(self, path.toString(), Kind.REPLICA)));
     for (Path state : DataFolder.keptBeside(raft.directory().resolveSibling(""))) {
-      if (RaftHost.holdsData(state.resolve(raft.directory().getFileName()), group)) {
-        copies.add(new Copy(self, state.toString(), true));
+      if (holds(state.resolve(raft.directory().getFileName()), wanted)) {
+        copies.add(new Copy(self, state.toString(), Kind.WHOLE_STATE));
+      }
+    }
+    for (Path copy : raft.setAsideCopies(wanted.lower::contains).keySet()) {
+      if (keeper.hasSlot(copy, slot)) {
+        copies.add(new Copy(self, copy.toString(), Kind.BEFORE_SPLIT));
       }
     }
     return copies.toArray(Copy[]::new);
+  }
+
+  private boolean holds(Path directory, Wanted wanted) throws IOException {
+    for (String lower : wanted.lower) {
+      for (Path folder : RaftHost.foldersWithData(directory, lower)) {
+        if (keeper.hasSlot(folder, wanted.shard.slots().from())) {
+          return true;
+        }
+      }
+    }
+    return !RaftHost.foldersWithData(directory, wanted.shard.group()).isEmpty();
   }
 }

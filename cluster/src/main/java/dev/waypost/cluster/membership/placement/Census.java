@@ -33,6 +33,7 @@ public final class Census {
   private static final long CRAMPED_NANOS = Duration.ofMinutes(1).toNanos();
 
   private static final long UP_GRACE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long STOPPED_GRACE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /// So many at once is a rack or a switch. Those mostly come back, and rebuilding them all would
   /// load the rest when they can least bear it.
@@ -52,6 +53,9 @@ public final class Census {
     long silentSinceNanos;
     long silentNanos;
     @Nullable Long fullNanos;
+
+    /// Since when it has had replicas that are stopped, and none that keeps up.
+    @Nullable Long stoppedNanos;
   }
 
   private final Function<NodeId, CompletableFuture<Optional<NodeReport>>> ask;
@@ -133,7 +137,10 @@ public final class Census {
           } else if (sighting.report != null && sighting.silentNanos < UP_GRACE_NANOS) {
             health.up().add(node);
           }
-          if (sighting.report != null && sighting.report.diskFull()) {
+          boolean cannotWrite =
+              sighting.stoppedNanos != null
+                  && sighting.askedNanos - sighting.stoppedNanos >= STOPPED_GRACE_NANOS;
+          if (cannotWrite || (sighting.report != null && sighting.report.diskFull())) {
             health.full().add(node);
           }
           if (sighting.fullNanos != null
@@ -157,6 +164,12 @@ public final class Census {
     if (answer.isPresent()) {
       sighting.report = answer.get();
       sighting.reportNanos = sighting.askedNanos;
+      if (sighting.report.stopped().isEmpty()
+          || sighting.report.replicas().stream().anyMatch(NodeReport.Replica::current)) {
+        sighting.stoppedNanos = null;
+      } else if (sighting.stoppedNanos == null) {
+        sighting.stoppedNanos = sighting.askedNanos;
+      }
       if (sighting.report.diskFull()) {
         sighting.fullNanos = sighting.askedNanos;
       }

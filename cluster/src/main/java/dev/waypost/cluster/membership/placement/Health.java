@@ -11,7 +11,7 @@ import java.util.Set;
 ///
 /// @param up answered lately
 /// @param dead silent for so long that their replicas are rebuilt elsewhere
-/// @param full have less than their reserve of disk free
+/// @param full have less than their reserve of disk free, or can run none of their replicas
 /// @param cramped are full or were so lately, and may well be again once they take a replica
 /// @param fewestShards those that their devices call for
 public record Health(

@@ -10,11 +10,15 @@ import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.DamageException;
 import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -129,6 +133,15 @@ public final class LocalReplicas {
       kinds.apply(placement.group()).create(placement, List.of());
     } finally {
       lock.unlock();
+    }
+  }
+
+  /// Whether the checkpoint in a replica's folder is sound, and has this slot.
+  public boolean hasSlot(Path folder, int slot) throws IOException {
+    try (InputStream checkpoint = RaftHost.openCheckpointIn(folder)) {
+      return splitter.slotsAt(checkpoint).contains(slot);
+    } catch (DamageException | NoSuchFileException _) {
+      return false;
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /// Decides the next few moves and splits. A pure function of the control tables and of who is up,
 /// so a new control leader carries on where the last one stopped.
@@ -47,7 +48,8 @@ public final class Planner {
 
   private final int activeNodes;
 
-  /// Of the active nodes, up or not. One with no rack is a rack by itself.
+  /// Of the active nodes, up or not. One with no rack is a rack by itself. If only one rack is
+  /// alive, the others do not count, since rebuilding there can make nothing worse.
   private final long racks;
 
   private final int maxBusy;
@@ -64,14 +66,18 @@ public final class Planner {
     working = active.stream().filter(layout::isUp).toList();
     takers = working.stream().filter(node -> !layout.isFull(node)).toList();
     activeNodes = active.size();
-    racks =
-        view.members().stream()
-            .filter(member -> member.state() == Member.State.ACTIVE)
-            .map(member -> member.rack().isEmpty() ? member.id() : member.rack())
-            .distinct()
-            .count();
+    long living = racksOf(view, node -> !layout.isDead(node));
+    racks = living == 1 ? 1 : racksOf(view, _ -> true);
     maxBusy = Math.max(8, activeNodes / 4);
     fewestShards = health.fewestShards();
+  }
+
+  private static long racksOf(ControlView view, Predicate<NodeId> counts) {
+    return view.members().stream()
+        .filter(member -> member.state() == Member.State.ACTIVE && counts.test(member.id()))
+        .map(member -> member.rack().isEmpty() ? member.id() : member.rack())
+        .distinct()
+        .count();
   }
 
   /// How far a plan goes.

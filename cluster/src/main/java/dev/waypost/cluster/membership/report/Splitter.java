@@ -2,6 +2,7 @@ package dev.waypost.cluster.membership.report;
 
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,4 +31,7 @@ public interface Splitter {
   /// Starts the shard with these slots, with this node as its only voter, from a replica that has
   /// yet to split them off, or else from one of the [#missedHalves].
   void salvage(SlotRange part) throws IOException, InterruptedException;
+
+  /// The slots that a shard had at a checkpoint.
+  SlotRange slotsAt(InputStream checkpoint) throws IOException;
 }

@@ -28,12 +28,37 @@ class CensusTest {
       new Census(
           node -> {
             this.calls++;
-            return completedFuture(Optional.of(REPORT).filter(_ -> !down.contains(node)));
+            return completedFuture(Optional.of(this.report).filter(_ -> !down.contains(node)));
           },
           Duration.ofSeconds(60));
   private List<Member> members = members(100);
   private long nowNanos;
   private int calls;
+  private NodeReport report = REPORT;
+
+  @Test
+  void aNodeThatCanRunNoReplicaIsGivenNoMore() {
+    report =
+        new NodeReport(
+            ANYWHERE,
+            "",
+            0,
+            0,
+            false,
+            false,
+            0,
+            false,
+            0,
+            0,
+            List.of(),
+            List.of("shard-0"),
+            List.of(),
+            false);
+    assertThat(pass(5).full()).isEmpty();
+    assertThat(pass(10).full()).hasSize(100);
+    report = REPORT;
+    assertThat(pass(2).full()).isEmpty();
+  }
 
   @Test
   void oneSilentNodeIsDeadAfterTheWait() {

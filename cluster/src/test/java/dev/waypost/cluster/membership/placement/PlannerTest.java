@@ -197,6 +197,15 @@ class PlannerTest {
   }
 
   @Test
+  void theSecondOfTwoRacksIsRebuiltInTheFirst() {
+    PlannerSimulation cluster = new PlannerSimulation(6, 4, i -> i < 3 ? "a" : "b").settle();
+    Member lone =
+        cluster.members.stream().filter(m -> m.rack().equals("b")).findAny().orElseThrow();
+    cluster.kill(lone);
+    assertThat(cluster.settle().groupsOn(lone.id())).isEmpty();
+  }
+
+  @Test
   void aSilentNodeIsWaitedFor() {
     PlannerSimulation cluster = new PlannerSimulation(7, 6, _ -> "").settle();
     cluster.health.up().remove(cluster.members.getFirst().id());

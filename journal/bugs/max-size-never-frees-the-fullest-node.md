@@ -1,0 +1,9 @@
+# `--max-size` never frees a node that is already nearly full
+
+- **Found by:** the tester of recorded runs, a model.
+- **How it showed:** The node stayed 43% over the limit, and every shard ran on two copies.
+- **Cause:** A node counted only its replicas that keep up, and a full node's never do.
+- **Fix:** A replica that a full disk holds back counts too, for the history that its owner still has on disk.
+- **Wrong guesses:** None.
+- **Cost:** None.
+- **Test:** `OverflowsTest.aFollowerThatItsFullDiskHoldsBackStillTellsOfItsExcess`.
