@@ -31,6 +31,7 @@ The last step also stopped the test from asking a linger of trips that are too s
 - One limit on acceleration let a slow car go out and back within two steps, which hid a second clock. Doubling back has a lower limit now.
 - Sending every track with a glitch to the search let it move the glitch to where its place fitted. In a copy of the audit's traffic with a stall, 173 of 4,000 trips were wrong in 0.4.0, and 98 with the steps above. With the exemption for the beat, and the first copy preferred, none is.
 - Joining runs that the search had just parted undid its work, so those stay apart.
+- Leaving the runs behind the front out of account put off a sound counter's straggler, and lost a late visit in seed 1418 of `SimulationTest`. That is now done only where times alone show a gap.
 
 Teaching the search how uneven a device is was not tried. It would still pick a better fit over a sound order.
 

@@ -76,6 +76,11 @@ class SimulationTest {
   }
 
   @Test
+  void aStragglerIsLateAtOnceThoughLaterPositionsWait() {
+    forEach(LongStream.of(1_418), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void aRepeatOfAWildTimeHidesNoWrap() {
     forEach(LongStream.of(1_006, 1_392), SimulationTest::compareWithModel);
   }

@@ -84,7 +84,8 @@ final class Strays {
   /// The runs that are timed after the front, if they go straight on from it and need none of those
   /// before it. Otherwise all of them.
   static List<Run> withoutThePast(@Nullable Run front, List<Run> runs, Costs costs) {
-    if (front == null || !front.isTimed()) {
+    // A counter that shows each gap keeps the search right, and its stragglers must not be put off.
+    if (front == null || !front.isTimed() || !(front.byTime || costs.rhythm().skips())) {
       return runs;
     }
     List<Run> ahead =
