@@ -1,0 +1,9 @@
+# Shards that are full of devices all split at once
+
+- **Found by:** a model that read the manual and the journal.
+- **How it showed:** Eight shards that had passed 1M devices had no owners for 9 to 16 s together. That run was not repeated.
+- **Cause:** They fill at the same rate, and `Planner` began as many splits as it would begin moves.
+- **Fix:** Only one shard in 16 splits for its devices at a time.
+- **Wrong guesses:** None.
+- **Cost:** The round takes longer. Each split still stops its own shard, which stays a known issue.
+- **Test:** `PlannerTest.shardsThatAreFullOfDevicesSplitOneAtATime`.
