@@ -6,4 +6,4 @@
 - **Fix:** `JobDates` keeps one key for a device and 8 bytes for a date. These and each device's `JobList` count towards `memory`, and an operator at that limit is refused new job zones.
 - **Wrong guesses:** I first meant to keep only a device's next date, and to find the following one in the catalog. That gives other dates than version 4 did, so it could not have judged an old log.
 - **Cost:** A refusal that is new. Dates and lists are counted only once their device has been heard, which is still open: see `job-zones-of-unheard-devices.md`.
-- **Test:** `JobLoadTest.theEndsOfJobsTakeAFewBytesEachAndAreCounted`. The script then saved all 400,000 zones.
+- **Test:** `JobLoadTest.theEndsOfJobsTakeAFewBytesEachAndAreCounted`, and `ZoneQuotasTest` for the refusal. The script then saved all 400,000 zones.

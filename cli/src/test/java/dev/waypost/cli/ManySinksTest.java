@@ -11,7 +11,6 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
-import dev.waypost.model.SlotRange;
 import dev.waypost.server.sink.Sinks;
 import dev.waypost.store.Retention;
 import java.io.IOException;
@@ -55,9 +54,6 @@ class ManySinksTest {
               "waypost_sink_failures_total" + SEVENTH_IS_ZERO,
               "waypost_sink_lag_seconds" + SEVENTH_IS_ZERO)
           .anyMatch(line -> line.startsWith("waypost_sink_lag") && !line.endsWith(" 0.0"));
-
-      // As release 0.3.0 asks.
-      assertThat(namedBy(node, Map.of()).at("/s7/slots").asInt()).isEqualTo(SlotRange.SLOTS);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Notice;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -51,6 +52,18 @@ class DroppedZonesTest {
     trip.stay(IN, 1);
 
     assertThat(last().type()).isEqualTo(Alert.Type.RESUMED);
+    assertThat(carried("A", 1)).isEqualTo(DEPOT);
+  }
+
+  @Test
+  @KnownBug("long-stay-loses-its-first-tags")
+  void soDoesTheExitOfAStayThatBeganUnderADroppedRevision() throws IOException {
+    trip.edit(depot("A", ZoneRules.DEFAULT));
+    trip.stay(IN, 5).edit(Trip.zone("A", A));
+    trip.stay(IN, 5).compact(trip.wallMillis);
+
+    trip.stay(Trip.OUT, 3).expect("enter A 1 first_seen", "exit A 11 r2");
+
     assertThat(carried("A", 1)).isEqualTo(DEPOT);
   }
 

@@ -14,6 +14,7 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -111,6 +112,18 @@ class JobLoadTest {
     assertThat((threads.getCurrentThreadAllocatedBytes() - before) / (2_000L * TRUCKS.size()))
         .as("bytes for each device that is named, of which reading a zone's list takes 3,000")
         .isLessThan(1_500);
+  }
+
+  @Test
+  @KnownBug("job-zones-of-unheard-devices")
+  void theJobsOfTrucksThatAreYetToBeHeardAreCountedToo() {
+    save(500, i -> job("job-" + i, ELSEWHERE, TRUCKS).withEffectiveUntil(hour(1) + 1_000L * i));
+    trip.send(Position.of(OPERATOR, "van", 1, START_MILLIS, 40, 5)).seconds(20);
+    long counted = heapBytes();
+
+    hearAllTrucks();
+
+    assertThat(heapBytes()).isLessThan(2 * counted + 1_000L * TRUCKS.size());
   }
 
   private void hearAllTrucks() {

@@ -30,11 +30,6 @@ public final class Level {
     return of(view) < OLDEST_PEER;
   }
 
-  /// Never true.
-  public static boolean isBeforeV4(ControlView view) {
-    return rules(view).isBeforeV4();
-  }
-
   /// Whether a node that states this level, or 0 for none, cannot read what the cluster logs.
   public static boolean isTooOld(int stated, ControlView view) {
     return stated < Math.max(of(view), OLDEST_PEER);

@@ -40,15 +40,13 @@ final class ZoneQuotas {
 
   private final Supplier<SavedZones> saved;
   private final OperatorLimits limits;
-  private final Verdicts verdicts;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition editEnded = lock.newCondition();
 
   /// What the edits under way would add.
   private final Map<Account, Long> underWay = new HashMap<>();
 
-  ZoneQuotas(Supplier<SavedZones> saved, OperatorLimits limits, Verdicts verdicts) {
-    this.verdicts = verdicts;
+  ZoneQuotas(Supplier<SavedZones> saved, OperatorLimits limits) {
     this.saved = saved;
     this.limits = limits;
   }
@@ -65,7 +63,7 @@ final class ZoneQuotas {
 
   /// Throws [LimitException] if some of the `staged` zones name devices of an operator that has its
   /// share of a node's memory, since each device keeps its own job zones there.
-  void requireMemory(List<Zone> some, StagedZones staged) {
+  static void requireMemory(Verdicts verdicts, List<Zone> some, StagedZones staged) {
     for (Zone zone : some) {
       LimitVerdict verdict = verdicts.all().getOrDefault(zone.operator(), LimitVerdict.GO_ON);
       if (zone.rules().onlyDevices() != null

@@ -9,6 +9,7 @@ import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
 import dev.waypost.cluster.limit.Shares;
+import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.usage.UsageWatch;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.formats.zone.ZoneReader;
@@ -55,12 +56,14 @@ public final class ZoneUploads implements AutoCloseable {
                       true));
   private final Catalog catalog;
   private final MemoryBudget memory;
+  private final Verdicts verdicts;
   final ZoneQuotas quotas;
 
   public ZoneUploads(Catalog catalog, Shares shares, UsageWatch usage) {
     this.catalog = catalog;
     memory = shares.memory();
-    quotas = new ZoneQuotas(() -> catalog.store().saved(), shares.limits(), shares.verdicts());
+    quotas = new ZoneQuotas(() -> catalog.store().saved(), shares.limits());
+    verdicts = shares.verdicts();
     ZoneQuotas.ALL.forEach(quota -> usage.track(quota.limit(), () -> used(quota.used())));
   }
 
@@ -153,7 +156,7 @@ public final class ZoneUploads implements AutoCloseable {
       }
       if (counted) {
         quotas.requireRoom(zones);
-        quotas.requireMemory(batch, zones);
+        ZoneQuotas.requireMemory(verdicts, batch, zones);
       }
     }
 

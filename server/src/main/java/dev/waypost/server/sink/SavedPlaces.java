@@ -73,13 +73,8 @@ record SavedPlaces(NavigableMap<String, byte[]> notes, SlotRange slots) {
   ///
   /// @param absent sinks that the control tables lack at `controlVersion`
   /// @param target where the mark is to go, which is not before where it is
-  /// @param mayFollow whether every node knows of the mark
   Round plan(
-      Collection<Standing> changed,
-      Collection<String> absent,
-      long controlVersion,
-      long target,
-      boolean mayFollow) {
+      Collection<Standing> changed, Collection<String> absent, long controlVersion, long target) {
     long mark = mark();
     List<Command.Note> places = new ArrayList<>();
     Set<String> unsettled = new HashSet<>();
@@ -87,7 +82,7 @@ record SavedPlaces(NavigableMap<String, byte[]> notes, SlotRange slots) {
     for (Standing lane : changed) {
       Sink sink = lane.sink;
       Progress note = Progress.in(notes, sink.id());
-      boolean keepsUp = mayFollow && lane.place.isPast(target);
+      boolean keepsUp = lane.place.isPast(target);
       boolean follows = note != null && note.follows();
       boolean stays = note != null && follows && keepsUp && note.generation() == sink.generation();
       if (!stays && (follows || lane.movedStamp > 0)) {

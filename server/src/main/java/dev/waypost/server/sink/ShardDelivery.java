@@ -24,7 +24,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +49,6 @@ final class ShardDelivery {
   private final Ownership owner;
   private final OwnerLease lease;
   private final SavedPlaces saved;
-  private final BooleanSupplier mayFollow;
   private final Map<String, SinkLane> bySink = new HashMap<>();
   private final Map<String, List<SinkLane>> byOperator = new HashMap<>();
   private final Object telling = new Object();
@@ -69,17 +67,10 @@ final class ShardDelivery {
   private boolean stopped;
 
   /// @param outlets all that the control tables have at `controlVersion`
-  /// @param mayFollow as in [SavedPlaces#plan]
-  ShardDelivery(
-      Owned owned,
-      OwnerLease lease,
-      Collection<Outlet> outlets,
-      long controlVersion,
-      BooleanSupplier mayFollow) {
+  ShardDelivery(Owned owned, OwnerLease lease, Collection<Outlet> outlets, long controlVersion) {
     shard = owned.shard;
     owner = owned.owner;
     this.lease = lease;
-    this.mayFollow = mayFollow;
     this.controlVersion = controlVersion;
     saved = new SavedPlaces(shard.notes(), owned.slots);
     changed = new HashSet<>(saved.sinkIds());
@@ -241,8 +232,7 @@ final class ShardDelivery {
       }
     }
     try {
-      SavedPlaces.Round round =
-          saved.plan(standings, absent, version, target, mayFollow.getAsBoolean());
+      SavedPlaces.Round round = saved.plan(standings, absent, version, target);
       for (var some :
           round.places().stream().gather(Gatherers.windowFixed(NOTES_AT_ONCE)).toList()) {
         List<Future<Void>> logged = new ArrayList<>();

@@ -7,7 +7,6 @@ import dev.waypost.cluster.Node;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.server.sink.SavedPlaces.Standing;
@@ -39,9 +38,8 @@ public final class Sinks implements AutoCloseable {
   /// For each sink, since all may be behind, and their lags are then read from the alert logs.
   private static final Duration STATUS_TIME_EACH = Duration.ofNanos(250_000);
 
-  /// @param controlVersion the answer must hold for every sink that the control tables have by
-  ///   then. Release 0.3.0 gives none, and needs each sink named.
-  record Question(@Nullable String operator, @Nullable Long controlVersion) {}
+  /// @param controlVersion the answer must hold for every sink that the control tables have by then
+  record Question(@Nullable String operator, long controlVersion) {}
 
   private static final Method<Question, Statuses> STATUS =
       new Method<>("sinks.status/1", Question.class, Statuses.class);
@@ -103,7 +101,7 @@ public final class Sinks implements AutoCloseable {
   /// The statuses of an operator's sinks, or of all, from the nodes that answer.
   Statuses statuses(@Nullable String operator) {
     ControlView view = node.control().view();
-    var question = new Question(operator, Level.isBeforeV4(view) ? null : view.version());
+    var question = new Question(operator, view.version());
     Duration timeout =
         STATUS_TIMEOUT.plus(
             STATUS_TIME_EACH.multipliedBy(view.ofOperator(Sink.TABLE, operator).size()));
@@ -119,21 +117,12 @@ public final class Sinks implements AutoCloseable {
   }
 
   private Statuses answer(Question question) {
-    Long wanted = question.controlVersion();
-    if (wanted != null
-        && node.control().view().version() < wanted
-        && node.control().refresh().version() < wanted) {
+    long wanted = question.controlVersion();
+    if (node.control().view().version() < wanted && node.control().refresh().version() < wanted) {
       return Statuses.NONE;
     }
-    ControlView view = node.control().view();
     reconcile();
-    Statuses local = localStatuses(question.operator());
-    return wanted != null
-        ? local
-        : new Statuses(
-            view.ofOperator(Sink.TABLE, question.operator()).stream()
-                .collect(toMap(Sink::id, sink -> local.of(sink.id()))),
-            0);
+    return localStatuses(question.operator());
   }
 
   private Statuses localStatuses(@Nullable String operator) {
@@ -198,14 +187,7 @@ public final class Sinks implements AutoCloseable {
     followed = view;
     for (Owned shard : owned) {
       deliveries.computeIfAbsent(
-          shard,
-          _ ->
-              new ShardDelivery(
-                  shard,
-                  leaseOn(shard),
-                  outlets.values(),
-                  view.version(),
-                  () -> !Level.isBeforeV4(node.control().view())));
+          shard, _ -> new ShardDelivery(shard, leaseOn(shard), outlets.values(), view.version()));
     }
   }
 

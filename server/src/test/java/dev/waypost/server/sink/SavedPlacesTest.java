@@ -21,24 +21,16 @@ class SavedPlacesTest {
 
   @Test
   void sinksThatKeepUpCostOneNoteBetweenThem() {
-    assertThat(save(allAt(10), 10, true)).isEqualTo(100);
-    assertThat(save(allAt(20), 20, true)).isOne();
-    assertThat(savedStamp(sink(7, 0))).isEqualTo(20);
-  }
-
-  @Test
-  void besideAnOlderNodeEachHasItsOwn() {
-    save(allAt(10), 10, false);
-    assertThat(save(allAt(20), 20, false)).isEqualTo(100);
-    assertThat(saved.mark()).isZero();
+    assertThat(save(allAt(10), 10)).isEqualTo(100);
+    assertThat(save(allAt(20), 20)).isOne();
     assertThat(savedStamp(sink(7, 0))).isEqualTo(20);
   }
 
   @Test
   void aSlowSinkStaysWhereItIsWhileTheOthersGoOn() {
-    save(allAt(10), 10, true);
-    save(List.of(at(sink(0, 0), 12), at(sink(1, 0), 20)), 20, true);
-    assertThat(save(List.of(at(sink(1, 0), 30)), 30, true)).isOne();
+    save(allAt(10), 10);
+    save(List.of(at(sink(0, 0), 12), at(sink(1, 0), 20)), 20);
+    assertThat(save(List.of(at(sink(1, 0), 30)), 30)).isOne();
 
     assertThat(savedStamp(sink(0, 0))).isEqualTo(12);
     assertThat(savedStamp(sink(1, 0))).isEqualTo(30);
@@ -46,10 +38,10 @@ class SavedPlacesTest {
 
   @Test
   void aRemovedSinksNoteGoesOnlyOnceThisNodeCouldHaveHeardOfTheSink() {
-    save(allAt(10), 10, true);
-    inOrder(saved.plan(List.of(), List.of("s0"), 4, 20, true)).forEach(this::apply);
+    save(allAt(10), 10);
+    inOrder(saved.plan(List.of(), List.of("s0"), 4, 20)).forEach(this::apply);
     assertThat(saved.sinkIds()).contains("s0");
-    inOrder(saved.plan(List.of(), List.of("s0"), 5, 20, true)).forEach(this::apply);
+    inOrder(saved.plan(List.of(), List.of("s0"), 5, 20)).forEach(this::apply);
     assertThat(saved.sinkIds()).doesNotContain("s0");
   }
 
@@ -77,8 +69,7 @@ class SavedPlacesTest {
           }
         }
       }
-      for (Command.Note note :
-          inOrder(saved.plan(changed, unheardOf, random.nextInt(9), target, true))) {
+      for (Command.Note note : inOrder(saved.plan(changed, unheardOf, random.nextInt(9), target))) {
         if (random.nextInt(20) == 0) {
           break;
         }
@@ -96,8 +87,8 @@ class SavedPlacesTest {
   }
 
   /// Returns how many notes that took.
-  private int save(List<Standing> changed, long target, boolean mayFollow) {
-    List<Command.Note> logged = inOrder(saved.plan(changed, List.of(), 5, target, mayFollow));
+  private int save(List<Standing> changed, long target) {
+    List<Command.Note> logged = inOrder(saved.plan(changed, List.of(), 5, target));
     logged.forEach(this::apply);
     return logged.size();
   }

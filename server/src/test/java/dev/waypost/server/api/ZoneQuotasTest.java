@@ -1,0 +1,46 @@
+package dev.waypost.server.api;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.waypost.catalog.StagedZones;
+import dev.waypost.cluster.limit.Fills;
+import dev.waypost.cluster.limit.Verdicts;
+import dev.waypost.geo.CatalogWriter;
+import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneRules;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ZoneQuotasTest {
+  private final CatalogWriter saved = CatalogWriter.inMemory();
+  private final Verdicts verdicts = new Verdicts();
+
+  @Test
+  void anOperatorAtItsShareOfMemoryIsRefusedOnlyNewJobZones() {
+    saved.edit(0, List.of(job("acme", "old")));
+    verdicts.set(Map.of("acme", Fills.ofMemory("acme", 1)));
+
+    assertThatThrownBy(() -> stage(job("acme", "new"))).hasMessageContaining("limit 'memory'");
+    assertThatCode(
+            () -> {
+              stage(job("acme", "old"));
+              stage(job("acme", "new").withRules(ZoneRules.DEFAULT));
+              stage(Zone.deletion("acme", "old"));
+              stage(job("rival", "new"));
+            })
+        .doesNotThrowAnyException();
+  }
+
+  private void stage(Zone zone) {
+    List<Zone> zones = List.of(zone);
+    ZoneQuotas.requireMemory(verdicts, zones, new StagedZones(saved.catalog(), 1).addAll(zones));
+  }
+
+  private static Zone job(String operator, String id) {
+    return Zone.of(operator, id, Shape.circle(21, 52, 100))
+        .withRules(ZoneRules.DEFAULT.withOnlyDevices(List.of("van")));
+  }
+}
