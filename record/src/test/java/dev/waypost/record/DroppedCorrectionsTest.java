@@ -10,23 +10,11 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /// Retention tells how far it cuts into corrected visits too.
-class DroppedCorrectionsTest {
-  @TempDir Path folder;
-  private Van van;
-  private LoneShard shard;
-
-  @BeforeEach
-  void start() throws IOException {
-    van = new Van(folder);
-    shard = van.shard;
-  }
+class DroppedCorrectionsTest extends WithVan {
 
   @Test
   void aVisitThatOnlyACorrectionHasCounts() throws IOException {

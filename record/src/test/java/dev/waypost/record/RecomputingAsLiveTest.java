@@ -16,26 +16,14 @@ import dev.waypost.model.Position;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /// A recomputation gives what the live engine would have, with the right zones and all positions.
-class RecomputingAsLiveTest {
-  @TempDir Path folder;
-  private Van van;
-  private LoneShard shard;
-
-  @BeforeEach
-  void start() throws IOException {
-    van = new Van(folder);
-    shard = van.shard;
-  }
+class RecomputingAsLiveTest extends WithVan {
 
   @Test
   void oneWildDateChangesNothing() throws IOException {

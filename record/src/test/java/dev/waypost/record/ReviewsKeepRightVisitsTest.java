@@ -19,25 +19,13 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.testing.KnownBug;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /// A review changes only what its late positions change.
-class ReviewsKeepRightVisitsTest {
-  @TempDir Path folder;
-  private Van van;
-  private LoneShard shard;
-
-  @BeforeEach
-  void start() throws IOException {
-    van = new Van(folder);
-    shard = van.shard;
-  }
+class ReviewsKeepRightVisitsTest extends WithVan {
 
   @Test
   void aDatedRevisionWaitsForItsDateInARecordingThatSleeps() throws IOException {
