@@ -13,7 +13,9 @@ public record Beginning(long stamp) {
   }
 
   /// Those of these objects that are from before it, and that retention has yet to pass.
-  public List<String> earlier(List<String> objectNames, ShardHistory history) {
+  ///
+  /// @param byAge what is past its age, though a quiet shard may have dropped nothing
+  public List<String> earlier(List<String> objectNames, ShardHistory history, Retention byAge) {
     return objectNames.stream()
         .filter(
             name ->
@@ -21,7 +23,7 @@ public record Beginning(long stamp) {
                     .filter(
                         id ->
                             id.slots().overlaps(history.slots())
-                                && id.lastStamp() < stamp
+                                && id.lastStamp() < stamp && id.lastStamp() > byAge.throughStamp(id.kind())
                                 && id.lastStamp()
                                     > history.expiring().droppedThroughStamp(id.kind()))
                     .isPresent())

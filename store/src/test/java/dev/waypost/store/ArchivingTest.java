@@ -156,20 +156,23 @@ class ArchivingTest {
 
   @Test
   void aShardThatBeganEmptyKnowsEarlierObjectsUntilRetentionPassesThem() throws IOException {
+    var none = new Retention(0, 0, 0, Map.of());
     Beginning own = Beginning.of(owner);
     List<String> objects = archive().segments().stream().map(SegmentId::objectName).toList();
-    assertThat(own.earlier(objects, owner)).isEmpty();
+    assertThat(own.earlier(objects, owner, none)).isEmpty();
 
     ShardHistory next = open("next", Manifest.empty(SlotRange.ALL));
-    assertThat(Beginning.of(next).earlier(objects, next)).isEqualTo(objects);
+    assertThat(Beginning.of(next).earlier(objects, next, none)).isEqualTo(objects);
     traffic.entries(50).forEach(entry -> entry.appendTo(next));
     next.cut();
     Beginning later = Beginning.of(next);
-    assertThat(later.earlier(objects, next)).isEqualTo(objects);
+    assertThat(later.earlier(objects, next, none)).isEqualTo(objects);
 
     long last = next.lastStamp();
-    assertThat(next.retain(last + 1, new Retention(last, last, 0, Map.of()))).isTrue();
-    assertThat(later.earlier(objects, next)).isEmpty();
+    var all = new Retention(last, last, 0, Map.of());
+    assertThat(later.earlier(objects, next, all)).isEmpty();
+    assertThat(next.retain(last + 1, all)).isTrue();
+    assertThat(later.earlier(objects, next, none)).isEmpty();
   }
 
   @Test

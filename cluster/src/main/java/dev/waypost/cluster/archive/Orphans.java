@@ -1,5 +1,9 @@
 package dev.waypost.cluster.archive;
 
+import java.util.Map;
+import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.cluster.upkeep.Expiry;
+import dev.waypost.store.Retention;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Json;
@@ -29,7 +33,7 @@ final class Orphans {
     scatter.serve(
         METHOD,
         (shard, objects) ->
-            new NeededObjects.Names(beginningOf(shard).earlier(objects.names(), shard.history())));
+            new NeededObjects.Names(beginningOf(shard).earlier(objects.names(), shard.history(), byAge(shard))));
   }
 
   /// For an owner to call before it sends any object.
@@ -42,6 +46,12 @@ final class Orphans {
   private static Beginning beginningOf(Shard shard) {
     byte[] note = shard.notes().get(NOTE);
     return note == null ? Beginning.of(shard.history()) : Json.read(note, Beginning.class);
+  }
+
+  private Retention byAge(Shard shard) {
+    RetentionPolicy policy = RetentionPolicy.in(control.refresh());
+    long nowStamp = shard.history().lastStamp();
+    return new Retention(Expiry.ago(nowStamp, policy.positionsS(), 1), Expiry.ago(nowStamp, policy.alertsS(), 1), 0, Map.of());
   }
 
   List<String> among(List<String> objects) {

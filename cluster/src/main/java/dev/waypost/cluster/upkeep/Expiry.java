@@ -214,7 +214,7 @@ public final class Expiry {
         .reduce(0, Math::max);
   }
 
-  private static long ago(long nowStamp, @Nullable Long seconds, int divisor) {
+  public static long ago(long nowStamp, @Nullable Long seconds, int divisor) {
     return seconds == null
         ? 0
         : Math.max(0, nowStamp - TimeUnit.SECONDS.toMicros(seconds) / divisor);
