@@ -435,7 +435,7 @@ paths:
     get:
       operationId: getSettled
       tags: [positions]
-      summary: Whether every saved position has been judged
+      summary: Whether every saved position has been judged, and every visit corrected
       description: The admin key with no operator asks about all.
       security: [key: [read]]
       parameters:
