@@ -23,7 +23,8 @@ public record Beginning(long stamp) {
                     .filter(
                         id ->
                             id.slots().overlaps(history.slots())
-                                && id.lastStamp() < stamp && id.lastStamp() > byAge.throughStamp(id.kind())
+                                && id.lastStamp() < stamp
+                                && id.lastStamp() > byAge.throughStamp(id.kind())
                                 && id.lastStamp()
                                     > history.expiring().droppedThroughStamp(id.kind()))
                     .isPresent())

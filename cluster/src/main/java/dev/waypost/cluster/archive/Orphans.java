@@ -1,9 +1,5 @@
 package dev.waypost.cluster.archive;
 
-import java.util.Map;
-import dev.waypost.cluster.upkeep.RetentionPolicy;
-import dev.waypost.cluster.upkeep.Expiry;
-import dev.waypost.store.Retention;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Json;
@@ -12,10 +8,14 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.upkeep.Expiry;
+import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.model.Provision;
 import dev.waypost.store.Beginning;
+import dev.waypost.store.Retention;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /// Asks the shards which objects are from before they began. Those are left when an override starts
 /// a shard empty, and are the only copy of what it gave up.
@@ -33,7 +33,8 @@ final class Orphans {
     scatter.serve(
         METHOD,
         (shard, objects) ->
-            new NeededObjects.Names(beginningOf(shard).earlier(objects.names(), shard.history(), byAge(shard))));
+            new NeededObjects.Names(
+                beginningOf(shard).earlier(objects.names(), shard.history(), byAge(shard))));
   }
 
   /// For an owner to call before it sends any object.
@@ -51,7 +52,11 @@ final class Orphans {
   private Retention byAge(Shard shard) {
     RetentionPolicy policy = RetentionPolicy.in(control.refresh());
     long nowStamp = shard.history().lastStamp();
-    return new Retention(Expiry.ago(nowStamp, policy.positionsS(), 1), Expiry.ago(nowStamp, policy.alertsS(), 1), 0, Map.of());
+    return new Retention(
+        Expiry.ago(nowStamp, policy.positionsS(), 1),
+        Expiry.ago(nowStamp, policy.alertsS(), 1),
+        0,
+        Map.of());
   }
 
   List<String> among(List<String> objects) {

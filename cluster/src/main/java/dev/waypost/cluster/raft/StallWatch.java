@@ -21,9 +21,7 @@ final class StallWatch {
   private long lookedNanos = System.nanoTime();
   private CompletableFuture<Void> handOver = CompletableFuture.completedFuture(null);
 
-  /// Counts looks and not time, so a pause of this node is no stall.
-  private final AtomicInteger stalledLooks = new AtomicInteger();
-
+  private final StallCount stall = new StallCount();
   private final AtomicInteger answers = new AtomicInteger();
 
   StallWatch(Replica replica) {
@@ -43,14 +41,15 @@ final class StallWatch {
       giveWay();
     }
     if (led) {
-      stalledLooks.set(0);
+      stall.end();
       return;
     }
     List<Voter> voters = Voter.allOf(replica.division().getRaftConf().getCurrentPeers());
-    if (!voters.contains(replica.self()) || 2 * answered <= voters.size()) {
-      stalledLooks.set(0);
-    } else if (stalledLooks.incrementAndGet()
-        > replica.timeouts().stretch(PATIENCE).dividedBy(LOOK)) {
+    if (!voters.contains(replica.self())) {
+      stall.end();
+    } else if (2 * answered <= voters.size()) {
+      var _ = stall.look(false);
+    } else if (stall.look(true) > replica.timeouts().stretch(PATIENCE).dividedBy(LOOK)) {
       replica.fail(new IOException("a majority answers, but has elected nobody: " + describe()));
     }
     for (Voter voter : voters) {
@@ -61,7 +60,7 @@ final class StallWatch {
               .thenAccept(
                   standing -> {
                     if (standing.led()) {
-                      stalledLooks.set(0);
+                      stall.end();
                     } else {
                       answers.incrementAndGet();
                     }
