@@ -4,8 +4,8 @@ The tester of plain use, a model, found it. History that was sent before the zon
 
 **Cause.** Only the first copy of a row counted.
 
-**Fix.** The last copy counts.
+**Fix.** A later copy counts, unless an undated edit in between has changed a zone that existed at the first.
 
 **Test.** `RecomputingAsLiveTest.historyThatIsImportedAgainMeetsTheNewZones`.
 
-History that is sent again after an undated delete no longer meets that zone. The manual says so.
+At first the last copy always counted. A second reader, a model, pointed out that a nightly import would then remove the visits to a zone that had been deleted since.

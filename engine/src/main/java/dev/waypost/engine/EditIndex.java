@@ -3,6 +3,8 @@ package dev.waypost.engine;
 import dev.waypost.engine.state.EditLog;
 import dev.waypost.geo.EditedOperator;
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.DeviceKey;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -59,6 +61,25 @@ public final class EditIndex {
             .toList();
       }
     };
+  }
+
+  /// The first later version in which an edit with no date changes a zone that the device could
+  /// meet in this one, or `Long.MAX_VALUE`.
+  public long firstChangeAfter(String operator, String device, long version) {
+    EditLog edits = of(operator, device);
+    Revisions revisions = catalog.revisions();
+    ZoneView then = ZoneView.saved(version);
+    for (long next = edits.after(version); next != Long.MAX_VALUE; next = edits.after(next)) {
+      for (int each = revisions.firstOf(next); each < revisions.endOf(next); each++) {
+        int zone = revisions.zone(each);
+        if (!revisions.dated(each)
+            && revisions.governing(zone, then) != Revisions.NONE
+            && revisions.find(catalog.operator(operator), revisions.id(each)) == zone) {
+          return next;
+        }
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private static long firstAfter(long version, long[] sorted, int count) {

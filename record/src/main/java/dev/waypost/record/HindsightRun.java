@@ -53,7 +53,7 @@ final class HindsightRun {
       var window = new Window(period, 0, true, TrackReader.read(track, period, archive));
       timekeeping.see(window.rows());
       long faultMillis = Long.MIN_VALUE;
-      for (SavedTrack sound : SoundStretches.of(window, null)) {
+      for (SavedTrack sound : SoundStretches.of(archive, window, null)) {
         if (sound.beginsAtFault()) {
           endRun(TrueVisits.Edge.FAULT, nowMillis, isAllKept);
           noteFault(faultMillis, sound.soundFromMillis());

@@ -1,12 +1,15 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.EditIndex;
 import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 
 /// Sifts imported history, which may repeat itself and the positions that came live.
@@ -53,17 +56,28 @@ final class ImportedRows {
                     || other.metersTo(row) < SAME_PLACE_METERS);
   }
 
-  /// One row for each place that a time has. It stands for the last import that brought it, since
-  /// that says which zones it meets.
-  static List<SavedRow> eachOnce(List<SavedRow> sorted) {
+  /// One row for each place that a time has. A later import lets it meet newer zones, but only if
+  /// none that it has met was changed or deleted in between, which would take its visits away.
+  static List<SavedRow> eachOnce(List<SavedRow> sorted, EditIndex edits) {
+    Map<Long, Long> changes = new HashMap<>();
+    BinaryOperator<SavedRow> counting =
+        (one, other) -> {
+          SavedRow first = one.number() < other.number() ? one : other;
+          SavedRow last = one.number() < other.number() ? other : one;
+          long changed =
+              changes.computeIfAbsent(
+                  Math.max(first.version(), edits.catalog().horizon().version()),
+                  version ->
+                      edits.firstChangeAfter(
+                          first.position().operator(), first.position().device(), version));
+          return last.version() < changed ? last : first;
+        };
     List<SavedRow> rows = new ArrayList<>();
     Map<Long, SavedRow> byPlace = new LinkedHashMap<>();
     for (int i = 0; i < sorted.size(); i++) {
       SavedRow row = sorted.get(i);
       byPlace.merge(
-          ((long) row.position().latE7() << Integer.SIZE) + row.position().lonE7(),
-          row,
-          (one, other) -> one.number() > other.number() ? one : other);
+          ((long) row.position().latE7() << Integer.SIZE) + row.position().lonE7(), row, counting);
       if (i + 1 == sorted.size() || sorted.get(i + 1).timeMillis() > row.timeMillis()) {
         rows.addAll(byPlace.values());
         byPlace.clear();

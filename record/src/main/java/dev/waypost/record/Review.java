@@ -196,7 +196,7 @@ final class Review {
             && !Times.isWild(doubt.fromMillis(), doubt.toMillis());
     long fromMillis = dossier.fromMillis();
     SavedTrack saved =
-        SoundStretches.of(read, isDoubted ? doubt : null).stream()
+        SoundStretches.of(archive, read, isDoubted ? doubt : null).stream()
             .filter(stretch -> stretch.soundUntilMillis() > fromMillis)
             .findFirst()
             .orElseThrow();

@@ -25,7 +25,7 @@ final class SoundStretches {
   /// In order. There is one more than there are faults, so the first or the last may be empty.
   ///
   /// @param doubt where the live engine did not go by the device's times
-  static List<SavedTrack> of(Window window, ClockDoubts.@Nullable Doubt doubt) {
+  static List<SavedTrack> of(Archive archive, Window window, ClockDoubts.@Nullable Doubt doubt) {
     List<SavedRow> live = live(window);
     List<SavedRow> imported = ImportedRows.beside(live, sorted(window.positions(true)));
     List<Fault> faults = new ArrayList<>(ClockFaults.in(imported, window::holds));
@@ -38,7 +38,7 @@ final class SoundStretches {
     }
     faults.sort(Comparator.comparingLong(Fault::fromMillis));
     List<SavedRow> rows = eachOnce(live);
-    rows.addAll(ImportedRows.eachOnce(imported));
+    rows.addAll(ImportedRows.eachOnce(imported, archive.edits()));
     List<SavedRow> events = window.rows().stream().filter(row -> !row.isPosition()).toList();
     return cut(SavedTrack.whole(sorted(rows), events), faults);
   }

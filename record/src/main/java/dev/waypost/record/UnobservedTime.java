@@ -72,7 +72,8 @@ final class UnobservedTime {
         Window window = Window.read(archive, period, present.leadMillis());
         isSure &=
             window.period().fromMillis() <= Math.max(from, fromMillis)
-                && SoundStretches.of(window, null).getLast().soundFromMillis() < fromMillis;
+                && SoundStretches.of(archive, window, null).getLast().soundFromMillis()
+                    < fromMillis;
         follow(SoundStretches.despiteFaults(window), period, to == endMillis, run);
         from = to;
       } catch (UnreviewableException.TooLong e) {

@@ -320,6 +320,17 @@ class RecomputingAsLiveTest extends WithVan {
     }
   }
 
+  @Test
+  void historyThatIsImportedAgainKeepsItsVisitToAZoneThatWasDeletedSince() throws IOException {
+    shard.edit(DOCK);
+    shard.passUntil(START_MILLIS + DAY);
+    shard.importHistory(trip(30, 5, 15));
+    gives("5 to 15");
+    shard.edit(Zone.deletion(OPERATOR, "dock"));
+    shard.importHistory(trip(30, 5, 15));
+    findsNothing("5 to 15");
+  }
+
   private void gives(String... visits) throws IOException {
     van.recompute();
     findsNothing(visits);

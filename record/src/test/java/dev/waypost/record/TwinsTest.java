@@ -58,13 +58,20 @@ class TwinsTest {
   @Test
   @KnownBug("recomputing-beside-clock-faults")
   void norAfterFaultsOfTheClockOrTheCounter() {
-    hold(
-        "garbled",
-        (story, _) ->
-            foundAfter(story, Delivery.garbled(Delivery.timely(story.positions), story.random))
-                .stream()
-                .filter(each -> !each.startsWith("CLOCK"))
-                .toList());
+    hold("garbled", IntStream.of(10, 34, 40, 57, 63, 70), (story, _) -> afterFaults(story));
+  }
+
+  @Test
+  void butForAFewOfThoseStories() {
+    assertThat(broken("garbled", IntStream.range(0, 100), (story, _) -> afterFaults(story)))
+        .hasSizeLessThanOrEqualTo(8);
+  }
+
+  private List<String> afterFaults(Story story) throws IOException {
+    return foundAfter(story, Delivery.garbled(Delivery.timely(story.positions), story.random))
+        .stream()
+        .filter(each -> !each.startsWith("CLOCK"))
+        .toList();
   }
 
   private List<String> foundAfter(Story story, List<Delivery> deliveries) throws IOException {
@@ -183,6 +190,10 @@ class TwinsTest {
   }
 
   private void hold(String name, IntStream seeds, Law law) {
+    assertThat(broken(name, seeds, law)).isEmpty();
+  }
+
+  private Set<Integer> broken(String name, IntStream seeds, Law law) {
     SortedMap<Integer, String> broken = new ConcurrentSkipListMap<>();
     seeds
         .parallel()
@@ -201,6 +212,6 @@ class TwinsTest {
             });
     System.out.println(name + ": " + broken.size() + " stories differ");
     broken.forEach((seed, what) -> System.out.println(name + " " + seed + ": " + what));
-    assertThat(broken.keySet()).isEmpty();
+    return broken.keySet();
   }
 }
