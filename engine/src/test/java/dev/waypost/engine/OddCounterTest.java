@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Counters that have no times beside them, restart among repeats, or run two at once.
 class OddCounterTest {
@@ -42,9 +43,11 @@ class OddCounterTest {
     assertThat(road.visited()).isEqualTo(zones);
   }
 
-  @Test
-  void lateNumbersWithNoTimesThatFillAGapAreNoNewCount() {
-    road.zone("depot", -150, 150, ZoneRules.DEFAULT);
+  /// The backlog ends 100 m out, so only the wider depot would be left with an open stay.
+  @ParameterizedTest
+  @ValueSource(ints = {50, 150})
+  void lateNumbersWithNoTimesThatFillAGapAreNoNewCount(int meters) {
+    road.zone("depot", -meters, meters, ZoneRules.DEFAULT);
     for (int seq = 1; seq <= 118; seq++) {
       boolean stored = seq > 30 && seq < 60;
       int steps = stored ? Math.min(seq - 30, 60 - seq) : Math.max(0, seq - 89);

@@ -16,6 +16,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Mending;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,6 +79,12 @@ class SimulationTest {
   @Test
   void aStragglerIsLateAtOnceThoughLaterPositionsWait() {
     forEach(LongStream.of(1_418), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  @KnownBug("model-differs-on-fresh-seeds")
+  void theEngineAgreesWithTheModelOnEverySeed() {
+    forEach(LongStream.of(781_947, 782_413, 782_495), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -60,6 +60,13 @@ class WorkdayTest {
         .hasSizeLessThanOrEqualTo((int) Story.seeds(200).count() * mostPercent / 100);
   }
 
+  @ParameterizedTest
+  @KnownBug("faulty-trackers-still-misjudged")
+  @CsvSource({"REBOOT, 976", "CLOCK, 215", "REBOOT_AND_CLOCK, 370", "DIFFERING_COPY, 814"})
+  void noneWithAFaultIs(Fault fault, long seed) {
+    assertThat(wrong(fault, LongStream.of(seed))).isEmpty();
+  }
+
   private static List<String> wrong(Fault fault, LongStream seeds) {
     return seeds
         .parallel()
