@@ -10,10 +10,14 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.Rules;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /// Hands over the untidy states that earlier releases saved. It looks only at what users see.
 class HandOverTest {
+  private static final Set<Alert.Type> OF_STAYS =
+      Set.of(Alert.Type.ENTER, Alert.Type.LINGER, Alert.Type.EXIT);
+
   @Test
   void openStaysKeepTheirIdsAndTimes() throws IOException {
     int stays = 0;
@@ -54,13 +58,14 @@ class HandOverTest {
           List<Alert> alerts = fromStart.finish();
           assertThat(alerts).as("%s", old).containsAll(restored.finish());
           assertThat(alerts.stream().map(Alert::id)).as("%s", old).doesNotHaveDuplicates();
-          if (!old.recital().erases()) { // An erasure ends a stay with no alert.
-            alerts.stream()
-                .collect(
-                    groupingBy(alert -> List.of(alert.operator(), alert.device(), alert.zone())))
-                .values()
-                .forEach(pair -> checkOrder(old, pair));
-          }
+          // An erasure ends a stay with no alert.
+          Set<List<String>> erased = old.recital().erasedDevices();
+          alerts.stream()
+              .filter(alert -> OF_STAYS.contains(alert.type()))
+              .filter(alert -> !erased.contains(List.of(alert.operator(), alert.device())))
+              .collect(groupingBy(alert -> List.of(alert.operator(), alert.device(), alert.zone())))
+              .values()
+              .forEach(pair -> checkOrder(old, pair));
         });
   }
 

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// A [Story] as a shard's log, with stated accuracies and speeds, lost fixes and delays of ours.
@@ -120,11 +122,20 @@ final class Recital {
         seed >= SEEDS && second % 173 == 172
             ? story.arrivals.get(second % story.arrivals.size()).position()
             : null,
-        erases() && second % 211 == 210 ? erasure(second) : null);
+        erasesAt(second) ? erasure(second) : null);
   }
 
-  boolean erases() {
-    return seed >= SEEDS_SINCE_V3;
+  private boolean erasesAt(int second) {
+    return seed >= SEEDS_SINCE_V3 && second % 211 == 210;
+  }
+
+  /// Each is an operator and a device.
+  Set<List<String>> erasedDevices() {
+    return IntStream.range(0, TICKS)
+        .filter(this::erasesAt)
+        .mapToObj(this::erasure)
+        .map(order -> List.of(order.operator(), String.valueOf(order.device())))
+        .collect(Collectors.toSet());
   }
 
   private Erasure erasure(int second) {

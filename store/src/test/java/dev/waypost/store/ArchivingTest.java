@@ -176,6 +176,24 @@ class ArchivingTest {
   }
 
   @Test
+  @KnownBug("override-deletes-whole-archived-history")
+  void aStaleSurvivorKnowsTheLaterObjectsOfThoseThatItOverrode() throws IOException {
+    Beginning beginning = Beginning.of(owner);
+    ShardHistory survivor = open("survivor", archive());
+    traffic.entries(50).forEach(entry -> entry.appendTo(owner));
+    owner.cut();
+    save(owner);
+    List<String> later =
+        archive().segments().stream()
+            .filter(id -> !survivor.segments().contains(id))
+            .map(SegmentId::objectName)
+            .toList();
+
+    assertThat(beginning.earlier(later, survivor, new Retention(0, 0, 0, Map.of())))
+        .isEqualTo(later);
+  }
+
+  @Test
   void aDamagedOrMissingObjectIsNamedUntilItIsPutBack() throws IOException {
     Selection all = Selection.of(Selection.ALL_OPERATORS);
     List<Position> positions = readPositions(owner, all, 1000);

@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.objects.FolderStore;
 import dev.waypost.cluster.objects.NoSuchStoreException;
 import dev.waypost.cluster.objects.ObjectStore;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -147,6 +148,16 @@ class SweeperTest implements Marks.Doubt {
     round(Duration.ZERO);
     assertThat(root.resolve(OBJECT)).doesNotExist();
     assertThat(mayBeCopy).isFalse();
+  }
+
+  /// To the copy, this is the restart of [#neitherARestartNorARemovedNodeIsTakenForAClone].
+  @Test
+  @KnownBug("clone-deletes-originals-archive")
+  void norDoesACopyThatCannotKnowItIsOne() throws IOException {
+    Path original = root.resolve(Marks.FOLDER).resolve(marks.name());
+    startNode(control.copy()).round(PLACES);
+
+    assertThat(original).exists();
   }
 
   @Test
