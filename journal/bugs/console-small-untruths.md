@@ -5,4 +5,4 @@
 - **Fix:** The words follow the facts, the editor warns of a pending revision, and the panel of a device keeps asking.
 - **Wrong guesses:** None.
 - **Cost:** After an unanswered save, later changes must still be made again.
-- **Test:** `ConsoleIT.aPanelNoticesItsDeviceAndAJobsExitSaysThatItEnded`, and the searches in `anImportedDeviceIsFoundAndTheQuestionNamesThePeriodToErase`. The others have no test.
+- **Test:** `ConsoleIT.aPanelNoticesItsDeviceAndAJobsExitSaysThatItEnded`, `theEditorWarnsOfAPendingRevisionAndBlamesNobodyForItsOwnSave`, a line in the test of an awaited redraw, and the searches in `anImportedDeviceIsFoundAndTheQuestionNamesThePeriodToErase`. The badges and the Cluster page's operator have no test.

@@ -651,6 +651,7 @@ class ConsoleIT {
     tab.press("panel", "Stop waiting");
     tab.see("panel", "0 devices inside");
     await().until(() -> !tab.text("panel").contains("1 awaited"));
+    tab.see("panel", "Edit " + redraw + ": 1 device reclassified");
   }
 
   @Test
@@ -826,6 +827,29 @@ class ConsoleIT {
     tab.browser.switchTo().alert().dismiss();
     assertThat(tab.find(By.id("clock")).getDomProperty("value")).isEqualTo("utc");
 
+    saveAndLoseTheAnswer();
+    tab.press("panel", "Save");
+    tab.see("panel", "Łódź Süd depot east");
+    assertThat(get("zones/z-17").get("revision").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void theEditorWarnsOfAPendingRevisionAndBlamesNobodyForItsOwnSave() throws Exception {
+    post("zones", ZONES);
+    post(
+        "zones",
+        "id,lat,lon,radius_m,effective_at\nz-17,52,21,300," + Instant.now().plusSeconds(86_400));
+    open(cluster.adminKey(), "&zone=z-17");
+    tab.press("panel", "Edit");
+    tab.see("panel", "a pending revision replaces what you save here");
+    tab.find(By.name("name")).sendKeys(" east");
+
+    saveAndLoseTheAnswer();
+
+    assertThat(refusalOf("name", " gate")).contains("your save that got no answer");
+  }
+
+  private void saveAndLoseTheAnswer() {
     tab.browser.executeScript(
         """
         const real = fetch;
@@ -837,9 +861,6 @@ class ConsoleIT {
         };""");
     tab.press("panel", "Save");
     tab.see("notice", "does not answer");
-    tab.press("panel", "Save");
-    tab.see("panel", "Łódź Süd depot east");
-    assertThat(get("zones/z-17").get("revision").asInt()).isEqualTo(2);
   }
 
   private void twoTrucksVisit() {
