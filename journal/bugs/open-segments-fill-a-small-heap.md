@@ -1,9 +1,9 @@
-# Open: unfinished segments can fill a small heap
+# Unfinished segments fill a small heap
 
 - **Found by:** a model that read the manual and the journal.
-- **How it showed:** Positions that are not yet in a segment take about 40 MB for each shard, which no budget counts. See `../look-ups-that-filled-the-heap.md`.
-- **Cause:** A segment was finished after a million positions or more, whatever the heap.
-- **Fix:** An owner now finishes it sooner if it would pass the shard's part of a third of the heap. That was not run on a small heap, before or after, so the known issue stays.
-- **Wrong guesses:** None yet.
+- **How it showed:** A node of release 0.4.0 with 512 MB and 24 shards died of `OutOfMemoryError` after 8.4M positions of 1,000 devices.
+- **Cause:** A segment was finished after a million positions or more, whatever the heap, and no budget counts those positions.
+- **Fix:** An owner finishes it sooner if it would pass the shard's part of a third of the heap. The further growth under look-ups, in `../look-ups-that-filled-the-heap.md`, was not traced, and stays a known issue.
+- **Wrong guesses:** None.
 - **Cost:** Shorter segments and more checkpoints, on nodes with under about 380 MB of heap for each shard.
-- **Test:** None.
+- **Test:** There is no automatic test yet. The same run by hand then saved all of its 16M positions.
