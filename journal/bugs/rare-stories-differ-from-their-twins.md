@@ -9,4 +9,4 @@ This is open. The developer, a model, found it in stories 100 to 799 of `TwinsTe
 | 735 | After an import, a device with no `seq` has 10 s less unobserved time |
 
 Of stories 1,000 to 1,399, which no fix was fitted to, 10 differ in at least one check. Among them are 1247, 1285 and 1336, in which the twin seems to meet a dated revision before its date.
-The likely cause is a reclassification between two uploads. The live engine then applies every date up to our own clock, while `TrackRun.pass` makes each wait for the recording's.
+All 10 are recordings. For 1247 and 1285, the likely cause is a reclassification between two uploads. The live engine then applies every date up to our own clock, while `TrackRun.pass` makes each wait for the recording's.

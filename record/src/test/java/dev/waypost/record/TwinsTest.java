@@ -64,7 +64,7 @@ class TwinsTest {
   @Test
   void butForAFewOfThoseStories() {
     assertThat(broken("garbled", IntStream.range(0, 100), (story, _) -> afterFaults(story)))
-        .hasSizeLessThanOrEqualTo(8);
+        .isSubsetOf(10, 34, 40, 57, 63, 70);
   }
 
   private List<String> afterFaults(Story story) throws IOException {
