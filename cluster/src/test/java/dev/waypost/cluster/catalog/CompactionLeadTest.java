@@ -37,12 +37,13 @@ class CompactionLeadTest implements CompactionLead.Cluster {
 
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
-    Change founding = new Change();
-    Level.found(founding);
-    control.commit(founding);
     catalog = Generations.open(folder, 1 << 20, IndexOptions.DEFAULT);
     doJobs("first");
     neededFromMillis = nowMillis++;
+    assertThat(step().next()).as("before every node is upgraded").isNull();
+    Change founding = new Change();
+    Level.found(founding);
+    control.commit(founding);
   }
 
   @AfterEach
