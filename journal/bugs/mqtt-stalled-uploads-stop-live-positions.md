@@ -1,8 +1,9 @@
 # Stalled MQTT uploads held up live positions
 - **Found by:** the tester of the clients and connectors, a model.
 - **How it showed:** 2,000 uploads of 39 kB stopped after 1,400 bytes. The operator's next live position waited 45 s.
-- **Cause:** A packet held memory for its declared length until its connection closed, and live positions stood in the same queue.
-- **Fix:** A packet that gets no byte for a second gives up its turn, and keeps only what has come. It asks again when more comes. Long packets also queue apart from short ones.
-- **Wrong guesses:** None. Hanging up would have lost a message of QoS 0 to a short gap in reception.
+- **Cause:** A packet held memory for its declared length until its connection closed, and live positions stood in the same queue. They also shared the queue for credit, which dead uploads leave at about 13 a second.
+- **Fix:** A packet that gets no byte for a second gives up its turn, and keeps only what has come. It asks again when more comes. Long packets also queue apart from short ones for memory, and take turns with them for credit.
+- **Wrong guesses:** I first mended only the memory. My test of 100 uploads passed, and the run of 2,000 still waited 45 s, for credit. Hanging up would have lost a message of QoS 0 to a short gap in reception.
 - **Cost:** A packet that goes on waits for a new turn. One that trickles keeps its memory, and can delay other long packets.
-- **Test:** `MqttTest.uploadsThatStallHoldUpNobodyAndAreSavedWhenTheyGoOn`.
+- **What is left:** A long packet or an HTTP request on a sound link still waits for credit behind its operator's dead uploads.
+- **Test:** `MqttTest.uploadsThatStallHoldUpNobodyAndAreSavedWhenTheyGoOn` and `DeadLinksTest`, whose case for what is left is marked as a known bug.

@@ -234,6 +234,7 @@ public final class Credit {
         account.window.heldBytes -= bytes;
       } else {
         account.waiting.remove(this);
+        account.atHand.remove(this);
       }
       return account;
     }
@@ -263,6 +264,13 @@ public final class Credit {
     final FlowKey key;
     final Window window;
     final SequencedSet<Grant> waiting = new LinkedHashSet<>();
+
+    /// Those of the waiting whose bytes have all come.
+    final SequencedSet<Grant> atHand = new LinkedHashSet<>();
+
+    /// How many of those bytes may go out of turn.
+    long aheadBytes;
+
     final Set<Grant> holding = new LinkedHashSet<>();
 
     /// The worst since the last tick.
@@ -301,6 +309,16 @@ public final class Credit {
     } else {
       grant.hadToWait = true;
       account.waiting.add(grant);
+    }
+    return grant;
+  }
+
+  /// The same for bytes that have all come. They take turns, byte for byte, with those that are yet
+  /// to be read, since each of those may lie on a dead link and hold its credit for a whole lease.
+  public synchronized Grant askAtHand(FlowKey key, int bytes, Runnable onGranted) {
+    Grant grant = ask(key, bytes, onGranted);
+    if (grant.hadToWait) {
+      grant.account.atHand.add(grant);
     }
     return grant;
   }
@@ -416,7 +434,11 @@ public final class Credit {
 
   private void grantTo(Account account, long nowNanos) {
     while (!account.waiting.isEmpty() && hasCredit(account)) {
-      Grant grant = account.waiting.removeFirst();
+      boolean outOfTurn = account.aheadBytes > 0 && !account.atHand.isEmpty();
+      Grant grant = (outOfTurn ? account.atHand : account.waiting).getFirst();
+      account.waiting.remove(grant);
+      account.aheadBytes =
+          account.atHand.remove(grant) ? account.aheadBytes - grant.bytes : grant.bytes;
       grant.grantedNanos = nowNanos;
       grant.hold(State.ARRIVING);
       grant.onGranted.run();

@@ -55,8 +55,9 @@ final class MqttTurn {
 
   /// Whether its packets may be read. If not, `wake` is run, on any thread, when to ask again.
   boolean hasCome(Runnable wake) {
+    boolean isLong = bytes > 2 * MqttFramer.READ_BYTES;
     if (memory == null) {
-      var use = bytes > 2 * MqttFramer.READ_BYTES ? MqttRoom.Use.UPLOADS : MqttRoom.Use.PACKETS;
+      var use = isLong ? MqttRoom.Use.UPLOADS : MqttRoom.Use.PACKETS;
       memory = parts.room().ask(caller, use, costBytes, wake);
     }
     if (credit == null && memory.isHeld()) {
@@ -65,7 +66,10 @@ final class MqttTurn {
             credited = true;
             wake.run();
           };
-      credit = parts.credit().ask(flow, bytes, onGranted).naming(operators);
+      Credit node = parts.credit();
+      credit =
+          (isLong ? node.ask(flow, bytes, onGranted) : node.askAtHand(flow, bytes, onGranted))
+              .naming(operators);
     }
     boolean come = credit != null && (credited || !credit.hadToWait());
     if (come && delay != null) {
