@@ -2,6 +2,7 @@ package dev.waypost.server.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,16 @@ class KafkaWindowTest {
       first.leave();
     }
     assertThat(spare.availablePermits()).isEqualTo(7);
+  }
+
+  @Test
+  @KnownBug("hung-kafka-sinks-slow-other-operators")
+  void stalledSinksDoNotSlowASoundOneToARecordAtATime() throws Exception {
+    for (int i = 0; i < 6; i++) {
+      var _ = admitted(new KafkaWindow(spare), 64);
+    }
+
+    assertThat(admitted(new KafkaWindow(spare), 12)).isGreaterThan(1);
   }
 
   private static int admitted(KafkaWindow window, int partitions) throws InterruptedException {
