@@ -8,7 +8,7 @@ The tester of order and rules, a model, showed it on release 0.4.0. A live track
 
 ## The fix
 
-Every step is remembered, and a later one of the opposite size undoes it. For a device that is not live, that holds only until the new clock has made up the time, so a recording keeps its later sleeps. The time that a step is taken to have lasted is also bounded by our clock, and leaves out what the rest of its batch spans.
+Every step is remembered, and a later one of the opposite size undoes it. For a device that is not live, that holds only for twelve intervals, so a recording [keeps its later sleeps](sleep-after-clock-set-back-is-not-billed.md). The time that a step is taken to have lasted is also bounded by our clock, and leaves out what the rest of its batch spans.
 
 `BriefClockTest` fails without the fix.
 

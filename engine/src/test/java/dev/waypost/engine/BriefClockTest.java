@@ -37,6 +37,32 @@ class BriefClockTest {
     assertThat(road.alerts(Alert.Type.LINGER)).isEmpty();
   }
 
+  @Test
+  void aRecordingKeepsASleepThatIsAsLongAsAnEarlierStepBack() {
+    Road road = new Road().zone("depot", 175, 575, ZoneRules.DEFAULT);
+    int second = 0;
+    for (int i = -100; i < 40; i++) {
+      road.arrives(
+          4_900,
+          road.at(
+              i + 101L, second + (i < -60 ? 3_600.0 : 0), 50.0 * (i - Math.clamp(i - 8, 0, 8))));
+      second += i == 12 ? 3_500 : 10;
+    }
+    assertThat(road.alerts(Alert.Type.EXIT))
+        .extracting(Alert::dwellMillis)
+        .containsExactly(3_650_000L);
+  }
+
+  @Test
+  void theFirstPositionsOfANewClockAreKeptUntilTheNextBatch() {
+    Road road = new Road().zone("dock", 2_150, 2_350, ZoneRules.DEFAULT);
+    for (int i = 0; i < 32; i++) {
+      road.arrives(
+          10.0 * (i - i % 8 + 7), road.at(ABSENT, 10.0 * i - (i >= 22 ? 120 : 0), 100.0 * i));
+    }
+    assertThat(road.visited()).containsExactly("dock");
+  }
+
   @ParameterizedTest
   @EnumSource
   void noTimeIsBilledThatDidNotPass(Count count) {

@@ -40,6 +40,9 @@ public final class Timeline {
   /// A counter below this can restart and reach its number again within a small gap.
   private static final long YOUNG_SEQ = 48;
 
+  /// A clock that has been behind for no longer than this may be so by a passing fault.
+  private static final int BRIEF_INTERVALS = 12;
+
   /// The size of a step of the clock is a guess, which a change of rate can put out by this much.
   private static final long GUESSED_MILLIS = 5 * Limits.MINUTE;
 
@@ -265,12 +268,13 @@ public final class Timeline {
   }
 
   /// Whether a clock that was set back goes forward by as much again. It need not have been live
-  /// for that, but then it must not yet have made up the time.
+  /// for that, but then it must have been set back only just now.
   private boolean isSetRightAgain(Device device, Fix fix, long missing) {
     long behindMillis = -device.clockErrorMillis();
     return behindMillis > 0
         && undoesLastStep(device, fix, missing)
-        && (world.aside || Pace.isLive(device.pace()) || hasHadLaterTime(device))
+        && ((world.hasTrueClock && !world.aside && Pace.isLive(device.pace()))
+            || wasJustSetBack(device))
         && (!world.hasTrueClock
             || Pace.slowerMillis(device.pace(), paceOf(device, fix)) > behindMillis / 2);
   }
@@ -282,9 +286,13 @@ public final class Timeline {
         && Pace.isOurs(device.pace(), Limits.SMALL_GAP_WAIT_MILLIS);
   }
 
-  private static boolean hasHadLaterTime(Device device) {
+  private static boolean wasJustSetBack(Device device) {
+    long sinceMillis =
+        device.timeMillis()
+            - device.clockErrorMillis()
+            - BRIEF_INTERVALS * device.usualIntervalMillis();
     return device.has(Device.LEDGER)
-        && device.ledger().judged.stream().anyMatch(run -> run.toMillis > device.timeMillis());
+        && device.ledger().judged.stream().anyMatch(run -> run.toMillis > sinceMillis);
   }
 
   /// Whether a position goes on from the last by the clock that its device had before this one.

@@ -87,8 +87,14 @@ public final class Inquiries {
         && ledger.held.areFew()
         && Strays.isWithinJudged(ledger, run)
         && (ledger.held.count() > 1
+            || endsBatch(ledger.judged.getLast(), run)
             || (!Strays.mayBeOne(ledger, run)
                 && ledger.judged.stream().anyMatch(judged -> judged.outage != 0)));
+  }
+
+  /// It may then be the start of a new clock, of which only the next batch will bring more.
+  private static boolean endsBatch(Run front, Run run) {
+    return run.firstTurn > front.lastTurn && run.arrivedAt == front.arrivedAt;
   }
 
   /// Whether a run was the last that was heard of a live device before a silence that has ended.
