@@ -13,4 +13,5 @@ Only the engine has the track that could tell, and it did not know which speeds 
 `PositionCursor.toPosition` takes the mark off, so readers see the speed as before. The CSV export has a column for it, so that `replay` agrees with the cluster.
 `Ingest` takes it off until every node has version 5. Files that are sent never get it, since the command does not know the node's release. Rows that are rescued from an overruled log lose it.
 
-The cost falls on slow trackers that send true knots. A speed over one and a half times the mean since their last position no longer counts.
+At first every plain speed was marked, and a tester showed that a slow Traccar Client then lost true alerts after a start. A speed that the node itself reads as knots is no longer marked.
+Behind Traccar that cost remains: a speed over one and a half times the mean since the last position does not count.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
+import dev.waypost.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -61,6 +62,18 @@ class BriefClockTest {
           10.0 * (i - i % 8 + 7), road.at(ABSENT, 10.0 * i - (i >= 22 ? 120 : 0), 100.0 * i));
     }
     assertThat(road.visited()).containsExactly("dock");
+  }
+
+  @Test
+  @KnownBug("clock-step-at-drive-off-adds-dwell")
+  void aStepBackAsItDrivesOffAddsNoParkedIntervals() {
+    Road road = new Road().zone("depot", -100, 380, ZoneRules.DEFAULT);
+    for (int i = 0; i < 30; i++) {
+      double second = i < 8 ? 600.0 * i : 4_200 + 2.0 * (i - 7);
+      road.arrives(
+          second, road.at(i + 1L, second - (i < 8 ? 0 : 7_200), 40.0 * Math.max(0, i - 7)));
+    }
+    assertThat(road.alerts(Alert.Type.EXIT).getFirst().dwellMillis()).isLessThan(4_300_000);
   }
 
   @ParameterizedTest

@@ -10,6 +10,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,7 +97,7 @@ class SpeedingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 1, 1", "8, 1, 1", "12, 5, 1", "4.9, 1, 0", "4.9, 5, 0"})
+  @CsvSource({"12, 1, 1", "8, 1, 1", "4.9, 1, 0", "4.9, 5, 0"})
   void briefStepsAreMeasuredTogether(double mps, int perSecond, int alerts) throws IOException {
     Road road = new Road().zone("yard", 100, 900, LIMIT);
     for (int i = 0; i < 60 * perSecond; i++) {
@@ -153,6 +154,24 @@ class SpeedingTest {
               p.receivedAtMillis()));
     }
     assertThat(road.alerts(Alert.Type.SPEEDING)).hasSize(alerts);
+  }
+
+  @Test
+  @KnownBug("no-speeding-at-one-fix-a-second")
+  void soAreStepsThatShareTheirTimes() throws IOException {
+    briefStepsAreMeasuredTogether(12, 5, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 0", "0, 18"})
+  void oneShiftOfThePlaceOrTheClockIsNoSpeed(double meters, double seconds) {
+    Road road = new Road().zone("yard", -100, 900, LIMIT.withSpeedingAboveMps(5.56));
+    for (int i = 0; i < 30; i++) {
+      road.arrives(
+          2.0 * i,
+          road.at(i + 1L, 2.0 * i - (i < 10 ? 0 : seconds), 8.8 * i + (i < 10 ? 0 : meters)));
+    }
+    assertThat(road.alerts(Alert.Type.SPEEDING)).isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /// A device that reports is not silent, whatever its clock says.
@@ -33,6 +34,21 @@ class WrongClockSilenceTest {
           road.at(ABSENT, second + 70.0, 10.0 * Math.min(second, 42)));
     }
     road.play().seconds(1).expect();
+  }
+
+  @Test
+  @KnownBug("reboot-with-skipping-counter-false-silent")
+  void norIfItGoesBackAsACounterThatSkipsRestarts() {
+    watch(20);
+    for (int i = 0; i < 90; i++) {
+      road.arrives(
+          2.0 * i,
+          road.at(
+              (i < 19 ? 30_000L : -31L) + i / 4 * 7 + new int[] {0, 1, 3, 4}[i % 4],
+              2.0 * i - (i < 19 ? 0 : 300),
+              20.0 * i));
+    }
+    road.play().expect();
   }
 
   @Test

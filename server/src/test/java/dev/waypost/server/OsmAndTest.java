@@ -74,7 +74,12 @@ class OsmAndTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"V5, speed=20, true", "V5, speed_mps=10.3, false", "V4, speed=20, false"})
+  @CsvSource({
+    "V5, speed=10.3&prov=gps, true",
+    "V5, speed=20, false",
+    "V5, speed_mps=10.3, false",
+    "V4, speed=10.3&prov=gps, false"
+  })
   void aSpeedWithNoUnitIsMarkedOnceEveryNodeCanReadThat(Rules rules, String speed, boolean marked)
       throws Exception {
     nodes.shards.rules = rules;

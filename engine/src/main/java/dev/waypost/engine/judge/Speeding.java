@@ -119,7 +119,9 @@ record Speeding(World world, Transitions transitions) {
     List<Waypoint> trail = stepDmps > 0 ? trailTo(device, before, fix, place) : List.of();
     boolean ties = stepDmps > 0 && fix.timeMillis == device.believedTimeMillis();
     int steadyDmps =
-        trail.size() < 2 || ties ? 0 : leastDmps(trail.getFirst(), fix, place, place.noiseMeters);
+        trail.size() < 2 || ties
+            ? 0
+            : Math.min(stepDmps, leastDmps(trail.getFirst(), fix, place, place.noiseMeters));
     int guessedDmps = guessedDmps(device, trail, fix, place);
     Haste now = null;
     world.meter.chargeWork(device, open.size() / Meter.PAIRS_A_STEP);

@@ -87,7 +87,7 @@ final class OsmAndQuery {
         .set(SPEED_MPS, parameters.get("speed_mps"))
         .set(SPEED_KMH, ifNumber(parameters.get("spd_kph")))
         .set(SPEED_KMH, parameters.get("speed_kmh"))
-        .set(CLUSTER_GUESSED_SPEED, hasOnlyPlainSpeed() ? "true" : null)
+        .set(CLUSTER_GUESSED_SPEED, (hasOnlyPlainSpeed() && speedIsInMps()) ? "true" : null)
         .writeTo(out);
   }
 
