@@ -44,7 +44,7 @@ class WrongClockSilenceTest {
       road.arrives(
           2.0 * i,
           road.at(
-              (i < 19 ? 30_000L : -31L) + i / 4 * 7 + new int[] {0, 1, 3, 4}[i % 4],
+              (i < 19 ? 30_000L : -31L) + i / 4 * 7L + new int[] {0, 1, 3, 4}[i % 4],
               2.0 * i - (i < 19 ? 0 : 300),
               20.0 * i));
     }
