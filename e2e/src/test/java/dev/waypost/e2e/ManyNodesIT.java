@@ -187,10 +187,12 @@ class ManyNodesIT {
     List<String> ids = group.path("replicas").valueStream().limit(2).map(JsonNode::asText).toList();
     List<LocalNode> doomed = new ArrayList<>();
     for (LocalNode node : cluster.nodes()) {
-      if (ids.contains(cluster.statusOf(node).orElseThrow().path("id").asText())) {
+      if (ids.contains(NodeIds.of(node))) {
         doomed.add(node);
       }
     }
+    assertThat(cluster.nodes()).allMatch(LocalNode::isRunning);
+    assertThat(doomed).hasSize(2);
     for (LocalNode node : doomed) {
       node.kill();
     }
