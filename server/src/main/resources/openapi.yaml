@@ -932,6 +932,19 @@ paths:
       responses:
         "200": { description: The bytes., content: { application/octet-stream: { schema: { type: string, format: binary } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/backup/copies/{node}/{id}/{file}/loss:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - { name: node, in: path, required: true, schema: { type: string } }
+      - { name: file, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: checkCopyFile
+      tags: [storage]
+      summary: Whether a copy's segment is damaged or missing in the archive
+      security: [key: [admin]]
+      responses:
+        "200": { description: The answer., content: { application/json: { schema: { $ref: "#/components/schemas/FileLoss" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/backup/catalog:
     get:
       operationId: readCatalog
@@ -1152,6 +1165,11 @@ components:
       description: Saved. A fix that cannot be read is listed, not refused, since trackers would repeat it for ever.
       content: { application/json: { schema: { $ref: "#/components/schemas/Tracked" } } }
   schemas:
+    FileLoss:
+      type: object
+      required: [lost]
+      properties:
+        lost: { type: boolean }
     MalformedList:
       type: object
       required: [malformed]

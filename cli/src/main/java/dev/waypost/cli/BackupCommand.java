@@ -2,7 +2,6 @@ package dev.waypost.cli;
 
 import dev.waypost.client.HttpApi;
 import dev.waypost.client.WaypostException;
-import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.objects.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -52,7 +51,7 @@ final class BackupCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "--every must be from 1s to 365d");
     }
     long beganNanos = System.nanoTime();
-    backUp(beganNanos);
+    boolean isWhole = backUp(beganNanos);
     while (every != null) {
       Thread.sleep(every.minusNanos(System.nanoTime() - beganNanos));
       beganNanos = System.nanoTime();
@@ -62,14 +61,22 @@ final class BackupCommand implements Callable<Integer> {
         System.err.println("This backup failed, and another will follow: " + Failures.describe(e));
       }
     }
-    return 0;
+    return isWhole ? 0 : 1;
   }
 
-  private void backUp(long beganNanos) throws IOException {
+  /// Returns whether the backup has everything.
+  private boolean backUp(long beganNanos) throws IOException {
     try (var client = cluster.connect()) {
-      Backup backup = BackupRun.take(client.http(), store);
+      BackupRun.Outcome outcome = BackupRun.take(client.http(), store);
       report(client.http(), Duration.ofNanos(System.nanoTime() - beganNanos));
-      System.err.println("The backup has everything acknowledged before " + backup.takenAt() + ".");
+      System.err.printf(
+          "The backup has everything acknowledged before %s%s.%n",
+          outcome.backup().takenAt(),
+          outcome.lost().isEmpty()
+              ? ""
+              : ", except these files, which are damaged or missing in the archive: "
+                  + String.join(", ", outcome.lost()));
+      return outcome.lost().isEmpty();
     }
   }
 

@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.catalog.CatalogStream.Mark;
 import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.backup.BackupWriter;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.shard.ShardCopy;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.LostSegments;
 import dev.waypost.store.SegmentStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ final class BackupRun {
   private final BackupWriter writer;
   private final String id = UUID.randomUUID().toString();
   private final Set<String> sound = new HashSet<>();
+  private final Set<String> lost = new TreeSet<>();
   private long fetchedBytes;
 
   /// The files of the newest sound catalog in the store, and where it ends if the cluster has said.
@@ -61,11 +65,15 @@ final class BackupRun {
     this.writer = writer;
   }
 
-  static Backup take(HttpApi http, ObjectStore store) throws IOException {
+  /// @param lost the segments that it lacks, because the archive has lost them
+  record Outcome(Backup backup, Set<String> lost) {}
+
+  static Outcome take(HttpApi http, ObjectStore store) throws IOException {
     try (var writer = BackupWriter.beginIn(store)) {
-      Backup backup = new BackupRun(http, store, writer).fetchAll();
+      var run = new BackupRun(http, store, writer);
+      Backup backup = run.fetchAll();
       writer.finish(backup);
-      return backup;
+      return new Outcome(backup, run.lost);
     }
   }
 
@@ -73,6 +81,7 @@ final class BackupRun {
     String takenAt = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     JsonNode status = JSON.readTree(http.get("/v1/cluster"));
     String clusterId = status.required("id").asText();
+    writer.requireNoDamagedStranger(clusterId);
     Backup earlier = writer.earlier().orElse(null);
     if (earlier != null) {
       requireSameCluster(earlier, clusterId, status.hasNonNull("restored_from"));
@@ -207,6 +216,7 @@ final class BackupRun {
 
   private List<Backup.ShardFiles> fetchShards() throws IOException {
     List<Backup.ShardFiles> shards = new ArrayList<>();
+    lost.clear();
     for (int slot = 0; slot < SlotRange.SLOTS; slot = shards.getLast().slots().to()) {
       shards.add(fetchShard(slot));
       System.err.printf(
@@ -226,11 +236,17 @@ final class BackupRun {
         JSON.readValue(http.post("/v1/backup/copies?slot=" + slot, "{}"), Exports.Export.class);
     String path = "/v1/backup/copies/" + copy.node() + "/" + copy.id();
     try (Closeable _ = () -> http.delete(path)) {
+      List<String> segments = new ArrayList<>();
       for (String segment : copy.segments()) {
-        fetchSegment(path + "/" + segment, segment);
+        if (fetchUnlessLost(path + "/" + segment, segment)) {
+          segments.add(segment);
+        } else {
+          lost.add(segment);
+          segments.addAll(LostSegments.standIns(segment, copy.slots(), sound));
+        }
       }
       Backup.Checked state = fetchChecked(path + "/" + Exports.STATE, id + "-" + slot + ".state");
-      return new Backup.ShardFiles(copy.slots(), state, copy.segments());
+      return new Backup.ShardFiles(copy.slots(), state, segments);
     }
   }
 
@@ -245,6 +261,27 @@ final class BackupRun {
         }
         System.err.println("Starting " + what + " again: " + e.getMessage());
       }
+    }
+  }
+
+  private boolean fetchUnlessLost(String path, String name) throws IOException {
+    try {
+      fetchSegment(path, name);
+      return true;
+    } catch (IOException | RuntimeException e) {
+      if (isLost(path)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /// Only the node can tell a lost object from a failure on the way here.
+  private boolean isLost(String path) throws IOException {
+    try {
+      return JSON.readValue(http.get(path + "/loss"), Exports.Loss.class).lost();
+    } catch (WaypostException _) {
+      return false;
     }
   }
 

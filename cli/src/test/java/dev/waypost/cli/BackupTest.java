@@ -69,6 +69,22 @@ class BackupTest {
   }
 
   @Test
+  void aDamagedListStillKeepsOtherClustersOut() throws Exception {
+    Path saved = folder.resolve("saved");
+    try (var nodes = new InProcessNodes(folder.resolve("real"), 1);
+        var others = new InProcessNodes(folder.resolve("other"), 1)) {
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+      Path catalog = file(saved, read(saved).catalog().name());
+      Path list = saved.resolve("backup.json");
+      Files.writeString(list, Files.readString(list).replace("taken_at", "taken_au"));
+
+      assertThat(others.run("backup", saved.toString()).err()).contains("another cluster");
+      assertThat(catalog).exists();
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+    }
+  }
+
+  @Test
   void aRestoredClusterReplacesNoBackupThatNamesNoCluster() throws Exception {
     Path monday = folder.resolve("monday");
     Path tuesday = folder.resolve("tuesday");

@@ -85,7 +85,7 @@ class BucketTest {
       List<String> touched = new ArrayList<>();
 
       Backup second =
-          BackupRun.take(nodes.client().http(), before("open|read|write", touched::add));
+          BackupRun.take(nodes.client().http(), before("open|read|write", touched::add)).backup();
 
       assertThat(second.fileNames()).contains(aSegmentOf(first), first.catalog().name());
       assertThat(touched)

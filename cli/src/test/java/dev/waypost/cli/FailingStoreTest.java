@@ -6,17 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.objects.BucketStore;
+import dev.waypost.cluster.objects.FolderStore;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.store.SegmentId;
-import dev.waypost.testing.KnownBug;
 import dev.waypost.testing.S3Server;
 import dev.waypost.testing.StoreProxy;
 import dev.waypost.testing.StoreProxy.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
@@ -136,17 +137,43 @@ class FailingStoreTest {
 
   @Test
   @Timeout(180)
-  @KnownBug("damaged-object-stops-all-backups")
   void theRestIsBackedUpThoughAnArchivedObjectIsLost(@TempDir Path folder) throws Exception {
+    Path saved = folder.resolve("saved");
     try (var nodes = new InProcessNodes(folder.resolve("nodes"), 1)) {
       archiveAPosition(nodes);
-      for (SegmentId object : nodes.ownerOf("van").history().segments()) {
-        new BucketStore(object.object().place()).delete(object.objectName());
+      for (int count = 2; count <= 3; count++) {
+        nodes.call(
+            "POST",
+            "positions",
+            "{'device': 'van', 'time': %d, 'lat': 52, 'lon': 21}"
+                .formatted(1750000000 + count * 86_400));
+        int wanted = count;
+        await().until(() -> objectsOf(nodes).size() == wanted);
       }
+      List<SegmentId> objects = objectsOf(nodes);
+      var archive = new BucketStore(objects.getFirst().object().place());
+      archive.delete(objects.get(0).objectName());
+      byte[] bytes = archive.read(objects.get(1).objectName(), 0, 1 << 20);
+      bytes[9] ^= 1;
+      archive.write(objects.get(1).objectName(), out -> out.write(bytes));
 
-      var _ = nodes.run("backup", folder.resolve("saved").toString());
-      assertThat(folder.resolve("saved/backup.json")).exists();
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isOne();
     }
+
+    try (var nodes = new InProcessNodes(folder.resolve("new"), 1, new FolderStore(saved))) {
+      String period = "positions?format=json&from=2025-06-17T00:00:00Z";
+      assertThatThrownBy(() -> nodes.get(period)).hasFieldOrPropertyWithValue("status", 410);
+      assertThat(nodes.get(period + "&partial=true").findValuesAsText("time"))
+          .singleElement()
+          .asString()
+          .startsWith("2025-06-18");
+    }
+  }
+
+  private static List<SegmentId> objectsOf(InProcessNodes nodes) {
+    return nodes.ownerOf("van").history().segments().stream()
+        .filter(SegmentId::isArchived)
+        .toList();
   }
 
   private void archiveAPosition(InProcessNodes nodes) throws IOException {

@@ -83,7 +83,7 @@ public enum Provision {
 
   // Backups and the archive.
 
-  /// Before a sweep, the shards are asked which objects are from before they began.
+  /// Before a sweep, the shards are asked which objects hold entries that they never had.
   SHARDS_NAME_ORPHANS(Rules.V5),
   /// A node that starts at a new address asks the others whether it has been moved or copied.
   NEW_ADDRESS_MAY_BE_A_COPY(Rules.V5),

@@ -23,7 +23,7 @@ public final class ExpiringTimes {
   private static final long MAX_READ_BYTES = 256L << 20;
 
   /// A time that is further ahead of its arrival is wild, and would mark periods yet to come.
-  private static final long MAX_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
+  static final long MAX_AHEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   private final SegmentSeries<PositionHead> positions;
   private final SegmentSeries<AlertHead> alerts;

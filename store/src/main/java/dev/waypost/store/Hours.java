@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,14 @@ public record Hours(List<Run> runs) {
     return runs.stream()
         .anyMatch(
             run -> period.overlaps(run.first * HOUR_MILLIS, (run.last + 1) * HOUR_MILLIS - 1));
+  }
+
+  /// The last time that it covers, leaving out those after a limit.
+  OptionalLong lastMillisUpTo(long limitMillis) {
+    return runs.stream()
+        .filter(run -> run.first * HOUR_MILLIS <= limitMillis)
+        .mapToLong(run -> Math.min(limitMillis, (run.last + 1) * HOUR_MILLIS - 1))
+        .max();
   }
 
   void writeTo(ByteWriter out) {

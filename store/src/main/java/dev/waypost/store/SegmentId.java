@@ -37,9 +37,9 @@ public record SegmentId(
   private static final Pattern FILE_NAME =
       Pattern.compile("[a-z]+-\\d+-\\d+-(\\d+)(?:-\\d+)?-(\\d+)\\.segment");
 
-  private static final Pattern OBJECT_NAME =
+  private static final Pattern FILE_OR_OBJECT_NAME =
       Pattern.compile(
-          ".*/(positions|alerts)-(\\d+)-(\\d+)-(\\d+)-(\\d+)(?:-\\d+)?\\.segment\\.\\w+");
+          "(?:.*/)?(positions|alerts)-(\\d+)-(\\d+)-(\\d+)-(\\d+)(?:-(\\d+))?\\.segment(?:\\.\\w+)?");
 
   /// Added to the kind, in a manifest.
   private static final int ARCHIVED = 0x80;
@@ -112,17 +112,20 @@ public record SegmentId(
     return day() + "/" + fileName() + "." + Long.toHexString(object().upload());
   }
 
-  /// A whole segment with the slots and stamps of the object of this name.
-  static Optional<SegmentId> ofObject(String objectName) {
-    return Optional.of(OBJECT_NAME.matcher(objectName))
+  /// The segment on disk that has the bytes of the file or object of this name, unless it is a
+  /// spool.
+  static Optional<SegmentId> named(String fileOrObject) {
+    return Optional.of(FILE_OR_OBJECT_NAME.matcher(fileOrObject))
         .filter(Matcher::matches)
         .map(
             name ->
-                whole(
+                new SegmentId(
                     Kind.valueOf(name.group(1).toUpperCase(Locale.ROOT)),
                     new SlotRange(Integer.parseInt(name.group(2)), Integer.parseInt(name.group(3))),
                     Long.parseLong(name.group(4)),
-                    Long.parseLong(name.group(5))));
+                    Long.parseLong(name.group(5)),
+                    Long.parseLong(name.group(name.group(6) == null ? 5 : 6)),
+                    List.of()));
   }
 
   String url() {

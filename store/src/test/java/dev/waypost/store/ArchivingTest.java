@@ -157,28 +157,27 @@ class ArchivingTest {
   @Test
   void aShardThatBeganEmptyKnowsEarlierObjectsUntilRetentionPassesThem() throws IOException {
     var none = new Retention(0, 0, 0, Map.of());
-    Beginning own = Beginning.of(owner);
+
     List<String> objects = archive().segments().stream().map(SegmentId::objectName).toList();
-    assertThat(own.earlier(objects, owner, none)).isEmpty();
+    assertThat(new UnknownObjects(owner, none).among(objects)).isEmpty();
 
     ShardHistory next = open("next", Manifest.empty(SlotRange.ALL));
-    assertThat(Beginning.of(next).earlier(objects, next, none)).isEqualTo(objects);
+    assertThat(new UnknownObjects(next, none).among(objects)).isEqualTo(objects);
     traffic.entries(50).forEach(entry -> entry.appendTo(next));
     next.cut();
-    Beginning later = Beginning.of(next);
-    assertThat(later.earlier(objects, next, none)).isEqualTo(objects);
+
+    assertThat(new UnknownObjects(next, none).among(objects)).isEqualTo(objects);
 
     long last = next.lastStamp();
     var all = new Retention(last, last, 0, Map.of());
-    assertThat(later.earlier(objects, next, all)).isEmpty();
+    assertThat(new UnknownObjects(next, all).among(objects)).isEmpty();
     assertThat(next.retain(last + 1, all)).isTrue();
-    assertThat(later.earlier(objects, next, none)).isEmpty();
+    assertThat(new UnknownObjects(next, none).among(objects)).isEmpty();
   }
 
   @Test
-  @KnownBug("override-deletes-whole-archived-history")
   void aStaleSurvivorKnowsTheLaterObjectsOfThoseThatItOverrode() throws IOException {
-    Beginning beginning = Beginning.of(owner);
+
     ShardHistory survivor = open("survivor", archive());
     traffic.entries(50).forEach(entry -> entry.appendTo(owner));
     owner.cut();
@@ -189,8 +188,61 @@ class ArchivingTest {
             .map(SegmentId::objectName)
             .toList();
 
-    assertThat(beginning.earlier(later, survivor, new Retention(0, 0, 0, Map.of())))
-        .isEqualTo(later);
+    var none = new Retention(0, 0, 0, Map.of());
+    assertThat(new UnknownObjects(survivor, none).among(later)).isNotEmpty().isEqualTo(later);
+
+    growAPack(survivor);
+    assertThat(new UnknownObjects(survivor, none).among(later)).isEqualTo(later);
+  }
+
+  @Test
+  void anUploadThatWasNeverListedIsKnownInsideALaterPack() throws IOException {
+    archive();
+    traffic.entries(5).forEach(entry -> entry.appendTo(owner));
+    owner.cut();
+    Manifest saved = save(owner);
+    bucket.objects.clear();
+    owner.archiving().sendThrough(Long.MAX_VALUE, PLACE, () -> ++uploads);
+    List<String> unlisted = List.copyOf(bucket.objects.keySet());
+
+    owner = open("owner", saved);
+    growAPack(owner);
+
+    assertThat(unlisted).isNotEmpty();
+    assertThat(archive().segments()).anyMatch(id -> id.straddles(saved.stamp()));
+    assertThat(new UnknownObjects(owner, new Retention(0, 0, 0, Map.of())).among(unlisted))
+        .isEmpty();
+  }
+
+  private void growAPack(ShardHistory history) throws IOException {
+    history.setPacking(new Packing(200_000, Long.MAX_VALUE));
+    traffic.entries(600).forEach(entry -> entry.appendTo(history));
+    history.cut();
+    save(history);
+    save(history);
+  }
+
+  @Test
+  void filesOfAnEarlierBackupStandInForALostPack() throws IOException {
+    List<Position> positions = readPositions(owner, ACME, 1000);
+    List<Alert> alerts = alertsOf(owner);
+    var restored = new SegmentFolder(root.resolve("restored"));
+    Manifest earlier = save(owner);
+    restored.linkFrom(owner.folder(), earlier);
+    owner.setPacking(new Packing(Long.MAX_VALUE / 4, Long.MAX_VALUE));
+    traffic.entries(2000).forEach(entry -> entry.appendTo(owner));
+    owner.cut();
+    save(owner);
+    save(owner);
+    List<String> saved = earlier.segments().stream().map(SegmentId::fileName).toList();
+    assertThat(owner.segments()).anyMatch(id -> id.straddles(earlier.stamp()));
+
+    var lost = new LostSegments(archive(), saved, restored);
+    ShardHistory rest = open("restored", lost.replace().withArchiveAt(null));
+
+    assertThat(readPositions(rest, ACME, 1000)).isEqualTo(positions);
+    assertThat(alertsOf(rest)).isEqualTo(alerts);
+    assertThat(lost.latestMillis()).containsOnlyKeys(SegmentId.Kind.values());
   }
 
   @Test

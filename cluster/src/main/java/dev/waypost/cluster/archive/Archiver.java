@@ -63,7 +63,7 @@ final class Archiver {
         String place = BucketArchive.placeOf(policy.archive(), clusterId);
         if (!archiving.localThrough(dueStamp).isEmpty()) {
           note(place);
-          Orphans.noteBeginning(shard);
+
           if (marks.hasMarked(place)) {
             archiving.sendThrough(dueStamp, place, this::newUpload);
           }

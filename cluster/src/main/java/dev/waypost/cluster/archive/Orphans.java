@@ -2,27 +2,23 @@ package dev.waypost.cluster.archive;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
-import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.Method;
-import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.Expiry;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.model.Provision;
-import dev.waypost.store.Beginning;
 import dev.waypost.store.Retention;
+import dev.waypost.store.UnknownObjects;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
-/// Asks the shards which objects are from before they began. Those are left when an override starts
-/// a shard empty, and are the only copy of what it gave up.
+/// Asks the shards for their [UnknownObjects], which are the only copy of what an override gave up.
 final class Orphans {
   private static final Method<NeededObjects.Names, NeededObjects.Names> METHOD =
       new Method<>("archive.orphans/1", NeededObjects.Names.class, NeededObjects.Names.class);
-  private static final String NOTE = "archive-beginning";
 
   private final Scatter scatter;
   private final Control control;
@@ -34,19 +30,7 @@ final class Orphans {
         METHOD,
         (shard, objects) ->
             new NeededObjects.Names(
-                beginningOf(shard).earlier(objects.names(), shard.history(), byAge(shard))));
-  }
-
-  /// For an owner to call before it sends any object.
-  static void noteBeginning(Shard shard) {
-    if (!shard.notes().containsKey(NOTE)) {
-      Peers.await(shard.putNote(NOTE, Json.write(beginningOf(shard))));
-    }
-  }
-
-  private static Beginning beginningOf(Shard shard) {
-    byte[] note = shard.notes().get(NOTE);
-    return note == null ? Beginning.of(shard.history()) : Json.read(note, Beginning.class);
+                new UnknownObjects(shard.history(), byAge(shard)).among(objects.names())));
   }
 
   private Retention byAge(Shard shard) {

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.backup;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.objects.ObjectStore.Stat;
 import dev.waypost.model.DurableFiles.Content;
@@ -68,6 +70,21 @@ public final class BackupWriter implements Closeable {
 
   public Optional<Backup> earlier() {
     return Optional.ofNullable(earlier);
+  }
+
+  /// Throws if the store has a damaged list that does not name this cluster. One flipped bit can be
+  /// mended by hand, so its files may still be all that is left of another.
+  public void requireNoDamagedStranger(String clusterId) throws IOException {
+    if (earlier != null || earlierList == null) {
+      return;
+    }
+    try (InputStream list = store.open(Backup.LIST)) {
+      if (!new String(list.readAllBytes(), ISO_8859_1).contains(clusterId)) {
+        throw new IOException(
+            "%s/%s is damaged, and may be of another cluster; give another folder, or delete that file to replace its backup"
+                .formatted(store, Backup.LIST));
+      }
+    }
   }
 
   /// Those of the earlier backup, and of any that never finished.

@@ -47,9 +47,16 @@ public final class Exports implements AutoCloseable {
       new Method<>("export.take/1", String.class, Export.class);
   private static final Method<String, Boolean> RELEASE =
       new Method<>("export.release/1", String.class, Boolean.class);
+  private static final Method<CopyFile, Loss> LOSS =
+      new Method<>("export.loss/1", CopyFile.class, Loss.class);
   private static final String CHUNK = "export.chunk/1";
 
   public record Export(String node, String id, SlotRange slots, List<String> segments) {}
+
+  /// @param lost whether a file is an archived segment whose object is damaged or missing
+  public record Loss(boolean lost) {}
+
+  record CopyFile(String id, String name) {}
 
   /// @param archived the copy's archived segments, by the names that their files had
   private record Held(Shard shard, Map<String, SegmentId> archived, long untilNanos) {}
@@ -68,6 +75,7 @@ public final class Exports implements AutoCloseable {
     scatter = new Scatter(shards, TIMEOUT);
     scatter.serve(TAKE, (shard, _) -> takeHere(shard));
     peers.register(RELEASE, this::releaseHere);
+    peers.register(LOSS, this::lossHere);
     peers.register(
         CHUNK,
         request ->
@@ -104,6 +112,23 @@ public final class Exports implements AutoCloseable {
                   TIMEOUT));
       out.write(chunk);
       last = chunk.length;
+    }
+  }
+
+  public Loss lossOf(NodeId node, String id, String file) {
+    return Peers.await(peers.call(node, LOSS, new CopyFile(id, file), TIMEOUT));
+  }
+
+  private Loss lossHere(CopyFile file) throws IOException {
+    Held copy = held.get(file.id);
+    SegmentId object = copy == null ? null : copy.archived().get(file.name);
+    try {
+      if (copy != null && object != null) {
+        copy.shard().history().folder().archive().verify(object);
+      }
+      return new Loss(false);
+    } catch (DamagedSegmentException _) {
+      return new Loss(true);
     }
   }
 

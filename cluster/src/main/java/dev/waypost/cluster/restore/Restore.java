@@ -16,7 +16,10 @@ import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.ShardCopy;
+import dev.waypost.cluster.upkeep.DroppedPeriods;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.store.LostSegments;
+import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.SegmentStream;
@@ -167,13 +170,18 @@ public final class Restore {
     }
     ShardCopy whole = ShardCopy.read(copy);
     Set<String> local = new LinkedHashSet<>(shard.segments());
+    whole.manifest().archived().stream()
+        .map(SegmentId::fileName)
+        .filter(name -> !local.contains(name))
+        .forEach(name -> LOG.warn("The backup lacks {}, which the archive had lost", name));
     if (archive != null) {
       // Each of the shard's founders sends what the others have not, so they share the work.
       List<SegmentId> archived = new ArrayList<>(whole.manifest().archived());
       Collections.shuffle(archived);
       for (SegmentId segment : archived) {
-        sendUnlessThere(segment, store, archive);
-        local.remove(segment.fileName());
+        if (local.remove(segment.fileName())) {
+          sendUnlessThere(segment, store, archive);
+        }
       }
     }
     for (String segment : local) {
@@ -186,7 +194,15 @@ public final class Restore {
         SegmentFolder.verify(file, whole.manifest());
       }
     }
-    return whole.withArchiveAt(archive == null ? null : archive.toString());
+    return withOnly(shard.segments(), whole)
+        .withArchiveAt(archive == null ? null : archive.toString());
+  }
+
+  /// The periods of [LostSegments] count as dropped, so that no answer passes for whole.
+  private static ShardCopy withOnly(List<String> saved, ShardCopy copy) throws IOException {
+    var lost = new LostSegments(copy.manifest(), saved, copy.segments());
+    Manifest rest = lost.replace();
+    return copy.with(rest, DroppedPeriods.notesOfLoss(copy.notes(), lost.latestMillis()));
   }
 
   private static void sendUnlessThere(SegmentId segment, ObjectStore backup, ObjectStore archive)

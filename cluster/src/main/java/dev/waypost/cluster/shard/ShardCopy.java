@@ -13,6 +13,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// A shard's whole state in a folder of its own: the file `state`, and its segments under
@@ -52,6 +54,20 @@ public final class ShardCopy {
   public ShardCopy withArchiveAt(@Nullable String place) {
     return new ShardCopy(
         folder, new Preamble(preamble.ledger(), preamble.notes(), manifest().withArchiveAt(place)));
+  }
+
+  public Map<String, byte[]> notes() {
+    return preamble.notes();
+  }
+
+  public SegmentFolder segments() throws IOException {
+    return ShardState.segments(folder);
+  }
+
+  public ShardCopy with(Manifest other, List<Command.Note> changed) {
+    Map<String, byte[]> notes = new TreeMap<>(notes());
+    changed.forEach(note -> notes.put(note.key(), note.value()));
+    return new ShardCopy(folder, new Preamble(preamble.ledger(), notes, other));
   }
 
   /// A replica made from this copy starts only on a node that holds this version.

@@ -28,10 +28,18 @@ public record DroppedPeriods(ShardHistory history, NavigableMap<String, byte[]> 
     for (Kind kind : Kind.values()) {
       Map<String, Long> latest = new HashMap<>(history.expiring().latestMillis(kind, order));
       latest.merge(EVERY_OPERATOR, unnotedMillis(kind), Math::max);
-      latest.forEach((operator, millis) -> raise(timeKey(kind, operator), millis, changed));
+      latest.forEach((operator, millis) -> raise(notes, timeKey(kind, operator), millis, changed));
       // This comes last, so that it never vouches for notes that a failure has left out.
-      raise(stampKey(kind), order.throughStamp(kind), changed);
+      raise(notes, stampKey(kind), order.throughStamp(kind), changed);
     }
+    return changed;
+  }
+
+  /// The notes by which history that was lost up to these times counts as dropped.
+  public static List<Note> notesOfLoss(Map<String, byte[]> notes, Map<Kind, Long> latestMillis) {
+    List<Note> changed = new ArrayList<>();
+    latestMillis.forEach(
+        (kind, millis) -> raise(notes, timeKey(kind, EVERY_OPERATOR), millis, changed));
     return changed;
   }
 
@@ -43,23 +51,24 @@ public record DroppedPeriods(ShardHistory history, NavigableMap<String, byte[]> 
         operator == null
             ? notes.tailMap(prefix).keySet().stream().takeWhile(k -> k.startsWith(prefix)).toList()
             : List.of(prefix, timeKey(kind, operator));
-    long latest = keys.stream().mapToLong(this::valueOf).reduce(unnotedMillis(kind), Math::max);
+    long latest =
+        keys.stream().mapToLong(key -> valueOf(notes, key)).reduce(unnotedMillis(kind), Math::max);
     return latest == ALWAYS ? ALWAYS : latest + 1;
   }
 
   /// Earlier releases dropped history with no note, and all that is known is when it had arrived.
   private long unnotedMillis(Kind kind) {
     long stamp = history.expiring().droppedThroughStamp(kind);
-    return stamp > Math.max(0, valueOf(stampKey(kind))) ? stamp / 1000 : ALWAYS;
+    return stamp > Math.max(0, valueOf(notes, stampKey(kind))) ? stamp / 1000 : ALWAYS;
   }
 
-  private void raise(String key, long value, List<Note> changed) {
-    if (value > valueOf(key)) {
+  private static void raise(Map<String, byte[]> notes, String key, long value, List<Note> changed) {
+    if (value > valueOf(notes, key)) {
       changed.add(new Note(key, new ByteWriter().i64(value).toByteArray()));
     }
   }
 
-  private long valueOf(String key) {
+  private static long valueOf(Map<String, byte[]> notes, String key) {
     byte[] note = notes.get(key);
     return note == null ? ALWAYS : new ByteReader(note).i64();
   }

@@ -57,6 +57,13 @@ public record StorageApi(Node node) {
             call.json(201, node.exports().take(call.intParam("slot", 0, 0, SlotRange.SLOTS - 1))));
     routes.add(GET, "/v1/backup/copies/:node/:id/:file", Scope.ADMIN, this::readCopy);
     routes.add(
+        GET,
+        "/v1/backup/copies/:node/:id/:file/loss",
+        Scope.ADMIN,
+        call ->
+            call.json(
+                node.exports().lossOf(holder(call), call.pathParam("id"), call.pathParam("file"))));
+    routes.add(
         DELETE,
         "/v1/backup/copies/:node/:id",
         Scope.ADMIN,
