@@ -82,8 +82,8 @@ final class ClockFaults {
     }
   }
 
-  /// Looks for a time that has many places, or for times in a row that each have two far apart. One
-  /// copy that differs is no fault: the first is judged, as it was live.
+  /// Looks for a time that has many places, or for times in a row that each have two far apart.
+  /// Copies that differ are no fault if they came singly: the first is judged, as it was live.
   private void findSharedTimes() {
     otherPlaces.forEach(
         (at, others) -> {
@@ -97,7 +97,17 @@ final class ClockFaults {
   }
 
   private boolean isLoneCopy(int at) {
-    return !otherPlaces.containsKey(at + 1) && (isJoined(at) || isJoined(at + 1));
+    return !isPassedAgain(at) && (isJoined(at) || isJoined(at + 1));
+  }
+
+  /// Whether a row's time and the next came again one after the other, as a second clock has them.
+  private boolean isPassedAgain(int at) {
+    List<SavedRow> next = otherPlaces.getOrDefault(at + 1, List.of());
+    return IntStream.range(at, at + INTRUDERS).allMatch(otherPlaces::containsKey)
+        || otherPlaces.getOrDefault(at, List.of()).stream()
+            .anyMatch(
+                one ->
+                    next.stream().anyMatch(other -> Math.abs(other.number() - one.number()) <= 2));
   }
 
   /// Whether a row's time is cut to a minute or a second, as the next or the last one is.

@@ -259,6 +259,18 @@ class RecomputingAsLiveTest extends WithVan {
   }
 
   @Test
+  void norAreTwoThatCameApartThoughTheirTimesAreNeighbours() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = exported(trip(50, 5, 40), millis -> millis + 7_000);
+    List<Position> copies = exported(trip(22), millis -> millis + 7_000);
+    van.drive(rows.subList(0, 30));
+    shard.send(copies.subList(20, 21));
+    van.drive(rows.subList(30, 50));
+    shard.send(copies.subList(21, 22));
+    findsNothing("5 to 40");
+  }
+
+  @Test
   void noZoneReachesADeviceAtItsLastPlaceBeforeAnErasedPeriod() throws IOException {
     List<Position> rows = Van.asleep(trip(200, 0, 12), 30, 180);
     van.drive(rows.subList(0, 30));
