@@ -9,6 +9,7 @@ import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.model.Alert;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.clients.producer.internals.BufferPool;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.clients.producer.internals.RecordAccumulator;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.SaslConfigs;
@@ -48,6 +50,8 @@ final class KafkaDestination implements Destination {
   private interface Wait {
     boolean isOver() throws ExecutionException, InterruptedException;
   }
+
+  private record Routed(Alert alert, int partition) {}
 
   private final Sink.Kafka settings;
   private final ZoneDetails details;
@@ -87,17 +91,11 @@ final class KafkaDestination implements Destination {
       throws Backoff.Failure, InterruptedException {
     try {
       Producer<byte[], byte[]> current = producer();
-      int partitions = partitions(current);
       List<Future<RecordMetadata>> sent = new ArrayList<>(alerts.size());
-      for (Alert alert : alerts) {
+      for (Routed routed : byPartition(alerts, partitions(current))) {
         listener.beforeSending();
-        var record =
-            new ProducerRecord<>(
-                settings.topic(),
-                alert.device().getBytes(UTF_8),
-                AlertJson.toBytes(alert, details.of(alert)));
-        record.headers().add("id", alert.id().getBytes(UTF_8));
-        await(current, listener, () -> window.enter(partitions, REPORT_SILENCE));
+        ProducerRecord<byte[], byte[]> record = recordOf(routed);
+        await(current, listener, () -> window.enter(routed.partition, REPORT_SILENCE));
         sent.add(send(current, record));
         if (sent.getLast().isDone()) {
           sent.getLast().get();
@@ -111,6 +109,28 @@ final class KafkaDestination implements Destination {
     } catch (ExecutionException | KafkaException | IllegalStateException e) {
       throw new Backoff.Failure("Kafka: " + Peers.messageOf(e));
     }
+  }
+
+  /// Keeps the order within each partition. So even a window of one batch is filled.
+  private static List<Routed> byPartition(List<Alert> alerts, int partitions) {
+    return alerts.stream()
+        .map(
+            alert ->
+                new Routed(alert, BuiltInPartitioner.partitionForKey(keyOf(alert), partitions)))
+        .sorted(Comparator.comparingInt(Routed::partition))
+        .toList();
+  }
+
+  private static byte[] keyOf(Alert alert) {
+    return alert.device().getBytes(UTF_8);
+  }
+
+  private ProducerRecord<byte[], byte[]> recordOf(Routed routed) {
+    Alert alert = routed.alert;
+    byte[] json = AlertJson.toBytes(alert, details.of(alert));
+    var record = new ProducerRecord<>(settings.topic(), routed.partition, keyOf(alert), json);
+    record.headers().add("id", alert.id().getBytes(UTF_8));
+    return record;
   }
 
   private int partitions(Producer<byte[], byte[]> current) throws Backoff.Failure {
@@ -129,7 +149,8 @@ final class KafkaDestination implements Destination {
   private Future<RecordMetadata> send(
       Producer<byte[], byte[]> current, ProducerRecord<byte[], byte[]> record) {
     var settled = new CompletableFuture<Boolean>();
-    var _ = settled.thenRun(window::leave);
+    int partition = record.partition();
+    var _ = settled.thenAccept(acknowledged -> window.leave(partition, acknowledged));
     try {
       return current.send(
           record,
@@ -139,21 +160,25 @@ final class KafkaDestination implements Destination {
                 discard(current);
               }
             } finally {
-              settled.complete(true);
+              settled.complete(failure == null);
             }
           });
     } catch (RuntimeException e) {
-      settled.complete(true);
+      settled.complete(false);
       throw e;
     }
   }
 
-  /// Reports each wait that was in vain, and in the end gives the producer up.
+  /// Reports each wait that was in vain, and in the end gives the producer up. It does so at once
+  /// if other sinks need the memory of its batches.
   private void await(Producer<byte[], byte[]> current, Listener listener, Wait wait)
       throws Backoff.Failure, ExecutionException, InterruptedException {
     for (int i = 0; i < REPLACE_AFTER_SILENCES; i++) {
       if (wait.isOver()) {
         return;
+      }
+      if (window.crowdsOthers()) {
+        break;
       }
       listener.failed(silence());
     }

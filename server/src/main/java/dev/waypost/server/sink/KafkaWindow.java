@@ -1,14 +1,17 @@
 package dev.waypost.server.sink;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /// Bounds the batches that one sink's producer has open. A single record opens one for its
 /// partition, which takes far more heap than the record. Safe for any thread.
 ///
-/// A sink may always have one, so it never waits for another sink. It borrows the others from the
-/// node, and gives them back as records are acknowledged.
+/// A sink may always send to one partition, so it never waits for another sink. For each further
+/// partition it borrows from the node, but no more than it leaves free, and only once its broker
+/// has answered.
 final class KafkaWindow {
   static final int BATCH_BYTES = 64 << 10;
 
@@ -18,8 +21,10 @@ final class KafkaWindow {
   private static final int PART_OF_HEAP = 16;
 
   private final Semaphore spare;
+  private final Map<Integer, Integer> unsettledByPartition = new HashMap<>();
   private int borrowed;
-  private int unacknowledged;
+  private boolean mayBorrow;
+  private long acknowledgements;
 
   KafkaWindow(Semaphore spare) {
     this.spare = spare;
@@ -30,30 +35,50 @@ final class KafkaWindow {
     return new Semaphore((int) (heapBytes / PART_OF_HEAP / PARTITION_BYTES));
   }
 
-  /// Makes room for one more record to a topic of so many partitions. False if it waited in vain.
-  synchronized boolean enter(int partitions, Duration patience) throws InterruptedException {
+  /// Makes room for one more record to a partition. False if nothing was acknowledged for as long
+  /// as `patience`.
+  synchronized boolean enter(int partition, Duration patience) throws InterruptedException {
     long endNanos = System.nanoTime() + patience.toNanos();
-    while (Math.min(unacknowledged + 1, partitions) > borrowed + 1) {
+    while (!unsettledByPartition.containsKey(partition) && !tryOpenAnother()) {
       long leftNanos = endNanos - System.nanoTime();
-      if (spare.tryAcquire()) {
-        borrowed++;
-      } else if (leftNanos > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
-      } else {
+      if (leftNanos <= 0) {
         return false;
       }
+      long before = acknowledgements;
+      TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
+      if (acknowledgements > before) {
+        endNanos = System.nanoTime() + patience.toNanos();
+      }
     }
-    unacknowledged++;
+    unsettledByPartition.merge(partition, 1, Integer::sum);
     return true;
   }
 
-  /// A record was acknowledged or given up.
-  synchronized void leave() {
-    unacknowledged--;
-    if (borrowed > 0 && borrowed >= unacknowledged) {
-      borrowed--;
-      spare.release();
+  private boolean tryOpenAnother() {
+    if (unsettledByPartition.isEmpty()) {
+      return true;
+    }
+    boolean lent = mayBorrow && borrowed < spare.availablePermits() && spare.tryAcquire();
+    borrowed += lent ? 1 : 0;
+    return lent;
+  }
+
+  /// A record was acknowledged, or else given up.
+  synchronized void leave(int partition, boolean acknowledged) {
+    mayBorrow = acknowledged;
+    acknowledgements += acknowledged ? 1 : 0;
+    if (unsettledByPartition.merge(partition, -1, Integer::sum) == 0) {
+      unsettledByPartition.remove(partition);
+      if (borrowed > 0) {
+        borrowed--;
+        spare.release();
+      }
     }
     notifyAll();
+  }
+
+  /// Whether it has borrowed more than is left for the others.
+  synchronized boolean crowdsOthers() {
+    return borrowed > spare.availablePermits();
   }
 }
