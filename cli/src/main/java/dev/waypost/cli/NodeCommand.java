@@ -75,31 +75,45 @@ final class NodeCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     ServerOptions options = serverFlags.options();
     try (Porch porch = Porch.open(config.listen(), options);
-        Node node = start(folder, config);
-        var _ = Server.start(publishingAdminKey(node, folder), options, porch)) {
-      serving = true;
-      log.info(
-          "Node {} is serving on {}. The admin key is in {}, and the join secret in {}",
-          node.peers().self().id(),
-          config.listen(),
-          folder.adminKeyFile(),
-          folder.secretFile());
-      CompletableFuture<Void> forked = node.catalog().forked();
-      CompletableFuture.anyOf(stopAsked, node.removed(), node.distrusted(), node.refused(), forked)
-          .join();
-      if (node.distrusted().isDone()) {
-        return new Restart(node.distrusted().join());
+        Node node = start(folder, config)) {
+      Restart restart;
+      try (var _ = Server.start(publishingAdminKey(node, folder), options, porch)) {
+        serving = true;
+        restart = awaitEnd(node, folder);
       }
-      if (forked.isDone() && !stopAsked.isDone()) {
-        log.warn("Starting again, to fetch the zone catalog from the other nodes");
-        return new Restart(null);
+      if (restart != null && node.claimed().isDone()) {
+        node.bequeath();
       }
-      log.info(node.removed().isDone() ? "Removed from the cluster; stopping" : "Stopping");
-      node.handOver();
-      return null;
+      return restart;
     } finally {
       serving = false;
     }
+  }
+
+  private @Nullable Restart awaitEnd(Node node, DataFolder folder) throws InterruptedException {
+    log.info(
+        "Node {} is serving on {}. The admin key is in {}, and the join secret in {}",
+        node.peers().self().id(),
+        node.config().listen(),
+        folder.adminKeyFile(),
+        folder.secretFile());
+    CompletableFuture<Void> forked = node.catalog().forked();
+    CompletableFuture.anyOf(
+            stopAsked, node.removed(), node.distrusted(), node.claimed(), node.refused(), forked)
+        .join();
+    if (node.claimed().isDone()) {
+      return new Restart(node.claimed().join());
+    }
+    if (node.distrusted().isDone()) {
+      return new Restart(node.distrusted().join());
+    }
+    if (forked.isDone() && !stopAsked.isDone()) {
+      log.warn("Starting again, to fetch the zone catalog from the other nodes");
+      return new Restart(null);
+    }
+    log.info(node.removed().isDone() ? "Removed from the cluster; stopping" : "Stopping");
+    node.handOver();
+    return null;
   }
 
   private static Node start(DataFolder folder, NodeConfig config)

@@ -40,7 +40,8 @@ final class NodeFlags {
       paramLabel = "HOST:PORT,...",
       description =
           "Nodes of the cluster, perhaps including this one. If all are new and name each other,"
-              + " they found it. Without --join, a new node founds a cluster alone.")
+              + " they found it. Without --join, a new node founds a cluster alone, if it makes"
+              + " its own secret or is on the loopback.")
   private String join = "";
 
   @Option(

@@ -23,6 +23,7 @@ import dev.waypost.cluster.query.ClusterQueries;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.recompute.HistoryImports;
 import dev.waypost.cluster.recompute.Recomputations;
+import dev.waypost.cluster.rescue.Bequest;
 import dev.waypost.cluster.rescue.Rescue;
 import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
@@ -57,9 +58,8 @@ public final class Node implements AutoCloseable {
     this.parts = parts;
     foothold = Foothold.gain(folder, config, parts);
     shares = Shares.of(control());
-    Path catalogFolder = stateFolder().resolve("catalog");
-    Restore.seed(foothold, catalogFolder);
-    catalog = parts.add(Catalog.open(catalogFolder, peers(), control(), raft()));
+    Restore.seed(foothold, catalogFolder());
+    catalog = parts.add(Catalog.open(catalogFolder(), peers(), control(), raft()));
     // Replicas read the catalog's files, so they stop first.
     parts.add(raft());
     shards =
@@ -141,6 +141,10 @@ public final class Node implements AutoCloseable {
   /// For all that this node keeps. It is set aside as a whole if it cannot be trusted.
   public Path stateFolder() {
     return foothold.stateFolder();
+  }
+
+  private Path catalogFolder() {
+    return stateFolder().resolve("catalog");
   }
 
   public Peers peers() {
@@ -226,6 +230,17 @@ public final class Node implements AutoCloseable {
   /// Fails if a member turns up whose release cannot run beside this one. The node must then stop.
   public CompletableFuture<Void> refused() {
     return foothold.refused();
+  }
+
+  /// Completes, with the reason, if this node founded a cluster although it was a member of
+  /// another. It must then stop serving, [#bequeath], and have its state set aside.
+  public CompletableFuture<String> claimed() {
+    return foothold.claimed();
+  }
+
+  /// See [Bequest].
+  public void bequeath() throws IOException {
+    new Bequest(stateFolder(), raft(), catalog, control()).write(catalogFolder(), Founding.VERSION);
   }
 
   /// Gives away the groups that this node owns, ahead of [#close].

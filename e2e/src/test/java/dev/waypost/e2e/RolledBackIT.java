@@ -22,7 +22,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/// A and C acknowledge changes while B is down. C's disk goes back, B and C go on, and A returns.
+/// Nodes with an old or empty disk go on without the others, which then return.
 @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
 class RolledBackIT {
   private static final int A = 0;
@@ -38,6 +38,7 @@ class RolledBackIT {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+  /// A and C acknowledge changes while B is down. C's disk goes back, B and C go on, and A returns.
   @Test
   void positionsZonesAndKeysComeBackAndWhatWasOvertakenIsKept() throws Exception {
     cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3);
@@ -84,6 +85,29 @@ class RolledBackIT {
     assertThat(DurableFiles.list(cluster.node(A).dataFolder().resolve("state/not-restored")))
         .singleElement()
         .satisfies(file -> assertThat(file).content().contains("both", "\"radius_m\":102"));
+  }
+
+  @Test
+  void whatAWipedNodeAcknowledgedAloneReachesItsClusterOnceThatIsBack() throws Exception {
+    cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3);
+    cluster.withNodeArguments(_ -> List.of("--initial-shards", "3")).start().awaitHealthy();
+    cluster.close();
+    DurableFiles.deleteTree(cluster.node(A).dataFolder());
+    int port = URI.create(cluster.node(A).url().toString()).getPort();
+    LocalCluster.at(folder.resolve("cluster"), 1, port).start().awaitHealthy();
+    putZone(A, "new", 101);
+
+    done(A, "POST", "keys", "{}");
+    done(A, "POST", "positions", "device,seq,lat,lon\nalone,1,52,21\n");
+
+    cluster.start(B, C);
+    await()
+        .atMost(Duration.ofSeconds(120))
+        .ignoreExceptions()
+        .untilAsserted(() -> done(B, "GET", "devices/alone", ""));
+    cluster.awaitHealthy();
+    assertThat(radiusOf(B, "new")).isEqualTo(101);
+    assertThat(cluster.status().path("problems").toString()).contains("state/not-restored");
   }
 
   private void putZone(int node, String id, int radius) throws Exception {

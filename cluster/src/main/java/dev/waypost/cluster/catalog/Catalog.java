@@ -236,6 +236,11 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return forks.found();
   }
 
+  /// Leaves all zones and settings to be saved again, by the catalog that will open in that folder.
+  public void keepAllFor(Path folder) throws IOException {
+    new LostEdits(folder).keep(copy.store(), 0);
+  }
+
   LostEdits lostEdits() {
     return lostEdits;
   }

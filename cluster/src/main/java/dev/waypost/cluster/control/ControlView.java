@@ -2,6 +2,7 @@ package dev.waypost.cluster.control;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -95,6 +96,10 @@ public final class ControlView {
         .collect(Collectors.toSet());
   }
 
+  public boolean hasMemberAt(Address address) {
+    return members().stream().map(Member::address).anyMatch(address::equals);
+  }
+
   public GroupPlacement placement(String group) {
     return get(GroupPlacement.TABLE, group)
         .orElseThrow(() -> new IllegalArgumentException("there is no group " + group));
@@ -165,7 +170,7 @@ public final class ControlView {
     return rows(table).row(key);
   }
 
-  long versionOf(String table, String key) {
+  public long versionOf(String table, String key) {
     return row(table, key).filter(row -> row.value() != null).map(Row::version).orElse(0L);
   }
 

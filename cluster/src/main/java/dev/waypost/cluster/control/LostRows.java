@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /// Rows of the control tables that this node had, and that the group went on without: see
 /// [VersionGaps]. They wait in files until they have been written again. Safe for any thread.
-final class LostRows {
+public final class LostRows {
   private static final Logger LOG = LoggerFactory.getLogger(LostRows.class);
   private static final String SUFFIX = ".rows";
 
@@ -67,6 +67,15 @@ final class LostRows {
       Path file = DurableFiles.createDirectories(folder).resolve(UUID.randomUUID() + SUFFIX);
       CheckedFile.write(file, unsaved.getFirst());
       unsaved.removeFirst();
+    }
+  }
+
+  /// Keeps another cluster's changes after a version, for an administrator to make again.
+  public static void keepUnrestored(ControlView view, long after, Path stateFolder)
+      throws IOException {
+    List<Row> rows = changes(after, view, ControlView.EMPTY);
+    if (!rows.isEmpty()) {
+      new NotRestored(stateFolder).keep("settings.json", out -> out.write(Json.write(rows)));
     }
   }
 

@@ -35,6 +35,10 @@ import org.slf4j.LoggerFactory;
 /// away whole before anything opens it, and the node starts over under a new id.
 public final class DataFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+
+  /// A folder in a state that is given up, with which the next state begins.
+  public static final String BEQUEST = "bequest";
+
   private static final String SET_ASIDE = "set-aside";
   private static final String SET_ASIDE_PREFIX = "state-";
 
@@ -70,7 +74,9 @@ public final class DataFolder implements AutoCloseable {
 
   /// The folder's identity if it passes its checks. Otherwise a new one, in an empty state.
   public Identity identify() throws IOException {
-    if (Files.exists(state())) {
+    if (Files.exists(state().resolve(BEQUEST))) {
+      setAside("its cluster was giving way to another");
+    } else if (Files.exists(state())) {
       try {
         Optional<Identity> found = Identity.read(state());
         if (found.isPresent() && found.get().isSealIntact()) {
@@ -81,8 +87,10 @@ public final class DataFolder implements AutoCloseable {
         setAside(String.valueOf(e.getMessage()));
       }
     }
-    Path draft = root.resolve("state.tmp");
-    DurableFiles.deleteTree(draft);
+    Path empty = root.resolve("state.tmp");
+    DurableFiles.deleteTree(empty);
+    Path draft =
+        lastSetAside().map(last -> last.resolve(BEQUEST)).filter(Files::exists).orElse(empty);
     Identity.create(DurableFiles.createDirectories(draft));
     DurableFiles.move(draft, state());
     return Identity.read(state()).orElseThrow();

@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// Who this node is, how far its disk has come, and how far it has seen its peers' disks come.
 ///
@@ -30,19 +32,22 @@ public final class Identity {
 
   /// @param admittedAt the control version at which the node knew itself a member, or 0
   /// @param founded whether the node is past creating the replicas of a new cluster
+  /// @param told the last generation that each peer confirmed; absent up to release 0.4.0
   private record Stored(
       NodeId id,
       long generation,
       Seal seal,
       long admittedAt,
       boolean founded,
-      Map<String, Generation> peers) {}
+      Map<String, Generation> peers,
+      @Nullable Map<String, Long> told) {}
 
   private final Path folder;
   private final NodeId id;
   private final long run = new SecureRandom().nextLong();
   private final long atStart;
   private final Map<String, Generation> peers;
+  private final Map<String, Long> told;
   private volatile Stored stored;
 
   private Identity(Path folder, Stored stored) {
@@ -51,10 +56,12 @@ public final class Identity {
     id = stored.id();
     atStart = stored.generation();
     peers = new ConcurrentHashMap<>(stored.peers());
+    told = new ConcurrentHashMap<>(Objects.requireNonNullElse(stored.told(), Map.of()));
   }
 
   static Identity create(Path folder) throws IOException {
-    Stored first = new Stored(NodeId.random(), 1, Seal.create(folder, 1), 0, false, Map.of());
+    Stored first =
+        new Stored(NodeId.random(), 1, Seal.create(folder, 1), 0, false, Map.of(), Map.of());
     CheckedFile.write(folder.resolve(FILE), first);
     return new Identity(folder, first);
   }
@@ -90,7 +97,18 @@ public final class Identity {
     return kept.run() == said.run();
   }
 
+  /// Remembers that a peer has heard this generation.
+  public void noteTold(NodeId peer, long generation) {
+    told.merge(peer.text(), generation, Math::max);
+  }
+
+  /// The last generation that a peer is known to have heard, or 0.
+  public long lastTold(NodeId peer) {
+    return told.getOrDefault(peer.text(), 0L);
+  }
+
   public void forgetPeersUnless(Predicate<NodeId> keep) {
+    told.keySet().removeIf(peer -> !keep.test(new NodeId(peer)));
     peers.keySet().removeIf(peer -> !keep.test(new NodeId(peer)));
   }
 
@@ -119,13 +137,16 @@ public final class Identity {
 
   /// Seals the folder as it is, at a generation above any that a peer can remember.
   synchronized void vouchFor() throws IOException {
+    told.clear();
     save(LEAP, stored.admittedAt(), stored.founded());
   }
 
   private void save(long step, long admittedAt, boolean founded) throws IOException {
     long generation = stored.generation() + step;
     Seal seal = Seal.create(folder, generation);
-    Stored next = new Stored(id, generation, seal, admittedAt, founded, new HashMap<>(peers));
+    Stored next =
+        new Stored(
+            id, generation, seal, admittedAt, founded, new HashMap<>(peers), new HashMap<>(told));
     CheckedFile.write(folder.resolve(FILE), next);
     stored = next;
     try (DirectoryStream<Path> seals = Files.newDirectoryStream(folder, Seal.PREFIX + "*")) {

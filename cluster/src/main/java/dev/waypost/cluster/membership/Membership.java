@@ -55,12 +55,26 @@ public final class Membership implements AutoCloseable {
     LocalReplicas keeper = new LocalReplicas(self, control, raft, kinds, splitter);
     keeper.found(foothold.identity());
     reports =
-        new Reports(peers, raft, splitter, config.listen(), foothold.stateFolder(), overloaded);
+        new Reports(
+            peers,
+            raft,
+            splitter,
+            config.listen(),
+            foothold.stateFolder(),
+            overloaded,
+            foothold.witnesses()::awaited);
     mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
     admission = new Enrolment(foothold.identity(), control, config);
     Census census = new Census(reports::ask, config.rebuildAfter());
     Overrides overrides =
-        new Overrides(peers, foothold.control(), foothold.mirror(), raft, keeper, reports);
+        new Overrides(
+            peers,
+            foothold.control(),
+            foothold.mirror(),
+            raft,
+            keeper,
+            reports,
+            foothold.witnesses());
     administration = new Administration(control, raft, reports, census, overrides);
     readiness = new Readiness(foothold, census);
     String clusterId = Founding.of(control.view()).clusterId();

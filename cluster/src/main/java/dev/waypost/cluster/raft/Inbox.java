@@ -266,7 +266,7 @@ final class Inbox implements AutoCloseable {
   private static CompletableFuture<byte[]> vote(Replica replica, ByteReader in) throws IOException {
     RequestVoteRequestProto request = Wire.parse(RequestVoteRequestProto.parser(), in);
     Voter candidate = Voter.of(request.getServerRequest().getRequestorId());
-    replica.wire().requireElector(candidate);
+    replica.requireElector(candidate);
     if (request.getPreVote() && goesFirst(replica, candidate, request)) {
       throw new IOException("it has just begun to stand itself");
     }

@@ -90,7 +90,7 @@ public final class PeerTransport implements RpcType {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
       Voter elector = Voter.of(request.getServerRequest().getReplyId());
-      replica.wire().requireElector(elector);
+      replica.requireElector(elector);
       if (!replica.isAllSynced()) {
         throw new IOException("this replica has entries that it has yet to sync");
       }

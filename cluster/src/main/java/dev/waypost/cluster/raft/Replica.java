@@ -251,6 +251,11 @@ final class Replica {
     }
   }
 
+  /// Throws unless votes may pass between this replica and that one.
+  void requireElector(Voter other) throws IOException {
+    wire.requireElector(other, Voter.allOf(division.getRaftConf().getAllPeers()));
+  }
+
   NotLeaderException notLeader() {
     return new NotLeaderException(self.node() + " does not lead " + name);
   }

@@ -8,6 +8,8 @@ import java.util.function.Predicate;
 ///
 /// @param doubted no vote is asked of them or given to them
 /// @param barred the same, and their entries are refused too
-public record Shunned(Predicate<NodeId> doubted, Predicate<NodeId> barred) {
-  static final Shunned NOBODY = new Shunned(_ -> false, _ -> false);
+/// @param awaited no vote is asked of anyone or given to anyone, in a group in which they vote
+public record Shunned(
+    Predicate<NodeId> doubted, Predicate<NodeId> barred, Predicate<NodeId> awaited) {
+  static final Shunned NOBODY = new Shunned(_ -> false, _ -> false, _ -> false);
 }

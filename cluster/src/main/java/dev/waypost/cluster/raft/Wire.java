@@ -11,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -85,10 +86,13 @@ final class Wire {
   }
 
   /// Throws unless votes may pass between this replica and that one.
-  void requireElector(Voter other) throws IOException {
+  void requireElector(Voter other, List<Voter> voters) throws IOException {
     requireUnbarred(other);
     if (isDoubted(other)) {
       throw new IOException(other.node() + " has yet to vouch for this node's disk");
+    }
+    if (voters.stream().map(Voter::node).anyMatch(shunned.awaited())) {
+      throw new IOException("only a voter that is away can vouch for this node's disk");
     }
   }
 

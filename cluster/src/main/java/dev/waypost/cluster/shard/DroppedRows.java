@@ -67,8 +67,17 @@ public final class DroppedRows {
   private final Path folder;
 
   public DroppedRows(RaftHost raft) {
+    this(raft, raft.directory());
+  }
+
+  private DroppedRows(RaftHost raft, Path directory) {
     this.raft = raft;
-    folder = raft.directory().resolve("dropped");
+    folder = directory.resolve("dropped");
+  }
+
+  /// Keeps all that a replica holds, for the host that will run in another directory.
+  public static void keepAll(RaftHost raft, RaftGroup replica, Path directory) throws IOException {
+    new DroppedRows(raft, directory).keepBeyond(Lineage.NONE, replica);
   }
 
   /// Returns once the rows are on disk. Keeping the same entries again changes nothing.

@@ -310,7 +310,7 @@ class MembershipTest {
 
   @Test
   @KnownBug("known-rolled-back-disk-loses-acknowledged")
-  void twoNodesServeNothingLessThanWasAcknowledgedAfterOneOfTheirDisksWentBack()
+  void twoNodesServeNothingLessThanWasAcknowledgedAfterADiskWentBackToAStopOfAll()
       throws IOException {
     cluster.start(0, 1, 2).write();
     cluster.stop(0, 1, 2);
@@ -319,15 +319,72 @@ class MembershipTest {
     cluster.start(1, 2).write();
   }
 
-  @Test
-  @KnownBug("wiped-first-node-founds-second-cluster")
-  void aWipedNodeWithNoJoinFoundsNoSecondClusterWhileTheOthersAreDown() throws IOException {
-    String id = cluster.start(0, 1, 2).awaitHealthy().id();
-    cluster.stop(0, 1, 2);
-    DurableFiles.deleteTree(cluster.folder(0));
-    cluster.alone = Set.of(0);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatRanOnWithAnAbsentOneWaitsForItOrForAnAdministrator(boolean returns)
+      throws IOException {
+    cluster.start(0, 1, 2).write();
+    NodeId absent = cluster.id(0);
+    cluster.stop(1);
+    awaitRunningOn(2, absent);
+    cluster.write();
+    cluster.stop(0, 2);
 
-    assertThat(Founding.of(cluster.start(0).control(0).view()).clusterId()).isEqualTo(id);
+    for (int start = 0; start < 2; start++) {
+      cluster.stop(start == 0 ? new int[0] : new int[] {1, 2});
+      cluster.start(1, 2);
+      await()
+          .during(Duration.ofSeconds(4))
+          .atMost(Duration.ofSeconds(60))
+          .until(
+              () ->
+                  cluster.admin(1).status().shards().stream()
+                      .allMatch(
+                          shard ->
+                              shard.state().equals("no_quorum")
+                                  && shard.waitingFor().equals(List.of(absent))));
+    }
+    if (!returns) {
+      assertThat(cluster.admin(1).override(true))
+          .hasSize(2 + ToyCluster.SHARDS)
+          .allMatch(step -> step.contains("stops waiting for " + absent));
+      cluster.write();
+    }
+
+    cluster.start(0).awaitHealthy();
+    assertThat(cluster.id(0)).isEqualTo(absent);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void nobodyWaitsForTheWordOfANodeThatHasLostItsDisk() throws IOException {
+    cluster.start(0, 1, 2).write();
+    cluster.stop(1);
+    awaitRunningOn(2, cluster.id(0));
+    cluster.write();
+    cluster.stop(0, 2);
+    DurableFiles.deleteTree(cluster.folder(0));
+
+    cluster.start(0, 1, 2).awaitHealthy();
+    cluster.assertNothingLost();
+  }
+
+  private void awaitRunningOn(int node, NodeId with) {
+    Identity identity = cluster.node(node).foothold().identity();
+    long generation = identity.generation().now();
+    await().atMost(Duration.ofSeconds(60)).until(() -> identity.lastTold(with) > generation + 2);
+  }
+
+  @Test
+  void aWipedNodeWithNoJoinFoundsNothingWhereOtherMachinesMayHaveItsSecret() throws IOException {
+    cluster.alone = Set.of(0);
+    cluster.advertisedHost = "0.0.0.0";
+
+    try (DataFolder folder = DataFolder.lock(cluster.folder(0));
+        Parts parts = new Parts()) {
+      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts))
+          .hasMessageContaining("To found a new cluster alone, start with --join");
+    }
   }
 
   private void setAsideEverywhere(String group, String reason) throws IOException {

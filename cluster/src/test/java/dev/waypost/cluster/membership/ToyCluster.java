@@ -62,6 +62,9 @@ final class ToyCluster implements AutoCloseable {
 
   List<Address> ownJoin = List.of();
 
+  /// What a lone node gives as its host, if not the one that it listens on. Nobody calls it.
+  String advertisedHost;
+
   /// The backup that nodes start with, if any.
   private Path restore;
 
@@ -93,7 +96,7 @@ final class ToyCluster implements AutoCloseable {
     Address address = address(node);
     return new NodeConfig(
         address,
-        address,
+        advertisedHost == null ? address : new Address(advertisedHost, address.port()),
         alone.contains(node) ? ownJoin : addresses.subList(0, 3),
         secret,
         "",

@@ -153,7 +153,7 @@ final class TestGroup implements AutoCloseable {
         new RaftHost(
             directory.resolve(id.text()),
             peers,
-            new Shunned(_ -> false, other -> bars.contains(List.of(id, other))));
+            new Shunned(_ -> false, other -> bars.contains(List.of(id, other)), _ -> false));
     Lines machine = new Lines();
     machine.pace = pace;
     Node node = new Node(peers, host, host.open(NAME, founders, machine), machine);

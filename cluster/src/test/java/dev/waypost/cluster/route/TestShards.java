@@ -148,7 +148,8 @@ final class TestShards implements AutoCloseable {
   Node start(NodeId id) throws IOException {
     Peers peers = network.start(id);
     Path folder = Files.createDirectories(directory.resolve(id.text()));
-    RaftHost raft = new RaftHost(folder, peers, new Shunned(doubted::contains, _ -> false));
+    RaftHost raft =
+        new RaftHost(folder, peers, new Shunned(doubted::contains, _ -> false, _ -> false));
     MeterRegistry metrics = new SimpleMeterRegistry();
     Shards shards =
         new Shards(diskOf(id, folder), rest, raft, peers, control, zones(id), verdicts, metrics);

@@ -183,7 +183,7 @@ public final class Discovery {
     try {
       if (insider.isDone()) {
         ControlView view = firstView.fetchFrom(insider.join());
-        if (backupId != null && !backupId.isEmpty() && hasMemberHere(view)) {
+        if (backupId != null && !backupId.isEmpty() && view.hasMemberAt(self.address())) {
           requireSameBackup(view, insider.join());
         }
         mirror.adopt(view);
@@ -214,7 +214,7 @@ public final class Discovery {
     ObjectStore restore = config.restore();
     for (Address caller : callers) {
       ControlView view = firstView.fetchFrom(caller);
-      if (hasMemberHere(view)) {
+      if (view.hasMemberAt(self.address())) {
         requireSameBackup(view, caller);
         mirror.adopt(view);
         return true;
@@ -231,8 +231,8 @@ public final class Discovery {
     return false;
   }
 
-  private boolean hasMemberHere(ControlView view) {
-    return view.members().stream().map(Member::address).anyMatch(self.address()::equals);
+  FirstView firstView() {
+    return firstView;
   }
 
   private void requireSameBackup(ControlView view, Address from) throws IOException {
@@ -283,6 +283,7 @@ public final class Discovery {
     if (!mayFound) {
       return "an earlier cluster may yet call on this address";
     }
+    SecondCluster.requireLeaveToFound(config);
     found(founders.values().stream().map(Greeting::from).toList(), backup);
     return "";
   }

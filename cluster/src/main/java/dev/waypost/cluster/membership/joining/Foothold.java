@@ -30,10 +30,12 @@ import java.util.concurrent.CompletableFuture;
 /// @param distrusted completes, with the reason, if a peer later shows that the data was rolled
 ///   back
 /// @param refused fails if a member turns up later whose release cannot run beside this one
+/// @param claimed completes, with the reason, if this node must give up a [SecondCluster]
 public record Foothold(
     NodeConfig config,
     Path stateFolder,
     Identity identity,
+    Witnesses witnesses,
     Mirror mirror,
     AddressBook directory,
     Peers peers,
@@ -41,7 +43,8 @@ public record Foothold(
     ControlGroup control,
     PrometheusMeterRegistry registry,
     CompletableFuture<String> distrusted,
-    CompletableFuture<Void> refused) {
+    CompletableFuture<Void> refused,
+    CompletableFuture<String> claimed) {
   private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
   private static final int MAX_FORMER_PEERS = 16;
@@ -73,19 +76,29 @@ public record Foothold(
       boolean isNew = !identity.hasFounded() && setAside.isEmpty();
       Discovery discovery = new Discovery(peers, mirror, directory, config, isNew);
       discovery.refuseOldMembers();
+      Witnesses witnesses = neighbours.witnesses();
       Shunned shunned =
           new Shunned(
-              neighbours::awaitsWordOf, node -> NeighbourCalls.isBarred(mirror.view(), node));
+              witnesses::isUnconsulted,
+              node -> NeighbourCalls.isBarred(mirror.view(), node),
+              node -> witnesses.awaited().contains(node));
       RaftHost raft = parts.add(new RaftHost(raftFolder(folder), peers, shunned));
       ControlGroup control = new ControlGroup(peers, raft, mirror);
       discovery.findCluster(setAside.isEmpty() ? List.of() : membersIn(setAside.get()));
       discovery.refuseOldMembers();
       CompletableFuture<Void> refused = new CompletableFuture<>();
       parts.add(new Chore("look for old releases", LOOK_AGAIN, () -> watch(discovery, refused)));
+      var second = new SecondCluster(peers, mirror, discovery.firstView());
+      parts.add(
+          new Chore(
+              "look for this node's first cluster",
+              LOOK_AGAIN,
+              () -> neighbours.takeStranger().ifPresent(second::onCallFrom)));
       return new Foothold(
           config,
           folder.state(),
           identity,
+          witnesses,
           mirror,
           directory,
           peers,
@@ -93,7 +106,8 @@ public record Foothold(
           control,
           registry,
           neighbours.distrusted(),
-          refused);
+          refused,
+          second.claimed());
     }
   }
 

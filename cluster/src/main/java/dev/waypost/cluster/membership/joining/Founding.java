@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /// @param backupId the backup that the founders fill their replicas from, if any
 public record Founding(
     String clusterId, List<GroupPlacement> placements, @Nullable String backupId) {
+  /// That of a cluster's first view.
+  public static final long VERSION = 1;
+
   private static final Table<Founding> TABLE = new Table<>("cluster", Founding.class);
   private static final String KEY = "founding";
   private static final int MIN_SHARDS = 12;

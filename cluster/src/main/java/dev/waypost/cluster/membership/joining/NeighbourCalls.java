@@ -16,12 +16,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,8 +54,8 @@ public final class NeighbourCalls implements AutoCloseable {
   private final Chore raiser;
   private final Chore beater;
 
-  /// The neighbours from before this start that have yet to say what they remember of its disk.
-  private final Set<NodeId> unconsulted = ConcurrentHashMap.newKeySet();
+  private final Witnesses witnesses;
+  private final AtomicReference<@Nullable Address> stranger = new AtomicReference<>();
 
   private final Set<NodeId> greetedBack = ConcurrentHashMap.newKeySet();
   private volatile Set<NodeId> greeted = Set.of();
@@ -64,7 +67,7 @@ public final class NeighbourCalls implements AutoCloseable {
     this.mirror = mirror;
     this.directory = directory;
     joinAddresses = join;
-    unconsulted.addAll(mirror.view().neighbours(identity.id()));
+    witnesses = new Witnesses(identity, mirror.view().neighbours(identity.id()));
     raiser = new Chore("raise the generation", INTERVAL, identity::raise);
     beater =
         new Chore(
@@ -91,10 +94,13 @@ public final class NeighbourCalls implements AutoCloseable {
     beat().join();
   }
 
-  /// Whether that node may yet show that this one's disk has gone back in time. The two could then
-  /// elect a leader that lacks what this one has acknowledged.
-  boolean awaitsWordOf(NodeId node) {
-    return unconsulted.contains(node);
+  Witnesses witnesses() {
+    return witnesses;
+  }
+
+  /// A node of another cluster that has called since this was last asked.
+  Optional<Address> takeStranger() {
+    return Optional.ofNullable(stranger.getAndSet(null));
   }
 
   /// Completes, with the reason, when a peer shows that this node's data cannot be trusted.
@@ -128,7 +134,7 @@ public final class NeighbourCalls implements AutoCloseable {
     identity.forgetPeersUnless(peer -> view.member(peer).isPresent());
     Set<NodeId> neighbours = view.neighbours(self);
     greeted = neighbours;
-    unconsulted.retainAll(neighbours);
+    witnesses.retain(neighbours);
     Set<Address> addresses = new HashSet<>();
     neighbours.forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
     idleMembersOf(view, self).forEach(node -> directory.addressOf(node).ifPresent(addresses::add));
@@ -143,7 +149,7 @@ public final class NeighbourCalls implements AutoCloseable {
     return CompletableFuture.allOf(
         addresses.stream()
             .map(address -> peers.callAt(address, BEAT, beat, TIMEOUT))
-            .map(call -> call.thenAccept(this::hear).exceptionally(_ -> null))
+            .map(call -> call.thenAccept(echo -> hear(beat, echo)).exceptionally(_ -> null))
             .toArray(CompletableFuture[]::new));
   }
 
@@ -164,19 +170,32 @@ public final class NeighbourCalls implements AutoCloseable {
                     .contains(self));
   }
 
-  private void hear(Echo echo) {
+  private void hear(Beat beat, Echo echo) {
     directory.heardFrom(echo.from());
     if (echo.objection().isEmpty()) {
-      unconsulted.remove(echo.from().id());
+      witnesses.onConsent(echo.from().id(), beat.generation().now());
+      replacedBy(echo.from()).forEach(witnesses::onGone);
     } else {
       distrusted.complete(echo.from() + " " + echo.objection());
     }
+  }
+
+  /// The members at whose address a new node answers.
+  private Stream<NodeId> replacedBy(Peer peer) {
+    ControlView view = mirror.view();
+    return view.member(peer.id()).filter(own -> !own.address().equals(peer.address())).isPresent()
+        ? Stream.empty()
+        : view.members().stream()
+            .filter(member -> member.address().equals(peer.address()))
+            .map(Member::id)
+            .filter(node -> !node.equals(peer.id()));
   }
 
   private Echo answer(Beat beat) {
     ControlView view = mirror.view();
     NodeId sender = beat.from().id();
     if (view.version() > 0 && !Founding.of(view).clusterId().equals(beat.clusterId())) {
+      stranger.set(beat.from().address());
       throw new IllegalArgumentException(peers.self() + " is in another cluster");
     }
     if (isBarred(view, sender)) {
@@ -186,7 +205,7 @@ public final class NeighbourCalls implements AutoCloseable {
       return new Echo(peers.self(), "remembers a later generation of it");
     }
     directory.heardFrom(beat.from());
-    if (awaitsWordOf(sender) && greetedBack.add(sender)) {
+    if (witnesses.isUnconsulted(sender) && greetedBack.add(sender)) {
       beater.wake();
     }
     return new Echo(peers.self(), "");

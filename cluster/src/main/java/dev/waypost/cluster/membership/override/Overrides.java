@@ -9,6 +9,7 @@ import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.membership.joining.Enrolment;
 import dev.waypost.cluster.membership.joining.NeighbourCalls;
+import dev.waypost.cluster.membership.joining.Witnesses;
 import dev.waypost.cluster.membership.placement.LocalReplicas;
 import dev.waypost.cluster.membership.report.Reports;
 import dev.waypost.cluster.membership.status.Remains;
@@ -39,6 +40,8 @@ import java.util.function.Supplier;
 public final class Overrides {
   private static final Method<Order, Boolean> OBEY =
       new Method<>("group.override", Order.class, Boolean.class);
+  private static final Method<Boolean, Boolean> STOP_WAITING =
+      new Method<>("node.stopWaiting/1", Boolean.class, Boolean.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /// How long it waits for the shards to have owners, which shows that no split is left.
@@ -77,7 +80,8 @@ public final class Overrides {
       Mirror mirror,
       RaftHost raft,
       LocalReplicas keeper,
-      Reports reports) {
+      Reports reports,
+      Witnesses witnesses) {
     this.peers = peers;
     this.control = control;
     this.mirror = mirror;
@@ -86,6 +90,12 @@ public final class Overrides {
     this.reports = reports;
     copies = new SetAsideCopies(peers, raft, keeper);
     peers.register(OBEY, this::obey);
+    peers.register(
+        STOP_WAITING,
+        _ -> {
+          witnesses.stopWaiting();
+          return true;
+        });
   }
 
   /// Returns one sentence for each group without a quorum, and acts only if `confirmed`.
@@ -96,7 +106,38 @@ public final class Overrides {
     if (confirmed && copies.bringBack(survey, stuck(survey))) {
       survey = surveyWithCare(surveyor);
     }
-    return run(surveyor, survey, confirmed);
+    List<String> steps = run(surveyor, survey, confirmed);
+    steps.addAll(endWaits(survey, confirmed));
+    return steps;
+  }
+
+  /// These groups have their majority, so nobody is barred, and an absent node that returns saves
+  /// what only it has.
+  private List<String> endWaits(Survey survey, boolean confirmed) {
+    List<String> steps = new ArrayList<>();
+    Set<NodeId> waiting = new TreeSet<>();
+    for (GroupPlacement group : survey.view().placements()) {
+      if (survey.awaitsWitness(group)) {
+        List<NodeId> absent = survey.remainsOf(group).missing();
+        survey
+            .reports()
+            .forEach(
+                (node, report) -> {
+                  if (absent.stream().anyMatch(report.awaited()::contains)) {
+                    waiting.add(node);
+                  }
+                });
+        steps.add(
+            "%s stops waiting for %s; if a disk was rolled back, data is missing until that node returns"
+                .formatted(
+                    group.group(),
+                    String.join(" or ", absent.stream().map(survey::name).toList())));
+      }
+    }
+    if (confirmed) {
+      waiting.forEach(node -> Peers.await(peers.call(node, STOP_WAITING, true, TIMEOUT)));
+    }
+    return steps;
   }
 
   private List<String> run(Supplier<Survey> surveyor, Survey survey, boolean confirmed) {

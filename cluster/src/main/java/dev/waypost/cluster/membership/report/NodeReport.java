@@ -7,7 +7,9 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.model.SlotRange;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// What a node says of itself when asked.
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /// @param stopped the replicas on its disk that are not running
 /// @param missedHalves see [Splitter#missedHalves]
 /// @param keepsLostChanges it has files of changes that were not restored
+/// @param awaited the nodes without whose word it does not vote; absent from release 0.4.0
 public record NodeReport(
     Address listen,
     String version,
@@ -35,10 +38,15 @@ public record NodeReport(
     List<Replica> replicas,
     List<String> stopped,
     List<SlotRange> missedHalves,
-    boolean keepsLostChanges) {
+    boolean keepsLostChanges,
+    Set<NodeId> awaited) {
 
-  static final Method<Boolean, NodeReport> ASK =
+  public static final Method<Boolean, NodeReport> ASK =
       new Method<>("node.report", Boolean.class, NodeReport.class);
+
+  public NodeReport {
+    awaited = Objects.requireNonNullElse(awaited, Set.of());
+  }
 
   /// @param current it votes, hears an owner, and has applied nearly all that is committed
   /// @param voters as far as it has applied; none while it is blank

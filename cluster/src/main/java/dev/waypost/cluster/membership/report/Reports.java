@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class Reports {
   private final Address listen;
   private final Path folder;
   private final BooleanSupplier overloaded;
+  private final Supplier<Set<NodeId>> awaited;
   private final long startNanos = System.nanoTime();
   private final Promptness promptness = new Promptness(startNanos);
   private volatile boolean stopping;
@@ -56,7 +58,9 @@ public final class Reports {
       Splitter splitter,
       Address listen,
       Path folder,
-      BooleanSupplier overloaded) {
+      BooleanSupplier overloaded,
+      Supplier<Set<NodeId>> awaited) {
+    this.awaited = awaited;
     this.overloaded = overloaded;
     this.peers = peers;
     this.raft = raft;
@@ -168,7 +172,8 @@ public final class Reports {
         replicas,
         storedBesides(replicas),
         missedHalves(),
-        new NotRestored(folder).hasAny());
+        new NotRestored(folder).hasAny(),
+        awaited.get());
   }
 
   private List<SlotRange> missedHalves() {

@@ -7,6 +7,7 @@ import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.cluster.raft.Voter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ public final class Remains {
   private final GroupPlacement placement;
   private final List<LogEnd> logs = new ArrayList<>();
   private final List<NodeId> stopped = new ArrayList<>();
+  private final Map<NodeId, NodeReport> reports;
 
   /// As the furthest log has them.
   private final List<Voter> voters;
@@ -27,6 +29,7 @@ public final class Remains {
 
   Remains(GroupPlacement placement, Map<NodeId, NodeReport> reports) {
     this.placement = placement;
+    this.reports = reports;
     new TreeMap<>(reports)
         .forEach(
             (node, report) -> {
@@ -53,6 +56,14 @@ public final class Remains {
 
   boolean canElect() {
     return hasMajorityOf(voters) && (formerVoters.isEmpty() || hasMajorityOf(formerVoters));
+  }
+
+  /// Whether it could elect an owner, if its nodes did not wait for an absent voter's word.
+  boolean awaitsWitness() {
+    Map<NodeId, NodeReport> voting = new HashMap<>(reports);
+    List<NodeId> missing = missing();
+    voting.values().removeIf(report -> missing.stream().anyMatch(report.awaited()::contains));
+    return canElect() && !new Remains(placement, voting).canElect();
   }
 
   private boolean hasMajorityOf(List<Voter> all) {

@@ -89,6 +89,11 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     return ownerOf(placement).isEmpty() && !remainsOf(placement).canElect();
   }
 
+  /// Whether a group has its majority, but only an absent voter can tell that no disk went back.
+  public boolean awaitsWitness(GroupPlacement placement) {
+    return ownerOf(placement).isEmpty() && remainsOf(placement).awaitsWitness();
+  }
+
   /// Whom a group that has lost its quorum would go on from.
   ///
   /// @param missedSplit it has no replica of this shard, only what it held before the split
@@ -179,7 +184,7 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
 
   private String stateOf(GroupPlacement placement, boolean owned, boolean allCurrent) {
     if (!owned) {
-      return lacksQuorum(placement) ? "no_quorum" : "electing";
+      return lacksQuorum(placement) || awaitsWitness(placement) ? "no_quorum" : "electing";
     }
     if (!placement.isSettled()) {
       return placement.splitAt() == 0 ? "moving" : "splitting";
@@ -305,6 +310,12 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
 
   private Optional<String> troubleOf(Group group) {
     List<String> awaited = group.waitingFor().stream().sorted().map(this::name).toList();
+    if (awaitsWitness(view.placement(group.name()))) {
+      return Optional.of(
+          "waiting for "
+              + String.join(" or ", awaited)
+              + ", which ran on after another node had stopped and may alone have the latest data; start it, or see 'cluster override'");
+    }
     if (group.owner() == null) {
       return Optional.of(
           group.state().equals("no_quorum")

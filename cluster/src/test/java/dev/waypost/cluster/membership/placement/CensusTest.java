@@ -21,7 +21,8 @@ class CensusTest {
   private static final Address ANYWHERE = new Address("host", 1);
   private static final NodeReport REPORT =
       new NodeReport(
-          ANYWHERE, "", 0, 0, false, false, 0, false, 0, 0, List.of(), List.of(), List.of(), false);
+          ANYWHERE, "", 0, 0, false, false, 0, false, 0, 0, List.of(), List.of(), List.of(), false,
+          Set.of());
 
   private final Set<NodeId> down = new HashSet<>();
   private final Census census =
@@ -53,7 +54,8 @@ class CensusTest {
             List.of(),
             List.of("shard-0"),
             List.of(),
-            false);
+            false,
+            Set.of());
     assertThat(pass(5).full()).isEmpty();
     assertThat(pass(10).full()).hasSize(100);
     report = REPORT;

@@ -141,7 +141,8 @@ final class PlannerSimulation {
               owned,
               List.of(),
               List.of(),
-              false));
+              false,
+              Set.of()));
     }
     Change change = new Change();
     Slowness.revise(view, reports, change);

@@ -222,7 +222,8 @@ class SurveyTest {
         replicas,
         List.of(),
         List.of(),
-        false);
+        false,
+        Set.of());
   }
 
   private static ControlView viewOf(NodeId... nodes) {

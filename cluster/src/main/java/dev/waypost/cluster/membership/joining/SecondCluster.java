@@ -1,0 +1,80 @@
+package dev.waypost.cluster.membership.joining;
+
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.membership.report.NodeReport;
+import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.Peers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/// The cluster that a member would found if it came back with an empty disk while all others were
+/// down. Its folder is that of a first start, so only its command line can prevent that. Where that
+/// does not, the second cluster gives way once the first calls.
+final class SecondCluster {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final Peers peers;
+  private final Mirror mirror;
+  private final FirstView views;
+  private final CompletableFuture<String> claimed = new CompletableFuture<>();
+
+  SecondCluster(Peers peers, Mirror mirror, FirstView views) {
+    this.peers = peers;
+    this.mirror = mirror;
+    this.views = views;
+  }
+
+  /// Throws if other machines may have a cluster with this node's secret, and nothing says that it
+  /// is to found one.
+  static void requireLeaveToFound(NodeConfig config) throws IOException {
+    if (config.join().isEmpty()
+        && config.initialNodes() <= 1
+        && !config.secret().isNew()
+        && !isLoopback(config.advertise())) {
+      throw new IOException(
+          ("this folder is empty, and its secret may be that of a cluster which is down. Name all"
+                  + " or three of that cluster's nodes in --join. To found a new cluster alone, start with --join %s")
+              .formatted(config.advertise()));
+    }
+  }
+
+  private static boolean isLoopback(Address address) {
+    InetAddress resolved = new InetSocketAddress(address.host(), 0).getAddress();
+    return resolved != null && resolved.isLoopbackAddress();
+  }
+
+  /// Completes, with the reason, once this node's cluster is known to be such a one.
+  CompletableFuture<String> claimed() {
+    return claimed;
+  }
+
+  /// A node of another cluster with the same secret has called. It must be part of a working group,
+  /// so that no forgotten folder ends a cluster by being started. This blocks.
+  void onCallFrom(Address caller) {
+    try {
+      if (isAloneAsFounded(mirror.view())
+          && Peers.await(peers.callAt(caller, NodeReport.ASK, true, TIMEOUT)).replicas().stream()
+              .anyMatch(NodeReport.Replica::current)
+          && views.fetchFrom(caller).hasMemberAt(peers.self().address())) {
+        claimed.complete(
+            "it began empty while the cluster of "
+                + caller
+                + ", which has a member at this address, was out of reach");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean isAloneAsFounded(ControlView view) {
+    return view.members().size() == 1
+        && view.versionOf(Member.TABLE.name(), peers.self().id().text()) == Founding.VERSION
+        && Founding.of(view).backupId() == null;
+  }
+}

@@ -1,0 +1,34 @@
+package dev.waypost.cluster.rescue;
+
+import dev.waypost.cluster.catalog.Catalog;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.LostRows;
+import dev.waypost.cluster.identity.DataFolder;
+import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.shard.DroppedRows;
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/// All that a lone node has acknowledged, in the files from which its next cluster rescues it.
+public record Bequest(Path stateFolder, RaftHost raft, Catalog catalog, Control control) {
+  /// Once this returns, the node starts over with those files, even after a crash. No client may be
+  /// served meanwhile.
+  ///
+  /// @param foundedAt the control version after which rows are somebody's changes
+  public void write(Path catalogFolder, long foundedAt) throws IOException {
+    Path draft = stateFolder.resolve(DataFolder.BEQUEST + ".tmp");
+    DurableFiles.deleteTree(draft);
+    DurableFiles.createDirectories(draft);
+    for (RaftGroup replica : raft.groups()) {
+      if (GroupPlacement.isShard(replica.name())) {
+        DroppedRows.keepAll(raft, replica, draft.resolve(raft.directory().getFileName()));
+      }
+    }
+    catalog.keepAllFor(draft.resolve(catalogFolder.getFileName()));
+    LostRows.keepUnrestored(control.view(), foundedAt, draft);
+    DurableFiles.move(draft, stateFolder.resolve(DataFolder.BEQUEST));
+  }
+}
