@@ -28,7 +28,9 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.impl.ElectionTimer;
+import org.apache.ratis.server.impl.LoggedVoters;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
@@ -196,8 +198,10 @@ final class Inbox implements AutoCloseable {
 
   private static CompletableFuture<byte[]> append(
       Replica replica, AppendEntriesRequestProto request, long leaderCommit) throws IOException {
+    RaftConfiguration voters = replica.division().getRaftConf();
     CompletableFuture<AppendEntriesReplyProto> appended =
         replica.server().appendEntriesAsync(request);
+    LoggedVoters.restore(replica.division(), voters, request.getEntriesList());
     replica.ballot().syncTerm(request.getLeaderTerm());
     replica.membership().standOnlyIfVoter();
     return appended.thenCompose(

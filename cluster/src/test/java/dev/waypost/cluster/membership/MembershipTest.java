@@ -387,6 +387,17 @@ class MembershipTest {
     }
   }
 
+  @Test
+  @KnownBug("wiped-first-node-founds-second-cluster")
+  void aWipedNodeOnTheLoopbackFoundsNoSecondClusterWhileTheOthersAreDown() throws IOException {
+    String id = cluster.start(0, 1, 2).awaitHealthy().id();
+    cluster.stop(0, 1, 2);
+    DurableFiles.deleteTree(cluster.folder(0));
+    cluster.alone = Set.of(0);
+
+    assertThat(Founding.of(cluster.start(0).control(0).view()).clusterId()).isEqualTo(id);
+  }
+
   private void setAsideEverywhere(String group, String reason) throws IOException {
     cluster.stop(0, 1, 2);
     for (int node = 0; node < 3; node++) {

@@ -355,6 +355,30 @@ class RaftGroupTest {
   }
 
   @Test
+  void aReplicaKnowsTheVotersThatCameInPlaceOfItsOverruledEntries() throws IOException {
+    RaftGroup first = group.makeLeader(A);
+    group.assertComplete(A, B, C);
+    long shared = first.syncedIndex();
+    group.bars.addAll(List.of(List.of(B, A), List.of(C, A)));
+    var _ = first.submit(new byte[] {'x'});
+    await().until(() -> first.syncedIndex() > shared);
+    group.stop(A);
+    group.write(1, 1);
+    group.bars.clear();
+    group.start(D);
+    group.setVoters(A, B, D);
+    group.stop(C);
+    group.makeLeader(B);
+
+    RaftGroup returned = group.start(A).group();
+    group.assertComplete(A, B, D);
+
+    assertThat(returned.logEnd().voters()).map(Voter::node).containsExactlyInAnyOrder(A, B, D);
+    group.stop(B);
+    group.write(1, 1);
+  }
+
+  @Test
   void aReplicaThatMissedAChangeOfVotersVotesForTheNewcomer() throws IOException {
     group.start(D);
     group.stop(B);

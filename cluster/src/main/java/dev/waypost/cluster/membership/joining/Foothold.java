@@ -93,7 +93,7 @@ public record Foothold(
           new Chore(
               "look for this node's first cluster",
               LOOK_AGAIN,
-              () -> neighbours.takeStranger().ifPresent(second::onCallFrom)));
+              () -> Chore.each(neighbours.takeStranger().stream().toList(), second::onCallFrom)));
       return new Foothold(
           config,
           folder.state(),

@@ -7,7 +7,6 @@ import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -56,19 +55,15 @@ final class SecondCluster {
 
   /// A node of another cluster with the same secret has called. It must be part of a working group,
   /// so that no forgotten folder ends a cluster by being started. This blocks.
-  void onCallFrom(Address caller) {
-    try {
-      if (isAloneAsFounded(mirror.view())
-          && Peers.await(peers.callAt(caller, NodeReport.ASK, true, TIMEOUT)).replicas().stream()
-              .anyMatch(NodeReport.Replica::current)
-          && views.fetchFrom(caller).hasMemberAt(peers.self().address())) {
-        claimed.complete(
-            "it began empty while the cluster of "
-                + caller
-                + ", which has a member at this address, was out of reach");
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  void onCallFrom(Address caller) throws IOException {
+    if (isAloneAsFounded(mirror.view())
+        && Peers.await(peers.callAt(caller, NodeReport.ASK, true, TIMEOUT)).replicas().stream()
+            .anyMatch(NodeReport.Replica::current)
+        && views.fetchFrom(caller).hasMemberAt(peers.self().address())) {
+      claimed.complete(
+          "it began empty while the cluster of "
+              + caller
+              + ", which has a member at this address, was out of reach");
     }
   }
 

@@ -1,0 +1,27 @@
+# How long a node with an old or empty disk must wait
+
+## Problem
+
+Such a node must catch up before it votes or answers. But a snapshot looks like a disk after a power cut, and a wiped disk like a new one. Two scripts lost acknowledged positions in these ways. The options were compared by reasoning, and only the chosen ones were built.
+
+## An old disk
+
+| Option | Verdict |
+|---|---|
+| After any restart, hear every voter before voting | The only rule that catches every snapshot. But a power cut that kills one machine would stop the cluster until an administrator came |
+| Wait only if the logs differ | B may have had every entry of the snapshot, on a quiet shard |
+| Wait unless C outlived A | It would spare more clusters, but miss a snapshot that was taken after stopping the nodes in turn |
+| **Wait if the disk shows that C ran on with A after B's last word** | Chosen. A power cut and any single failure still recover by themselves |
+
+Nodes that lose power together differ by up to two generations, since a node raises and tells its generation on separate threads. The wait also ends if a new node answers at A's address: A's disk is then gone, and waiting could bring nothing back.
+
+## An empty disk
+
+| Option | Verdict |
+|---|---|
+| Never found with a given secret and no `--join` | It breaks the many local programs that start a lone node with a fixed secret. And whoever then writes the node's own address into `--join` has the bug again |
+| Only rescue the second cluster's data | Readers would get empty answers meanwhile, and trackers a 401 |
+| **Refuse off the loopback, and rescue wherever a node may found alone** | Chosen |
+
+The second cluster gives way only to a node that is current in some group. Otherwise one forgotten folder, started by mistake, would end a cluster that was founded anew on purpose.
+Its control rows are not written again, because a retention or an erasure that was meant for an empty cluster could delete the first one's history.
