@@ -122,3 +122,8 @@ What they still cost: the target for bytes is missed by more, a wrong owner may 
 
 On another machine, whose cores waited 702 s for their host, the slowest alert took 12.4 s after a kill and 2.96 s after a freeze. The nodes had caught up with their cold start only about 10 s before the kill. There was no run with
 `--rest never` beside it, so it neither blames hand-offs nor clears them. The limit of 3 s has held in one run of two, and is not proven.
+
+## The first allowance again
+
+Release 0.5.0 goes back to the allowance of 0.3.0, since the limit of 3 s was not proven with the larger one. A state of 52 MB now takes too much of it to load, so shards at scale 1 get no hand-offs. By the table above that costs 18% more CPU a position and saves 43 bytes; it was not measured again.
+Their owners are again checked within a second. `HandOffsTest` now sends 16 MiB, and has 52 MiB as the state that is too large.

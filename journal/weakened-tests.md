@@ -6,6 +6,7 @@ A reader of the 427 commits between those releases, a model, found 17 such chang
 
 | Test | What had got weaker | Now |
 |---|---|---|
+| `RoundsTest` | A takeover on four cores could have 1.28 s of work in place of 0.5, and one workload was retuned | The limits and the workload are those of 0.3.0, and `Takeover` [meets them](hand-offs.md#the-first-allowance-again) |
 | `FleetIT` | It accepted a broken promise 5, with half the senders | `TimelyIT` has the first load and checks, on cores of its own |
 | `CompactionIT`, `StoredDataIT` | CI ran one round of kills in place of six, and skipped three tests | The stage `compactions` runs them all |
 | The fault test's figures | `late` alerts were left out of the slowest | It also prints `slowest_gap_alert_ms`, which has them |
@@ -16,7 +17,6 @@ A reader of the 427 commits between those releases, a model, found 17 such chang
 
 ## Not yet restored
 
-- `RoundsTest` allows a takeover more work.
 - `CompactionIT` tries a round again if its kill came too late.
 - `WaitsSimulationTest` allows 30 s for a recovery.
 - The reference model is told which stragglers were mended, and job zones get a tenth of the seeds.

@@ -3,7 +3,7 @@
 - **Found by:** the tester of recorded runs, a model.
 - **How it showed:** One node's disk went read-only and another node died. A shard stayed at two copies, although a sound node could take it.
 - **Cause:** The planner gave replicas to any node that answered and had free space.
-- **Fix:** A node counts as full once it has had stopped replicas, and none that keeps up, for 10 s. A node that has no replica yet is still not found out.
-- **Wrong guesses:** None.
+- **Fix:** A node reports whether its disk refused the generation that it saves every second. After 10 s of that it counts as full, and after `--rebuild-after` as dead, unless the disk is merely full.
+- **Wrong guesses:** The first fix went only by a node's stopped replicas, and needed none to keep up. The script still failed with it, probably because a replica that gets no entries keeps up without writing.
 - **Cost:** None.
-- **Test:** `CensusTest.aNodeThatCanRunNoReplicaIsGivenNoMore`.
+- **Test:** `CensusTest.aNodeThatCannotWriteIsGivenNoMoreAndIsRebuiltInTime` and `aNodeThatCanRunNoReplicaIsGivenNoMore`.

@@ -5,6 +5,7 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,32 @@ public record Manifest(
       return new Series(List.copyOf(segments), in.varint());
     }
 
+    private Series withObjectsOf(Series later) {
+      List<SegmentId> all = new ArrayList<>(segments);
+      List<SegmentId> objects =
+          later.segments.stream()
+              .dropWhile(id -> !id.isArchived())
+              .takeWhile(id -> id.isArchived() && id.lastStamp() <= headAfterStamp)
+              .dropWhile(id -> !hasBoundaryAt(id.afterStamp()))
+              .toList()
+              .reversed()
+              .stream()
+              .dropWhile(id -> !hasBoundaryAt(id.lastStamp()))
+              .toList()
+              .reversed();
+      if (!objects.isEmpty()) {
+        all.removeIf(
+            id -> id.overlaps(objects.getFirst().afterStamp(), objects.getLast().lastStamp()));
+        all.addAll(objects);
+        all.sort(Comparator.comparingLong(SegmentId::afterStamp));
+      }
+      return new Series(List.copyOf(all), headAfterStamp);
+    }
+
+    private boolean hasBoundaryAt(long stamp) {
+      return segments.stream().anyMatch(id -> id.afterStamp() == stamp || id.lastStamp() == stamp);
+    }
+
     private Series withArchiveAt(@Nullable String place) {
       return new Series(
           segments.stream()
@@ -96,6 +123,19 @@ public record Manifest(
         alertsDroppedStamp,
         purged,
         all);
+  }
+
+  /// The same history, with a later checkpoint's objects in place of the finished segments that
+  /// hold the same entries.
+  public Manifest withObjectsOf(Manifest later) {
+    return new Manifest(
+        slots,
+        stamp,
+        positions.withObjectsOf(later.positions),
+        alerts.withObjectsOf(later.alerts),
+        alertsDroppedStamp,
+        purged,
+        lengths);
   }
 
   public List<SegmentId> archived() {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -37,10 +38,19 @@ public final class SegmentFolder {
   /// As in [Manifest#lengths], for all the manifests in use.
   private final Map<String, Long> lengths = new ConcurrentHashMap<>();
 
+  private volatile Copies copies = (_, _) -> Optional.empty();
+
   /// Another folder's [#chunk], wherever that folder is.
   @FunctionalInterface
   public interface Source {
     byte[] chunk(String fileName, long offset) throws IOException;
+  }
+
+  /// The other replicas' copies of this folder's files.
+  @FunctionalInterface
+  public interface Copies {
+    /// Whether any copy goes on beyond a length. Empty if none can be asked. It may block.
+    Optional<Boolean> isAnyLonger(String fileName, long length);
   }
 
   /// One that cannot read archived segments.
@@ -66,17 +76,37 @@ public final class SegmentFolder {
     lengths.putAll(manifest.lengths());
   }
 
-  /// For a new manifest. The packs of releases before 0.4.0 are taken as they are found.
+  public void compareWith(Copies others) {
+    copies = others;
+  }
+
+  /// Releases before 0.4.0 listed no lengths, and a pack that is cut after its first part is a
+  /// whole segment. So such a file is compared with the other copies before it is first used.
+  private @Nullable Long lengthOf(SegmentId segment) throws IOException {
+    String name = segment.fileName();
+    if (segment.isRepacked() && !lengths.containsKey(name)) {
+      long length = sizeBytes(segment);
+      try (PageReader pages = PageReader.of(file(segment), null)) {
+        Optional<Boolean> isCut =
+            pages.isPack() ? Optional.of(false) : copies.isAnyLonger(name, length);
+        if (isCut.orElse(false)) {
+          throw new DamagedSegmentException(file(segment), "another replica has more of it");
+        }
+        isCut.ifPresent(_ -> lengths.put(name, length));
+      }
+    }
+    return lengths.get(name);
+  }
+
+  /// For a new manifest. It leaves out those that nobody has confirmed.
   Map<String, Long> lengthsOf(Manifest.Series positions, Manifest.Series alerts) {
     Map<String, Long> listed = new HashMap<>();
     for (SegmentId segment : Manifest.segmentsOf(positions, alerts)) {
-      if (segment.isRepacked() && !segment.isArchived()) {
-        Long known = lengths.get(segment.fileName());
-        listed.put(segment.fileName(), known == null ? sizeBytes(segment) : known);
+      Long known = lengths.get(segment.fileName());
+      if (segment.isRepacked() && !segment.isArchived() && known != null) {
+        listed.put(segment.fileName(), known);
       }
     }
-    listed.values().removeIf(length -> length == 0);
-    lengths.putAll(listed);
     return listed;
   }
 
@@ -162,6 +192,10 @@ public final class SegmentFolder {
     verify(file, listing.lengths().get(String.valueOf(file.getFileName())));
   }
 
+  void verify(SegmentId segment) throws IOException {
+    verify(file(segment), lengthOf(segment));
+  }
+
   void verify(SegmentId segment, Path file) throws IOException {
     verify(file, lengths.get(segment.fileName()));
   }
@@ -179,7 +213,7 @@ public final class SegmentFolder {
   PageReader open(SegmentId segment) throws IOException {
     return segment.isArchived()
         ? archive.open(segment)
-        : PageReader.of(file(segment), lengths.get(segment.fileName()));
+        : PageReader.of(file(segment), lengthOf(segment));
   }
 
   /// The size of a segment's file, or 0 if it has none at the moment.

@@ -474,6 +474,11 @@ public final class ShardHistory {
     return lastStamp;
   }
 
+  /// What the checkpoint on disk lists.
+  public Manifest saved() {
+    return saved;
+  }
+
   /// That of the checkpoint on disk.
   public long savedStamp() {
     return saved.stamp();
@@ -539,7 +544,7 @@ public final class ShardHistory {
   private void verify(SegmentId segment) throws IOException {
     try {
       if (positionSeries.isOnDisk(segment) || alertSeries.isOnDisk(segment)) {
-        folder.verify(segment, folder.file(segment));
+        folder.verify(segment);
       }
     } catch (DamagedSegmentException e) {
       damaged.add(segment);

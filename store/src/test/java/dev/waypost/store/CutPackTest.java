@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,8 +47,31 @@ class CutPackTest {
   }
 
   @Test
-  @KnownBug("old-releases-cut-pack-passes-for-whole")
   void aPackWithNoListedLengthIsNotShortenedOnASoundReplica() throws IOException {
+    Cut cut = cutAfterFirstPart();
+    SegmentFolder owner = cut.owner();
+    owner.compareWith((_, length) -> Optional.of(cut.sound().sizeBytes(cut.pack()) > length));
+
+    assertDamaged(() -> owner.open(cut.pack()).close());
+    assertDamaged(() -> owner.verify(cut.pack()));
+    assertThat(owner.lengthsOf(cut.saved().positions(), cut.saved().alerts())).isEmpty();
+
+    owner.fetch(cut.pack(), cut.sound()::chunk);
+    owner.verify(cut.pack());
+    assertThat(owner.lengthsOf(cut.saved().positions(), cut.saved().alerts()))
+        .containsEntry(cut.pack().fileName(), cut.sound().sizeBytes(cut.pack()));
+  }
+
+  @Test
+  @KnownBug("old-releases-cut-pack-passes-for-whole")
+  void norDoesItPassForWholeWhereThereIsNoOtherCopy() throws IOException {
+    Cut cut = cutAfterFirstPart();
+    assertDamaged(() -> cut.owner().verify(cut.pack()));
+  }
+
+  private record Cut(SegmentFolder sound, SegmentFolder owner, Manifest saved, SegmentId pack) {}
+
+  private Cut cutAfterFirstPart() throws IOException {
     var sound = new SegmentFolder(root.resolve("sound"));
     ShardHistory history =
         ShardHistory.open(
@@ -68,8 +92,7 @@ class CutPackTest {
           });
     }
 
-    assertThat(owner.lengthsOf(saved.positions(), saved.alerts()))
-        .doesNotContainEntry(pack.fileName(), owner.sizeBytes(pack));
+    return new Cut(sound, owner, saved, pack);
   }
 
   private static void assertDamaged(ThrowingCallable use) {

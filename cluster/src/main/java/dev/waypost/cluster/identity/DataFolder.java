@@ -82,6 +82,9 @@ public final class DataFolder implements AutoCloseable {
         if (found.isPresent() && found.get().isSealIntact()) {
           return found.get();
         }
+        if (found.isPresent() && found.get().isSealUndecidable()) {
+          return found.get().inDoubt();
+        }
         setAside(found.isPresent() ? "it is a copy, or was restored" : "it has no identity file");
       } catch (CheckedFile.DamagedException e) {
         setAside(String.valueOf(e.getMessage()));

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /// A node keeps raising its generation on disk and then tells its peers. If it later starts from a
 /// lower one than a peer remembers, its disk has gone back in time. Thread-safe.
 public final class Identity {
+  /// In place of the last generation that a peer was told, if that may be any.
+  public static final long TOLD_ANYTHING = Long.MAX_VALUE;
+
   private static final String FILE = "identity";
 
   /// More generations than a node gets through in a century.
@@ -49,6 +52,7 @@ public final class Identity {
   private final Map<String, Generation> peers;
   private final Map<String, Long> told;
   private volatile Stored stored;
+  private volatile boolean unwritable;
 
   private Identity(Path folder, Stored stored) {
     this.folder = folder;
@@ -81,7 +85,18 @@ public final class Identity {
 
   /// Saves the next generation, and with it what this node remembers of its peers.
   public synchronized void raise() throws IOException {
-    save(1, stored.admittedAt(), stored.founded());
+    try {
+      save(1, stored.admittedAt(), stored.founded());
+      unwritable = false;
+    } catch (IOException e) {
+      unwritable = true;
+      throw e;
+    }
+  }
+
+  /// Whether the disk refused the last generation.
+  public boolean isUnwritable() {
+    return unwritable;
   }
 
   /// Remembers what a peer says of its disk, or returns false if that disk has gone back in time.
@@ -99,7 +114,10 @@ public final class Identity {
 
   /// Remembers that a peer has heard this generation.
   public void noteTold(NodeId peer, long generation) {
-    told.merge(peer.text(), generation, Math::max);
+    told.merge(
+        peer.text(),
+        generation,
+        (known, _) -> known == TOLD_ANYTHING ? generation : Math.max(known, generation));
   }
 
   /// The last generation that a peer is known to have heard, or 0.
@@ -133,6 +151,16 @@ public final class Identity {
 
   boolean isSealIntact() throws IOException {
     return stored.seal().isIntact(folder);
+  }
+
+  boolean isSealUndecidable() throws IOException {
+    return stored.seal().isUndecidable(folder);
+  }
+
+  /// The disk may be from any time, so each peer counts as [#TOLD_ANYTHING].
+  public Identity inDoubt() {
+    peers.keySet().forEach(peer -> told.put(peer, TOLD_ANYTHING));
+    return this;
   }
 
   /// Seals the folder as it is, at a generation above any that a peer can remember.

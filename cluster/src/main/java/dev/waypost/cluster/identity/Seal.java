@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 /// generation in a backup of hard links.
 ///
 /// A new owner or mode moves the change time and not the time of birth. Where the file system keeps
-/// no such time, that cannot be told from a copy which got the same inode, and breaks the seal.
+/// no such time, that cannot be told from a copy which got the same inode.
 record Seal(String name, long inode, long changedNanos) {
   static final String PREFIX = "seal-";
 
@@ -38,6 +38,12 @@ record Seal(String name, long inode, long changedNanos) {
     }
     Seal found = of(path);
     return equals(found) || (found.inode == inode && wasBornAsSealed(folder, path));
+  }
+
+  /// Whether nothing but a time of birth could tell if it is intact, and the file system has none.
+  boolean isUndecidable(Path folder) throws IOException {
+    Path path = folder.resolve(name);
+    return Files.isDirectory(path) && of(path).inode == inode && !keepsBirths(folder);
   }
 
   /// Releases up to 0.3.0 sealed with a file. A backup that links to it is a younger folder.

@@ -62,7 +62,8 @@ public final class Membership implements AutoCloseable {
             config.listen(),
             foothold.stateFolder(),
             overloaded,
-            foothold.witnesses()::awaited);
+            foothold.witnesses()::awaited,
+            foothold.identity());
     mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
     admission = new Enrolment(foothold.identity(), control, config);
     Census census = new Census(reports::ask, config.rebuildAfter());

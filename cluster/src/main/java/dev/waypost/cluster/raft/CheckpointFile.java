@@ -62,14 +62,14 @@ final class CheckpointFile {
 
   /// Reads the whole file against its checksum.
   static Header verify(Path file) throws IOException {
-    try (DataInputStream in = new DataInputStream(new FileInputStream(file.toFile()))) {
-      long length = Files.size(file) - Integer.BYTES;
-      if (length <= 0) {
-        throw new DamageException(file + " is cut short");
-      }
-      if (Checksums.of(ByteStreams.limit(in, length)) != in.readInt()) {
-        throw new DamageException(file + " fails its checksum");
-      }
+    long length = Files.size(file) - Integer.BYTES;
+    if (length <= 0) {
+      throw new DamageException(file + " is cut short");
+    }
+    if (!UnreadableException.unlessRead(
+        file,
+        in -> Checksums.of(ByteStreams.limit(in, length)) == new DataInputStream(in).readInt())) {
+      throw new DamageException(file + " fails its checksum");
     }
     return headerOf(file);
   }

@@ -47,7 +47,7 @@ final class FlushMark {
   }
 
   static FlushMark open(Path file) throws IOException {
-    if (!Files.exists(file) || Files.size(file) != BYTES) {
+    if (!Files.exists(file) || UnreadableException.unlessRead(file).length != BYTES) {
       throw new DamageException(file + " is missing or cut short");
     }
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {

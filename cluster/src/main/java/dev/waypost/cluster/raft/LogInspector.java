@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,6 +123,23 @@ final class LogInspector {
     return !segments(log).isEmpty();
   }
 
+  /// Reads the machine's entries after an index from a log that nothing runs, as far as they are
+  /// sound.
+  static void forEachAfter(Path log, long index, Machine.Entries.Reader reader) throws IOException {
+    for (Segment segment : segments(log)) {
+      byte[] bytes = UnreadableException.unlessRead(segment.file());
+      ByteReader in = new ByteReader(bytes);
+      int sound = scan(bytes, Long.MAX_VALUE).entries();
+      for (int i = 0; i < sound; i++) {
+        in.skip(i == 0 ? HEADER.length : Integer.BYTES);
+        LogEntryProto entry = LogEntryProto.parseFrom(in.blob());
+        if (entry.getIndex() > index && entry.hasStateMachineLogEntry()) {
+          reader.read(ApplyLoop.dataOf(entry));
+        }
+      }
+    }
+  }
+
   /// Removes the entry at `index` and all after it.
   static void discardFrom(Path log, long index) throws IOException {
     for (Segment segment : segments(log).reversed()) {
@@ -130,7 +148,7 @@ final class LogInspector {
       } else {
         Path open = log.resolve("log_inprogress_" + segment.first());
         DurableFiles.move(segment.file(), open);
-        Scan kept = scan(Files.readAllBytes(open), index - segment.first());
+        Scan kept = scan(UnreadableException.unlessRead(open), index - segment.first());
         if (kept.endsCleanly()) {
           truncate(open, kept.soundBytes());
         }
@@ -140,7 +158,7 @@ final class LogInspector {
   }
 
   private static int check(Segment segment, boolean isLast, long syncedIndex) throws IOException {
-    Scan scan = scan(Files.readAllBytes(segment.file()), Long.MAX_VALUE);
+    Scan scan = scan(UnreadableException.unlessRead(segment.file()), Long.MAX_VALUE);
     long next = segment.first() + scan.entries();
     boolean complete = segment.last() == OPEN ? isLast : segment.last() == next - 1;
     if (complete && scan.endsCleanly()) {

@@ -45,6 +45,7 @@ public final class RaftGroup {
   private final LongAdder submittedBytes = new LongAdder();
   private volatile @Nullable Replica running;
   private volatile boolean closed;
+  private volatile @Nullable UnreadableException unreadable;
   private final AtomicInteger rebuilds = new AtomicInteger();
 
   RaftGroup(String name, ReplicaFolder folder, Machine machine, Wire wire, Strain strain) {
@@ -256,6 +257,22 @@ public final class RaftGroup {
     restart(new DamageException(reason));
   }
 
+  /// Whether its last start failed because the disk could not read one of its files.
+  public boolean isUnreadable() {
+    return unreadable != null;
+  }
+
+  /// Gives up on those files, if it is still so. They may be sound, so the group must be able to do
+  /// without them.
+  public synchronized void setAsideIfUnreadable() throws IOException {
+    tryStart();
+    UnreadableException failure = unreadable;
+    if (failure != null && !closed) {
+      distrust(failure);
+      tryStart();
+    }
+  }
+
   /// Whether this replica has been blank since release 0.4.0 set its sound files aside.
   public boolean wasSetAsideInError() throws IOException {
     return folder.wasSetAsideInError();
@@ -388,7 +405,9 @@ public final class RaftGroup {
         distrust(e);
         start();
       }
+      unreadable = null;
     } catch (IOException | RuntimeException e) {
+      unreadable = e instanceof UnreadableException cause ? cause : null;
       LOG.error("Could not start {}; trying again shortly", name, e);
     }
   }

@@ -220,6 +220,11 @@ public final class RaftHost implements AutoCloseable {
     return reasons;
   }
 
+  /// Whether the newest copy of a group may still lack some of its files.
+  boolean isSettingAside(String name) {
+    return replicaFolder(name).isSuspect();
+  }
+
   /// The silence that this node bears of another: a second, or more while it is starved of CPU.
   public Duration patience() {
     return strain.patience();

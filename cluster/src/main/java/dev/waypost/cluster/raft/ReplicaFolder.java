@@ -38,7 +38,7 @@ final class ReplicaFolder {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /// The reason for which release 0.4.0 set aside replicas that only lacked a part of the catalog.
-  private static final Pattern LACKED_ZONES =
+  static final Pattern LACKED_ZONES =
       Pattern.compile("the zones of catalog version \\d+ are no longer kept");
 
   /// `founders` is empty for a replica that waits to be added by a leader.
@@ -130,7 +130,7 @@ final class ReplicaFolder {
     if (!Files.exists(file)) {
       throw new DamageException(file + " is missing");
     }
-    byte[] bytes = Files.readAllBytes(file);
+    byte[] bytes = UnreadableException.unlessRead(file);
     if (!Checksums.isSealed(bytes)) {
       throw new DamageException(file + " fails its checksum");
     }
@@ -144,9 +144,13 @@ final class ReplicaFolder {
     DurableFiles.write(suspect(), out -> out.write((reason + "\n").getBytes(UTF_8)));
   }
 
+  boolean isSuspect() {
+    return Files.exists(suspect());
+  }
+
   /// If the replica is marked suspect, moves its files away for inspection and leaves it blank.
   void setAsideIfSuspect() throws IOException {
-    if (!Files.exists(suspect())) {
+    if (!isSuspect()) {
       return;
     }
     String now = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(':', '-');
@@ -232,6 +236,7 @@ final class ReplicaFolder {
     DurableFiles.deleteTree(root);
     DurableFiles.move(copy.root, root);
     DurableFiles.deleteTree(root.resolve(REASON));
+    DurableFiles.deleteTree(root.resolve(SoundCopy.SEARCHED));
   }
 
   private Path overruled() {

@@ -1,9 +1,12 @@
 package dev.waypost.cluster.rescue;
 
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.SoundCopy;
 import dev.waypost.cluster.recompute.HistoryImports;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedHistory;
@@ -44,6 +47,7 @@ public final class Rescue {
   private final Shards shards;
   private final HistoryImports imports;
   private final Control control;
+  private final RaftHost raft;
   private final DroppedRows dropped;
   private final Counter rescued;
   private final Map<Path, Long> dueNanos = new HashMap<>();
@@ -56,6 +60,7 @@ public final class Rescue {
       MeterRegistry registry) {
     this.imports = imports;
     this.control = control;
+    this.raft = raft;
     this.shards = shards;
     dropped = new DroppedRows(raft);
     rescued =
@@ -77,6 +82,11 @@ public final class Rescue {
         rescue(file);
       }
     }
+    Chore.each(
+        SoundCopy.unsearchedIn(raft, GroupPlacement::isShard),
+        copy ->
+            dropped.keepBeyond(
+                shards.lineageAt(control.view().placement(copy.group()).slots().from()), copy));
   }
 
   /// Afterwards the disk has only the rows that must wait, so that they hold up no erasure of

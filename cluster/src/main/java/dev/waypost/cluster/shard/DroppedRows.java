@@ -5,6 +5,7 @@ import dev.waypost.cluster.raft.LogViewer;
 import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.SoundCopy;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
@@ -20,6 +21,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -82,7 +84,7 @@ public final class DroppedRows {
 
   /// Returns once the rows are on disk. Keeping the same entries again changes nothing.
   void keep(String group, Machine.Entries entries) throws IOException {
-    Keeper keeper = new Keeper(group, Lineage.NONE);
+    Keeper keeper = new Keeper(group, raft.folder(group), Lineage.NONE);
     entries.forEach(keeper::apply);
     keeper.flush();
   }
@@ -90,7 +92,7 @@ public final class DroppedRows {
   /// The same for all in a replica's checkpoint and log that the others' lineage does not hold. A
   /// replica that proves damaged is set aside instead.
   public void keepBeyond(Lineage others, RaftGroup replica) throws IOException {
-    Keeper keeper = new Keeper(replica.name(), others);
+    Keeper keeper = new Keeper(replica.name(), raft.folder(replica.name()), others);
     try {
       replica.replay(keeper);
     } catch (DamageException e) {
@@ -101,6 +103,18 @@ public final class DroppedRows {
       throw new InterruptedIOException();
     }
     keeper.flush();
+  }
+
+  /// The same for a copy that was set aside.
+  public void keepBeyond(Lineage others, SoundCopy copy) throws IOException {
+    Keeper keeper = new Keeper(copy.group(), copy.folder(), others);
+    try {
+      copy.replay(keeper);
+    } catch (DamageException | NoSuchFileException e) {
+      LOG.warn("No positions can be taken from {}: {}", copy.folder(), e.toString());
+    }
+    keeper.flush();
+    copy.markSearched();
   }
 
   /// Files of rows and folders of [DroppedHistory], the oldest first. Whoever has seen to one
@@ -161,23 +175,25 @@ public final class DroppedRows {
 
   private final class Keeper implements LogViewer {
     private final String group;
+    private final Path replicaFolder;
     private final Lineage others;
     private final PositionWriter rows = new PositionWriter();
     private long sinceMicros;
     private String name = "";
 
-    Keeper(String group, Lineage others) {
+    Keeper(String group, Path replicaFolder, Lineage others) {
+      this.replicaFolder = replicaFolder;
       this.group = group;
       this.others = others;
     }
 
     @Override
     public void restore(InputStream checkpoint) throws IOException {
-      Preamble preamble = Preamble.readFrom(checkpoint);
+      Preamble preamble = Preamble.readOwn(checkpoint, replicaFolder);
       LogTally last = preamble.ledger();
       if (!others.holds(last.session(), last.number(), last.stamp())) {
         String kept = nameOf(last.stamp(), last.session(), last.number()) + DroppedHistory.SUFFIX;
-        DroppedHistory.keep(preamble, raft.folder(group), folder.resolve(kept));
+        DroppedHistory.keep(preamble, replicaFolder, folder.resolve(kept));
       }
     }
 

@@ -9,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -32,6 +33,11 @@ record Preamble(LogTally ledger, Map<String, byte[]> notes, Manifest manifest) {
 
   static void skip(InputStream stream) throws IOException {
     stream.skipNBytes(new DataInputStream(stream).readInt());
+  }
+
+  /// For the checkpoint that lies in a replica's folder.
+  static Preamble readOwn(InputStream stream, Path replicaFolder) throws IOException {
+    return new EarlyArchiving(replicaFolder).amend(readFrom(stream));
   }
 
   static Preamble readFrom(InputStream stream) throws IOException {

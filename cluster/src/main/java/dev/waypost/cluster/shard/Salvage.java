@@ -47,7 +47,7 @@ final class Salvage implements LogViewer {
 
   @Override
   public void restore(InputStream checkpoint) throws IOException {
-    Preamble preamble = Preamble.readFrom(checkpoint);
+    Preamble preamble = Preamble.readOwn(checkpoint, node.raft().folder(source));
     SlotRange slots = preamble.ledger().slots();
     if (!slots.contains(part.from()) || slots.to() < part.to()) {
       throw new IOException(source + " no longer has the slots " + part + "; try again");

@@ -30,6 +30,8 @@ public final class SegmentTransfer {
   private static final String METHOD = "shard.segment";
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
+  private static final Duration COMPARING_TIMEOUT = Duration.ofSeconds(3);
+
   public interface Folders {
     SegmentFolder.@Nullable Source of(String group);
   }
@@ -49,13 +51,38 @@ public final class SegmentTransfer {
 
   public SegmentFolder.Source source(NodeId node, String group) {
     return (file, offset) -> {
-      byte[] request = new ByteWriter().text(group).text(file).varint(offset).toByteArray();
       try {
-        return Peers.await(peers.callBulk(node, METHOD, request, TIMEOUT));
+        return Peers.await(peers.callBulk(node, METHOD, request(group, file, offset), TIMEOUT));
       } catch (PeerException e) {
         throw new IOException(node + " did not send " + file + ": " + e.getMessage(), e);
       }
     };
+  }
+
+  private static byte[] request(String group, String file, long offset) {
+    return new ByteWriter().text(group).text(file).varint(offset).toByteArray();
+  }
+
+  SegmentFolder.Copies copiesIn(String group) {
+    return (file, length) ->
+        holdersOf(group).stream()
+            .filter(node -> !node.equals(peers.self().id()))
+            .map(
+                node ->
+                    peers.callBulk(node, METHOD, request(group, file, length), COMPARING_TIMEOUT))
+            .toList()
+            .stream()
+            .flatMap(call -> Stream.ofNullable(call.exceptionally(_ -> null).join()))
+            .map(rest -> rest.length > 0)
+            .reduce(Boolean::logicalOr);
+  }
+
+  private List<NodeId> holdersOf(String group) {
+    return control
+        .view()
+        .get(GroupPlacement.TABLE, group)
+        .map(GroupPlacement::holders)
+        .orElse(List.of());
   }
 
   /// Fetches what the folder lacks, from `sender` or else another holder. The newest go first,
@@ -65,14 +92,9 @@ public final class SegmentTransfer {
       throws IOException {
     SegmentFolder folder = ShardState.segments(replica);
     folder.expect(manifest);
-    List<NodeId> holders =
-        control
-            .view()
-            .get(GroupPlacement.TABLE, group)
-            .map(GroupPlacement::holders)
-            .orElse(List.of());
+
     List<NodeId> sources =
-        Stream.concat(Stream.of(sender), holders.stream())
+        Stream.concat(Stream.of(sender), holdersOf(group).stream())
             .distinct()
             .filter(node -> !node.equals(peers.self().id()))
             .toList();

@@ -163,6 +163,7 @@ public final class ShardMachine implements Machine {
     }
     if (current != null && node.disk().isSpent() && !group().isCaughtUp()) {
       new EarlyExpiry(folder()).makeRoom(current.history(), preamble.manifest());
+      new EarlyArchiving(folder()).makeRoom(current.history(), preamble.manifest());
     }
     try {
       if (current != null) {
@@ -187,7 +188,7 @@ public final class ShardMachine implements Machine {
       checkpoints.onBlank();
       return;
     }
-    Preamble preamble = Preamble.readFrom(checkpoint);
+    Preamble preamble = Preamble.readOwn(checkpoint, folder());
     if (node.catalog().version() < preamble.ledger().catalogVersion()) {
       throw new IOException(
           name + " waits for catalog version " + preamble.ledger().catalogVersion());
@@ -202,6 +203,7 @@ public final class ShardMachine implements Machine {
               preamble.manifest(),
               background,
               new EarlyExpiry(folder()).goneFrom(preamble.manifest()));
+      history.folder().compareWith(node.segments().copiesIn(name));
       ShardState state =
           new ShardState(
               preamble,
@@ -242,7 +244,7 @@ public final class ShardMachine implements Machine {
   /// Leaves the engine packed: on a keeper's disk, or in a resting standby's memory.
   @Override
   public void skipTo(InputStream checkpoint) throws IOException {
-    Preamble preamble = Preamble.readFrom(checkpoint);
+    Preamble preamble = Preamble.readOwn(checkpoint, folder());
     forgetEngine();
     if (preamble.ledger().stamp() > checkpoints.savedStamp()) {
       node.metrics().skipped.increment();

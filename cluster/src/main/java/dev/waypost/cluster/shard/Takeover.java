@@ -9,18 +9,15 @@ import java.util.TreeMap;
 /// What a follower would have to do if it were elected now, and how much of that is allowed. Work
 /// is counted in the time that the owner took for it. Times are by [System#nanoTime].
 final class Takeover {
-  /// A standby begins after a third of a second of silence, senders need most of a second once it
-  /// has done, and an alert may take three.
-  static final Duration BUDGET = Duration.ofMillis(1_600);
+  /// An election takes a second, senders need most of another, and an alert may take three.
+  private static final Duration BUDGET = Duration.ofSeconds(1);
 
-  /// With more than this left to do, a standby that judges holds its owner back.
+  /// With more than this left to do, a standby holds its owner back.
   private static final Duration LIMIT = Duration.ofMillis(1_400);
 
-  /// The same for one that rests.
-  static final Duration RESTING_LIMIT = BUDGET.plusMillis(400);
-
-  /// A node that takes over two shards, beside its own and the compiler, keeps so many cores busy.
-  static final double BUSY_CORES = 5;
+  /// A node that takes over has about so many more threads at work. On four cores, a takeover took
+  /// twice as long as its entries had taken the owner.
+  private static final double RIVAL_THREADS = 4;
 
   /// A load also leaves garbage and cold caches, so resting must save this many times its length.
   private static final int LEAST_SKIPPED_PER_LOAD = 5;
@@ -62,7 +59,7 @@ final class Takeover {
   /// The most that a follower may have to do. Its node may be slower than ours, and busy on every
   /// core.
   long budgetNanos(Report follower) {
-    double share = Math.min(1, follower.cores() / BUSY_CORES);
+    double share = follower.cores() / (follower.cores() + RIVAL_THREADS);
     double slowness = Math.max(1, follower.nanosPerByte() / owners.nanosPerByte());
     return (long) (BUDGET.toNanos() * share / slowness);
   }
@@ -79,7 +76,7 @@ final class Takeover {
   }
 
   boolean isWithinLimit(Report follower) {
-    return workNanos(follower) <= (follower.rests() ? RESTING_LIMIT : LIMIT).toNanos();
+    return workNanos(follower) <= LIMIT.toNanos();
   }
 
   /// Whether it will have too much to do after so long, at the present load.

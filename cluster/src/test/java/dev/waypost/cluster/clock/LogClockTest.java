@@ -3,6 +3,7 @@ package dev.waypost.cluster.clock;
 import static dev.waypost.cluster.clock.MajorityClockTest.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.testing.KnownBug;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -89,6 +90,18 @@ class LogClockTest {
     run(1, 0, 0, 0);
     assertThat(DoubtfulStamps.in(notes).spans()).hasSize(16);
     assertThat(surelyBy(first + 3 * SECOND)).isLessThan(first + SECOND);
+  }
+
+  /// The shard sees just the same after an outage of two days, when those rows must go.
+  @Test
+  @KnownBug("most-clocks-wrong-expire-early")
+  void rowsAreNoOlderBecauseAllClocksLeaptDuringARestart() {
+    run(10, 0, 0, 0);
+    long recent = stamp;
+    clock = new LogClock(stamp, notes, at(trueMicros + 2 * DAY, nanos()), nanos());
+    run(10, 2 * DAY, 2 * DAY, 2 * DAY);
+
+    assertThat(surelyBy(stamp - DAY)).isLessThan(recent);
   }
 
   private LogClock newOwner() {

@@ -37,6 +37,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -366,6 +368,24 @@ class MembershipTest {
     DurableFiles.deleteTree(cluster.folder(0));
 
     cluster.start(0, 1, 2).awaitHealthy();
+    cluster.assertNothingLost();
+  }
+
+  /// Linux opens this process's memory as a file, and fails a read of its first page as it does
+  /// that of a bad sector.
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aReplicaThatTheDiskCannotReadIsRebuiltOnceTheOthersCanDoWithoutIt() throws IOException {
+    cluster.start(0, 1, 2).write();
+    cluster.stop(0, 1, 2);
+    Path file = cluster.folder(2).resolve("state/raft/groups/shard-0/identity");
+    Files.delete(file);
+    Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+
+    cluster.start(2);
+    await().during(Duration.ofSeconds(3)).until(() -> Files.isSymbolicLink(file));
+
+    cluster.start(0, 1).awaitHealthy();
     cluster.assertNothingLost();
   }
 

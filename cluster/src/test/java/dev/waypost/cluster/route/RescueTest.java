@@ -113,6 +113,20 @@ class RescueTest {
     assertThat(savedAfterRescue()).isEqualTo(sentAgain ? List.of(1L, 2L) : List.of(1L, 3L, 2L));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void andFromACopyThatAnEarlierReleaseSetAsideThoughItWasSound(boolean checkpoint)
+      throws IOException {
+    acknowledgeAndRollBack(checkpoint);
+    saveWithoutA(3);
+    Files.writeString(
+        folder.resolve(a.text() + "/groups/" + FIRST + "/suspect"),
+        "the zones of catalog version 7 are no longer kept");
+    returnA();
+
+    assertThat(savedAfterRescue()).containsExactly(1L, 3L, 2L);
+  }
+
   /// C is found out when A returns, so B needs A's vote.
   @Test
   void anAcknowledgedPositionComesBackFromACheckpointWithoutC() throws IOException {

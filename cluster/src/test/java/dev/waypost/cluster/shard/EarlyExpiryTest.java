@@ -9,11 +9,11 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Archived;
 import dev.waypost.store.DamagedSegmentException;
+import dev.waypost.store.Hours;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,27 +43,35 @@ class EarlyExpiryTest {
   }
 
   @Test
-  @KnownBug("archive-never-frees-full-follower")
   void archivedSegmentsMakeRoomToo() throws IOException {
     ShardHistory owner = open(owners, Manifest.empty(SlotRange.ALL), Set.of());
     ShardHistory follower = open(followers, Manifest.empty(SlotRange.ALL), Set.of());
-    SegmentId old = addSegment(follower, 1_000).segments().getFirst();
+    follower.keepOnly(addSegment(follower, 1_000));
+    SegmentId old = follower.segments().getFirst();
     addSegment(owner, 1_000);
     Manifest both = addSegment(owner, 3_000);
     var positions =
         new Manifest.Series(
             List.of(
-                old.with(new Archived("s3://bucket", 1, 1, null, false)),
+                old.with(new Archived("s3://bucket", 1, 1, new Hours(List.of()), false)),
                 both.positions().segments().getLast()),
             3_000);
 
-    new EarlyExpiry(followers)
+    new EarlyArchiving(followers)
         .makeRoom(
             follower,
             new Manifest(
                 both.slots(), 3_000, positions, both.alerts(), 0, both.purged(), Map.of()));
 
     assertThat(follower.folder().file(old)).doesNotExist();
+    assertThat(follower.segments()).containsExactly(positions.segments().getFirst());
+    Manifest restarted =
+        new EarlyArchiving(followers)
+            .amend(new Preamble(null, Map.of(), follower.saved()))
+            .manifest();
+    assertThat(open(followers, restarted, Set.of()).segments())
+        .singleElement()
+        .matches(SegmentId::isArchived);
   }
 
   private static ShardHistory open(Path replica, Manifest manifest, Set<SegmentId> expired)

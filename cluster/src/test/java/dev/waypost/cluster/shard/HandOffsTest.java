@@ -14,7 +14,7 @@ class HandOffsTest {
 
   private final Takeover takeover = new Takeover(new Speed(), progress(0, Load.NONE), 0);
   private final HandOffs handOffs = new HandOffs(Rest.AUTO, takeover, 0);
-  private long checkpointBytes = 52 << 20;
+  private long checkpointBytes = 16 << 20;
   private boolean linkWorks = true;
   private boolean isFar;
   private long nowNanos;
@@ -56,7 +56,7 @@ class HandOffsTest {
 
   @Test
   void aStateThatTakesMostOfTheBudgetToLoadIsNotSent() {
-    checkpointBytes = 150 << 20;
+    checkpointBytes = 52 << 20;
     play(120, 0.07);
 
     assertThat(sent).isZero();

@@ -43,7 +43,7 @@ class RoundsTest {
 
   @Test
   void aLargeFleetsStandbyJudgesOnlyWhatATakeoverHasNoTimeFor() {
-    play(3_600, 200_000, 40_000, 1_800);
+    play(3_600, 200_000, 40_000, 1_000);
 
     assertThat((double) judgedNanos / load.workNanos()).isBetween(0.4, 0.6);
     assertThat(takeover.isWorthResting(report())).isTrue();
@@ -55,7 +55,7 @@ class RoundsTest {
     play(100, 200_000, 40_000, 1_000);
     // Its onset outruns the marks by one reaction, but not so far that the owner must wait.
     play(1, 200_000, 1_000_000, 600);
-    assertThat(longestTakeoverNanos).isLessThan(2_000_000_000L);
+    assertThat(longestTakeoverNanos).isLessThan(1_400_000_000L);
     longestTakeoverNanos = 0;
     play(60, 200_000, 1_000_000, 600);
     assertWithinBudget();
@@ -105,8 +105,7 @@ class RoundsTest {
   }
 
   private void assertWithinBudget() {
-    assertThat(longestTakeoverNanos * slowness * Math.max(1, Takeover.BUSY_CORES / cores))
-        .isBetween(1.0, 1.6e9);
+    assertThat(longestTakeoverNanos * slowness * (cores + 4) / cores).isBetween(1.0, 1e9);
   }
 
   private static Rounds rounds(Rest rest) {

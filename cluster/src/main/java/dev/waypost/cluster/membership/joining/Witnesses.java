@@ -54,7 +54,10 @@ public final class Witnesses {
 
   /// That node was told this generation, and had no objection.
   synchronized void onConsent(NodeId node, long generation) {
-    vouchedThrough = Math.max(vouchedThrough, expected.getOrDefault(node, 0L));
+    long told = expected.getOrDefault(node, 0L);
+    if (told != Identity.TOLD_ANYTHING) {
+      vouchedThrough = Math.max(vouchedThrough, told);
+    }
     expected.remove(node);
     reconsider();
     unconsulted.remove(node);

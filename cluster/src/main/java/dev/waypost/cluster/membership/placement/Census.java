@@ -54,8 +54,12 @@ public final class Census {
     long silentNanos;
     @Nullable Long fullNanos;
 
-    /// Since when it has had replicas that are stopped, and none that keeps up.
+    /// Since when it has been unable to write, or had stopped replicas and none that keeps up.
     @Nullable Long stoppedNanos;
+
+    boolean isStoppedFor(long nanos) {
+      return stoppedNanos != null && askedNanos - stoppedNanos >= nanos;
+    }
   }
 
   private final Function<NodeId, CompletableFuture<Optional<NodeReport>>> ask;
@@ -132,15 +136,20 @@ public final class Census {
     sightings.forEach(
         (node, sighting) -> {
           int factor = outage || lostRacks.contains(sighting.rack) ? OUTAGE_PATIENCE_FACTOR : 1;
-          if (sighting.silent && sighting.silentNanos >= factor * rebuildAfter.toNanos()) {
+          boolean isBroken =
+              !sighting.silent
+                  && sighting.report != null
+                  && sighting.report.unwritable()
+                  && !sighting.report.diskFull()
+                  && sighting.isStoppedFor(rebuildAfter.toNanos());
+          if (isBroken
+              || (sighting.silent && sighting.silentNanos >= factor * rebuildAfter.toNanos())) {
             health.dead().add(node);
           } else if (sighting.report != null && sighting.silentNanos < UP_GRACE_NANOS) {
             health.up().add(node);
           }
-          boolean cannotWrite =
-              sighting.stoppedNanos != null
-                  && sighting.askedNanos - sighting.stoppedNanos >= STOPPED_GRACE_NANOS;
-          if (cannotWrite || (sighting.report != null && sighting.report.diskFull())) {
+          if (sighting.isStoppedFor(STOPPED_GRACE_NANOS)
+              || (sighting.report != null && sighting.report.diskFull())) {
             health.full().add(node);
           }
           if (sighting.fullNanos != null
@@ -164,8 +173,9 @@ public final class Census {
     if (answer.isPresent()) {
       sighting.report = answer.get();
       sighting.reportNanos = sighting.askedNanos;
-      if (sighting.report.stopped().isEmpty()
-          || sighting.report.replicas().stream().anyMatch(NodeReport.Replica::current)) {
+      if (!sighting.report.unwritable()
+          && (sighting.report.stopped().isEmpty()
+              || sighting.report.replicas().stream().anyMatch(NodeReport.Replica::current))) {
         sighting.stoppedNanos = null;
       } else if (sighting.stoppedNanos == null) {
         sighting.stoppedNanos = sighting.askedNanos;

@@ -10,7 +10,7 @@ import java.util.Set;
 /// What the planner knows of the nodes. One that is in neither set is silent, and is waited for.
 ///
 /// @param up answered lately
-/// @param dead silent for so long that their replicas are rebuilt elsewhere
+/// @param dead silent or unable to write for so long that their replicas are rebuilt elsewhere
 /// @param full have less than their reserve of disk free, or can run none of their replicas
 /// @param cramped are full or were so lately, and may well be again once they take a replica
 /// @param fewestShards those that their devices call for

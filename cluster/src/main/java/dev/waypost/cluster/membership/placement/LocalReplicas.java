@@ -100,6 +100,14 @@ public final class LocalReplicas {
       deleteIfReleased(placement.group());
     } else if (held) {
       undoSetAsideInError(placement);
+      rebuildIfUnreadable(placement);
+    }
+  }
+
+  private void rebuildIfUnreadable(GroupPlacement placement) throws IOException {
+    RaftGroup group = raft.group(placement.group());
+    if (group != null && group.isUnreadable() && confirmedVoters(placement).isPresent()) {
+      group.setAsideIfUnreadable();
     }
   }
 

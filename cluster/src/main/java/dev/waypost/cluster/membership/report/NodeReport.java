@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// @param missedHalves see [Splitter#missedHalves]
 /// @param keepsLostChanges it has files of changes that were not restored
 /// @param awaited the nodes without whose word it does not vote; absent from release 0.4.0
+/// @param unwritable its disk refuses writes
 public record NodeReport(
     Address listen,
     String version,
@@ -39,7 +40,8 @@ public record NodeReport(
     List<String> stopped,
     List<SlotRange> missedHalves,
     boolean keepsLostChanges,
-    Set<NodeId> awaited) {
+    Set<NodeId> awaited,
+    boolean unwritable) {
 
   public static final Method<Boolean, NodeReport> ASK =
       new Method<>("node.report", Boolean.class, NodeReport.class);

@@ -2,6 +2,7 @@ package dev.waypost.cluster.membership.report;
 
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.Body;
@@ -46,6 +47,7 @@ public final class Reports {
   private final Splitter splitter;
   private final Address listen;
   private final Path folder;
+  private final Identity identity;
   private final BooleanSupplier overloaded;
   private final Supplier<Set<NodeId>> awaited;
   private final long startNanos = System.nanoTime();
@@ -59,7 +61,9 @@ public final class Reports {
       Address listen,
       Path folder,
       BooleanSupplier overloaded,
-      Supplier<Set<NodeId>> awaited) {
+      Supplier<Set<NodeId>> awaited,
+      Identity identity) {
+    this.identity = identity;
     this.awaited = awaited;
     this.overloaded = overloaded;
     this.peers = peers;
@@ -173,7 +177,8 @@ public final class Reports {
         storedBesides(replicas),
         missedHalves(),
         new NotRestored(folder).hasAny(),
-        awaited.get());
+        awaited.get(),
+        identity.isUnwritable());
   }
 
   private List<SlotRange> missedHalves() {

@@ -237,6 +237,9 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     for (NodeId node : members(NodeReport::diskFull)) {
       problems.add("The disk of node " + name(node) + " is nearly full.");
     }
+    for (NodeId node : members(report -> report.unwritable() && !report.diskFull())) {
+      problems.add("The disk of node " + name(node) + " refuses writes.");
+    }
     for (NodeId node : members(NodeReport::keepsLostChanges)) {
       problems.add(
           "Node %s has changes that the cluster lost, in state/%s."

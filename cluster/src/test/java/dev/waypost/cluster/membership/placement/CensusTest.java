@@ -22,7 +22,7 @@ class CensusTest {
   private static final NodeReport REPORT =
       new NodeReport(
           ANYWHERE, "", 0, 0, false, false, 0, false, 0, 0, List.of(), List.of(), List.of(), false,
-          Set.of());
+          Set.of(), false);
 
   private final Set<NodeId> down = new HashSet<>();
   private final Census census =
@@ -36,6 +36,35 @@ class CensusTest {
   private long nowNanos;
   private int calls;
   private NodeReport report = REPORT;
+
+  @Test
+  void aNodeThatCannotWriteIsGivenNoMoreAndIsRebuiltInTime() {
+    var idle = new NodeReport.Replica("catalog", false, 1, 1, true, List.of(), null, null, 0);
+    report =
+        new NodeReport(
+            ANYWHERE,
+            "",
+            0,
+            0,
+            false,
+            false,
+            0,
+            false,
+            0,
+            0,
+            List.of(idle),
+            List.of(),
+            List.of(),
+            false,
+            Set.of(),
+            true);
+
+    assertThat(pass(15).full()).hasSize(100);
+    assertThat(pass(30).dead()).isEmpty();
+    assertThat(pass(30).dead()).hasSize(100);
+    report = REPORT;
+    assertThat(pass(5).up()).hasSize(100);
+  }
 
   @Test
   void aNodeThatCanRunNoReplicaIsGivenNoMore() {
@@ -55,7 +84,8 @@ class CensusTest {
             List.of("shard-0"),
             List.of(),
             false,
-            Set.of());
+            Set.of(),
+            false);
     assertThat(pass(5).full()).isEmpty();
     assertThat(pass(10).full()).hasSize(100);
     report = REPORT;

@@ -142,7 +142,8 @@ final class PlannerSimulation {
               List.of(),
               List.of(),
               false,
-              Set.of()));
+              Set.of(),
+              false));
     }
     Change change = new Change();
     Slowness.revise(view, reports, change);

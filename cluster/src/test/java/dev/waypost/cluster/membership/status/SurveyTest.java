@@ -223,7 +223,8 @@ class SurveyTest {
         List.of(),
         List.of(),
         false,
-        Set.of());
+        Set.of(),
+        false);
   }
 
   private static ControlView viewOf(NodeId... nodes) {
