@@ -102,7 +102,7 @@ class RolledBackIT {
 
     cluster.start(B, C);
     await()
-        .atMost(Duration.ofSeconds(120))
+        .atMost(Duration.ofMinutes(2))
         .ignoreExceptions()
         .untilAsserted(() -> done(B, "GET", "devices/alone", ""));
     cluster.awaitHealthy();
