@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
-import dev.waypost.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,7 +14,13 @@ class BriefClockTest {
   enum Count {
     SOUND,
     REBOOTS,
-    NONE
+    NONE;
+
+    long seq(int index, int faultAt) {
+      return this == NONE
+          ? ABSENT
+          : index + 1L - (this == REBOOTS && index >= faultAt ? faultAt : 0);
+    }
   }
 
   @Test
@@ -64,16 +69,22 @@ class BriefClockTest {
     assertThat(road.visited()).containsExactly("dock");
   }
 
-  @Test
-  @KnownBug("clock-step-at-drive-off-adds-dwell")
-  void aStepBackAsItDrivesOffAddsNoParkedIntervals() {
-    Road road = new Road().zone("depot", -100, 380, ZoneRules.DEFAULT);
-    for (int i = 0; i < 30; i++) {
-      double second = i < 8 ? 600.0 * i : 4_200 + 2.0 * (i - 7);
-      road.arrives(
-          second, road.at(i + 1L, second - (i < 8 ? 0 : 7_200), 40.0 * Math.max(0, i - 7)));
+  @ParameterizedTest
+  @EnumSource
+  void aStepAsItDrivesOffAddsNoParkedIntervals(Count count) {
+    for (int errorSeconds : new int[] {-86_400, -7_200, -900, -100, 100, 900, 1_500, 7_200}) {
+      Road road = new Road().zone("depot", -100, 380, ZoneRules.DEFAULT);
+      for (int i = 0; i < 30; i++) {
+        double second = i < 8 ? 600.0 * i : 4_200 + 2.0 * (i - 7);
+        road.arrives(
+            second,
+            road.at(
+                count.seq(i, 8), second + (i < 8 ? 0 : errorSeconds), 40.0 * Math.max(0, i - 7)));
+      }
+      assertThat(road.alerts(Alert.Type.EXIT).getFirst().dwellMillis())
+          .as("out by %d s", errorSeconds)
+          .isBetween(4_210_000L, 4_225_000L);
     }
-    assertThat(road.alerts(Alert.Type.EXIT).getFirst().dwellMillis()).isLessThan(4_300_000);
   }
 
   @ParameterizedTest
@@ -83,10 +94,9 @@ class BriefClockTest {
       for (int wrong : new int[] {1, 2, 3, 5, 8, 99}) {
         Road road = new Road().zone("depot", 180, 1_380, Trip.LINGER_300);
         for (int i = 0; i < 45; i++) {
-          long seq =
-              count == Count.NONE ? ABSENT : count == Count.REBOOTS && i >= 20 ? i - 19 : i + 1;
+
           int error = i >= 20 && i < 20 + wrong ? errorSeconds : 0;
-          road.arrives(2.0 * i, road.at(seq, 2.0 * i + error, 40.0 * i));
+          road.arrives(2.0 * i, road.at(count.seq(i, 20), 2.0 * i + error, 40.0 * i));
         }
         String story = "%d positions are out by %d s".formatted(wrong, errorSeconds);
         assertThat(road.alerts(Alert.Type.EXIT))

@@ -10,7 +10,6 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +18,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SpeedingTest {
   private static final ZoneRules LIMIT = ZoneRules.DEFAULT.withSpeedingAboveMps(5);
@@ -97,7 +97,7 @@ class SpeedingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 1, 1", "8, 1, 1", "4.9, 1, 0", "4.9, 5, 0"})
+  @CsvSource({"12, 1, 1", "8, 1, 1", "12, 5, 1", "8, 2, 1", "12, 10, 1", "4.9, 1, 0", "4.9, 5, 0"})
   void briefStepsAreMeasuredTogether(double mps, int perSecond, int alerts) throws IOException {
     Road road = new Road().zone("yard", 100, 900, LIMIT);
     for (int i = 0; i < 60 * perSecond; i++) {
@@ -125,41 +125,54 @@ class SpeedingTest {
 
   @ParameterizedTest(name = "{0} m/s, read as {1}, every {2} s")
   @CsvSource({
-    "10.3, 20, 5, 0",
-    "10.3, 20, 1, 0",
-    "25, 12.9, 5, 1",
-    "25, 12.9, 1, 1",
-    "14.2, 14.2, 5, 1",
-    "14.2, 14.2, 1, 1",
-    "13.7, 13.7, 5, 0"
+    "10.3, 20, 5, 0, MPS",
+    "10.3, 20, 1, 0, MPS",
+    "25, 12.9, 5, 1, KNOTS",
+    "25, 12.9, 1, 1, KNOTS",
+    "14.2, 14.2, 5, 1, MPS",
+    "14.2, 14.2, 1, 1, MPS",
+    "14.2, 14.2, 1, 1, KNOTS",
+    "13.7, 13.7, 5, 0, MPS",
+    "13.7, 13.7, 1, 0, KNOTS"
   })
-  void theTrackDecidesWhereAUnitIsAGuess(double mps, double read, double seconds, int alerts) {
+  void theTrackDecidesWhereAUnitIsAGuess(
+      double mps, double read, double seconds, int alerts, GuessedSpeed unit) {
     Road road = new Road().zone("town", -100, 9_000, LIMIT.withSpeedingAboveMps(13.9));
-    int speed = GuessedSpeed.mark(Position.speedDmps(read));
+    int speed = unit.mark(Position.speedDmps(read));
     for (int i = 0; i < 30; i++) {
-      Position p = road.at(i + 1L, seconds * i, mps * seconds * i);
-      road.arrives(
-          seconds * i,
-          new Position(
-              p.operator(),
-              p.device(),
-              p.epoch(),
-              p.seq(),
-              p.timeMillis(),
-              p.latE7(),
-              p.lonE7(),
-              p.accuracyDm(),
-              speed,
-              p.floor(),
-              p.receivedAtMillis()));
+      road.arrives(seconds * i, withDmps(road.at(i + 1L, seconds * i, mps * seconds * i), speed));
     }
     assertThat(road.alerts(Alert.Type.SPEEDING)).hasSize(alerts);
   }
 
-  @Test
-  @KnownBug("no-speeding-at-one-fix-a-second")
-  void soAreStepsThatShareTheirTimes() throws IOException {
-    briefStepsAreMeasuredTogether(12, 5, 1);
+  @ParameterizedTest
+  @EnumSource
+  void aStartFromRestIsNoSignOfAnotherUnit(GuessedSpeed unit) {
+    Road road = new Road().zone("site", -100, 2_000, LIMIT.withSpeedingAboveMps(8));
+    int[] meters = {0, 0, 0, 0, 0, 0, 120, 480, 570, 570, 570};
+    for (int i = 0; i < meters.length; i++) {
+      road.arrives(
+          30.0 * i,
+          withDmps(road.at(i + 1L, 30.0 * i, meters[i]), i == 6 || i == 7 ? unit.mark(120) : 0));
+    }
+    assertThat(road.alerts(Alert.Type.SPEEDING))
+        .extracting(Alert::notice)
+        .containsExactly(new Notice.Speeding(120));
+  }
+
+  private static Position withDmps(Position p, int speedDmps) {
+    return new Position(
+        p.operator(),
+        p.device(),
+        p.epoch(),
+        p.seq(),
+        p.timeMillis(),
+        p.latE7(),
+        p.lonE7(),
+        p.accuracyDm(),
+        speedDmps,
+        p.floor(),
+        p.receivedAtMillis());
   }
 
   @ParameterizedTest

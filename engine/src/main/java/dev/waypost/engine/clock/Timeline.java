@@ -46,6 +46,9 @@ public final class Timeline {
   /// The size of a step of the clock is a guess, which a change of rate can put out by this much.
   private static final long GUESSED_MILLIS = 5 * Limits.MINUTE;
 
+  /// A live position can get here this much sooner than those before it did.
+  private static final long EARLY_MILLIS = 5 * Limits.SECOND;
+
   private final World world;
   private final Tracker tracker;
   private final OutageListener outages;
@@ -180,7 +183,9 @@ public final class Timeline {
             || (fix.byTime && isSetOn(device, fix))
             || isSetRightAgain(device, fix, missing))) {
       offer(device, fix, missing, followNewClock(device, fix, missing));
-    } else if (Leap.isShownBy(world, device, fix, missing) && !agreesWithDoubted(device, fix)) {
+    } else if ((Leap.isShownBy(world, device, fix, missing)
+            || (fix.ownTime && isSetOn(device, fix) && isOffBeat(device, fix)))
+        && !agreesWithDoubted(device, fix)) {
       device.extras(Device.LEAP).leap = Leap.of(world, device, fix, missing);
     } else {
       offer(device, fix, missing, settleTime(device, fix));
@@ -231,7 +236,7 @@ public final class Timeline {
     device.drop(Device.LEAP);
     long step = fix.timeMillis - device.timeMillis();
     if (next != null && leap.isUndoneBy(next, device.timeMillis())) {
-      long estimate = device.timeMillis() + (leap.missing() + 1) * device.usualIntervalMillis();
+      long estimate = estimateMillis(device, fix, leap.missing() + 1);
       doubt(device, fix);
       distrust(fix, Math.max(device.timeMillis(), Math.min(estimate, next.timeMillis)));
       step = -1;
@@ -261,10 +266,22 @@ public final class Timeline {
         && !world.aside
         && (Pace.isLive(device.pace()) || showedOurTime(device))
         && device.usualIntervalMillis() > 0
-        && step > Habits.rhythm(device).reachMillis()
+        && (step > Habits.rhythm(device).reachMillis() || isOffBeat(device, fix))
         && !fix.refuted
         && step <= WILD_TIME_MILLIS
         && Pace.slowerMillis(device.pace(), paceOf(device, fix)) > CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /// Whether a live device's step is not the usual one, or ends in our future. A usual step that
+  /// comes early is as likely to end a delay on the way here.
+  private boolean isOffBeat(Device device, Fix fix) {
+    long usualMillis = device.usualIntervalMillis();
+    double offMillis =
+        Math.IEEEremainder((double) fix.timeMillis - device.timeMillis(), (double) usualMillis);
+    return world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL)
+        && isLive(device)
+        && (Math.abs(offMillis) > Limits.SECOND
+            || fix.timeMillis > device.wallAt(fix) + CLOCK_TOLERANCE_MILLIS);
   }
 
   /// Whether a clock that was set back goes forward by as much again. It need not have been live
@@ -273,8 +290,7 @@ public final class Timeline {
     long behindMillis = -device.clockErrorMillis();
     return behindMillis > 0
         && undoesLastStep(device, fix, missing)
-        && ((world.hasTrueClock && !world.aside && Pace.isLive(device.pace()))
-            || wasJustSetBack(device))
+        && (isLive(device) || wasJustSetBack(device))
         && (!world.hasTrueClock
             || Pace.slowerMillis(device.pace(), paceOf(device, fix)) > behindMillis / 2);
   }
@@ -323,9 +339,8 @@ public final class Timeline {
 
   /// How long after a live device took its last position another came.
   private static long seenMillis(Device device, Fix fix) {
-    return fix.timeMillis
-        - device.timeMillis()
-        - Pace.slowerMillis(device.pace(), paceOf(device, fix));
+    long sinceMillis = device.wallAt(fix) - device.timeMillis();
+    return sinceMillis - Pace.lagMillis(device.pace(), sinceMillis);
   }
 
   private static long paceOf(Device device, Fix fix) {
@@ -380,12 +395,15 @@ public final class Timeline {
       trust(device, fix, Math.max(fix.timeMillis, device.timeMillis()));
       return doubted || step < 0 ? -1 : step;
     }
-    if (step < 0 && !doubted && isInLastStep(device, fix)) {
+    if (step < 0
+        && !doubted
+        && isInLastStep(device, fix)
+        && !(world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL) && isLive(device))) {
       resetClock(device, fix, 0); // It was the previous position that ran ahead.
       return -1;
     }
     int doubts = doubt(device, fix);
-    long estimate = device.timeMillis() + doubts * device.usualIntervalMillis();
+    long estimate = estimateMillis(device, fix, doubts);
     boolean backFromFuture =
         step < 0
             && device.timeMillis() > world.wallMillis + WILD_TIME_MILLIS
@@ -398,6 +416,20 @@ public final class Timeline {
       distrust(fix, estimate);
     }
     return -1;
+  }
+
+  /// When a position was taken, so many steps after the last that was trusted. A live device cannot
+  /// have taken it after it came, however seldom it used to report.
+  private long estimateMillis(Device device, Fix fix, long steps) {
+    long passedMillis = steps * device.usualIntervalMillis();
+    if (world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL) && isLive(device)) {
+      passedMillis = Math.clamp(seenMillis(device, fix) + EARLY_MILLIS, 0, passedMillis);
+    }
+    return device.timeMillis() + passedMillis;
+  }
+
+  private boolean isLive(Device device) {
+    return world.hasTrueClock && !world.aside && Pace.isLive(device.pace());
   }
 
   /// Notes a doubted time, and returns how many in a row now agree with each other.
@@ -473,9 +505,7 @@ public final class Timeline {
     // If it has been live, the time that it was away lies before this clock, and not after it.
     long sleptMillis =
         world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL)
-                && world.hasTrueClock
-                && !world.aside
-                && Pace.isLive(device.pace())
+                && isLive(device)
                 && Times.isWild(device.clockErrorMillis(), 0)
             ? silenceMillis - Math.max(0, fix.arrivedAt - device.heardAt())
             : 0;

@@ -193,7 +193,8 @@ final class Intake {
           near.only(
               other ->
                   !Strays.skipsFront(other, position, costs)
-                      && !Strays.skipsFront(position, other, costs));
+                      && !Strays.skipsFront(position, other, costs)
+                      && !Stragglers.endsBefore(ledger, other, position, costs));
     }
     if ((position.byTime || rhythm.skips()) && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
       near = Strays.afterFirstCopy(ledger, position, Strays.ofCopy(ledger, position, near));

@@ -93,7 +93,7 @@ final class Past {
       if (arriving == runs.getFirst() && takeIfStraggler(device, ledger, runs.getFirst())) {
         continue;
       }
-      if (dropStrayCopy(device, ledger, runs)) {
+      if (takeStragglers(device, ledger, runs, costs) || dropStrayCopy(device, ledger, runs)) {
         continue;
       }
       if (!first && isPutOff(device, ledger, now)) {
@@ -228,6 +228,19 @@ final class Past {
       takeLate(device, ledger, run, hole);
     }
     return hole != null;
+  }
+
+  /// Lets go of a run of [Stragglers] that the device has gone on without, and returns whether
+  /// there was one.
+  private boolean takeStragglers(Device device, Ledger ledger, List<Run> runs, Costs costs) {
+    for (Run run : world.has(Provision.STATED_ORDER_IS_KEPT) ? runs : List.<Run>of()) {
+      Slot hole = run.seen ? null : Stragglers.holeOf(ledger, run, costs);
+      if (hole != null && Stragglers.isLeftBehind(ledger, run, costs)) {
+        takeLate(device, ledger, run, hole);
+        return true;
+      }
+    }
+    return false;
   }
 
   /// Drops a lone position whose number and time have been judged, once the device has gone on

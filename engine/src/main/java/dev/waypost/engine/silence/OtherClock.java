@@ -72,7 +72,13 @@ final class OtherClock {
     long slowerMillis = fix.arrivedAt - pulse.unsureAt - stepMillis;
     boolean follows = pulse.unsureAt > pulse.aliveAt && stepMillis > 0;
     boolean keepsPace = follows && Math.abs(slowerMillis) <= slackMillis;
-    if (keepsCount(pulse, fix, rhythm)) {
+    // Where a counter skips, any lower number passes for an earlier one of the same count.
+    boolean restarts =
+        lenient
+            && !countsOn
+            && rhythm.skips()
+            && (run == null || isNear(pulse, fix) || run.size > 1);
+    if (!restarts && keepsCount(pulse, fix, rhythm)) {
       // So does a backlog, but that catches up.
       if (!lenient || fix.seq < pulse.seq) {
         return Sign.NONE;
@@ -99,9 +105,7 @@ final class OtherClock {
     double offMillis = fix.arrivedAt - pulse.aliveAt - (double) taken * rhythm.intervalMillis();
     boolean wentBack = (run == null ? fix.timeMillis : run.fromMillis) <= pulse.timeMillis;
     boolean leapt =
-        lenient
-            && fix.timeMillis - pulse.timeMillis - (fix.arrivedAt - pulse.aliveAt)
-                > Tick.BACKLOG_AGE_MILLIS;
+        lenient && isLeap(fix.timeMillis - pulse.timeMillis, fix.arrivedAt - pulse.aliveAt);
     if (lenient
         && (run == null || !run.seen)
         && (leapt || (wentBack && (countsOn || run == null || isNear(pulse, fix))))) {
@@ -133,13 +137,25 @@ final class OtherClock {
             <= Tick.BACKLOG_AGE_MILLIS;
   }
 
+  /// Whether a device's clock went much further than ours. No backlog was taken in that time.
+  private static boolean isLeap(long stepMillis, long seenMillis) {
+    return stepMillis - seenMillis > Tick.BACKLOG_AGE_MILLIS;
+  }
+
+  private static boolean isLeap(Run before, Run after) {
+    return isLeap(after.fromMillis - before.toMillis, after.cameAfterMillis(before))
+        && Pace.arrivals(before.pace) > 1;
+  }
+
   /// Whether it is timed within an outage that is awaited or was given up, and its number allows
   /// that.
   private static boolean liesInGap(Device device, Pulse pulse, Run position, Rhythm rhythm) {
+    boolean lenient = device.follows(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
     List<Run> judged = device.has(Device.LEDGER) ? device.ledger().judged : List.of();
     for (int i = 1; i < judged.size(); i++) {
       Run after = judged.get(i);
       if (after.outage != 0
+          && !(lenient && isLeap(judged.get(i - 1), after))
           && position.fromMillis > judged.get(i - 1).toMillis
           && position.fromMillis < after.fromMillis
           && (rhythm.link(position, after).isPlain()
@@ -149,8 +165,10 @@ final class OtherClock {
     }
     // The last live position may be by a clock that the device has left since.
     boolean awaited =
-        pulse.timeMillis <= device.newestMillis()
-            || !device.follows(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
+        !lenient
+            || (pulse.timeMillis <= device.newestMillis()
+                && !isLeap(
+                    pulse.timeMillis - device.timeMillis(), pulse.aliveAt - device.heardAt()));
     return awaited
         && position.fromMillis >= device.timeMillis()
         && pulse.timeMillis > device.timeMillis()

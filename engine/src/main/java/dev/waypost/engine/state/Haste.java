@@ -13,11 +13,12 @@ import java.util.TreeSet;
 ///
 /// @param fast the episodes in which the position `at` was too fast
 /// @param alerted those that have had their alert
-/// @param trail the one or two recent places that a speed is measured from, oldest first
+/// @param trail the places that a speed is measured from: one that is several seconds old, the one
+///   that will take its place, and the latest
 public record Haste(
     Mark at, SortedSet<String> fast, SortedSet<String> alerted, List<Waypoint> trail) {
-  /// A believed place, and when the device was there.
-  public record Waypoint(long timeMillis, int latE7, int lonE7) {}
+  /// A believed place, when the device was there, and its speed if the unit of that is a guess.
+  public record Waypoint(long timeMillis, int latE7, int lonE7, int guessedDmps) {}
 
   /// Stands for the number of `fast` episodes if a trail comes first.
   private static final int HAS_TRAIL = Integer.MAX_VALUE;
@@ -26,7 +27,12 @@ public record Haste(
     at.writeTo(out);
     if (!trail.isEmpty()) {
       out.varint(HAS_TRAIL).varint(trail.size());
-      trail.forEach(point -> out.signed(point.timeMillis).i32(point.latE7).i32(point.lonE7));
+      trail.forEach(
+          point ->
+              out.signed(point.timeMillis)
+                  .i32(point.latE7)
+                  .i32(point.lonE7)
+                  .varint(point.guessedDmps));
     }
     out.varint(fast.size());
     fast.forEach(out::text);
@@ -40,7 +46,7 @@ public record Haste(
     int fast = in.count();
     if (fast == HAS_TRAIL) {
       for (int left = in.count(); left > 0; left--) {
-        trail.add(new Waypoint(in.signed(), in.i32(), in.i32()));
+        trail.add(new Waypoint(in.signed(), in.i32(), in.i32(), in.count()));
       }
       fast = in.count();
     }

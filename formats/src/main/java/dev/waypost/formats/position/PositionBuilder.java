@@ -35,7 +35,6 @@ public final class PositionBuilder {
   private static final int MOST_RESPELLED = 20;
   private static final double MPS_PER_KMH = 1 / 3.6;
   private static final double MPS_PER_MPH = 0.44704;
-  private static final double MPS_PER_KNOT = 1852 / 3600.0;
 
   /// As databases, NMEA, loggers and spreadsheets have it. Loggers' other words, such as SPS and
   /// DGPS, name kinds of fix.
@@ -256,7 +255,7 @@ public final class PositionBuilder {
         placeless ? 0 : degreesE7(PositionField.LAT, PositionField.LAT_REF, "NS"),
         placeless ? 0 : degreesE7(PositionField.LON, PositionField.LON_REF, "EW"),
         invalid ? Position.NO_FIX_DM : Position.accuracyDm(measure(PositionField.ACCURACY_M)),
-        isSpeedGuessed() ? GuessedSpeed.mark(speedDmps()) : speedDmps(),
+        isSpeedGuessed() ? guessedUnit().mark(speedDmps()) : speedDmps(),
         count(PositionField.FLOOR),
         loggedMillis != ABSENT ? loggedMillis : millis(PositionField.RECEIVED_AT));
     if (loggedMillis != ABSENT) {
@@ -426,11 +425,19 @@ public final class PositionBuilder {
     return hasValue(PositionField.CLUSTER_GUESSED_SPEED) && (replaying || !options.isFile());
   }
 
+  private GuessedSpeed guessedUnit() {
+    return text(PositionField.CLUSTER_GUESSED_SPEED).isIgnoringCase(GuessedSpeed.KNOTS.word())
+        ? GuessedSpeed.KNOTS
+        : GuessedSpeed.MPS;
+  }
+
   private int speedDmps() {
     int speed = speedDmps(PositionField.SPEED_MPS, 1);
     speed = speed != UNKNOWN ? speed : speedDmps(PositionField.SPEED_KMH, MPS_PER_KMH);
     speed = speed != UNKNOWN ? speed : speedDmps(PositionField.SPEED_MPH, MPS_PER_MPH);
-    return speed != UNKNOWN ? speed : speedDmps(PositionField.SPEED_KNOTS, MPS_PER_KNOT);
+    return speed != UNKNOWN
+        ? speed
+        : speedDmps(PositionField.SPEED_KNOTS, GuessedSpeed.MPS_PER_KNOT);
   }
 
   private int speedDmps(PositionField field, double mpsPerUnit) {

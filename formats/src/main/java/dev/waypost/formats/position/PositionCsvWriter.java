@@ -55,7 +55,7 @@ public final class PositionCsvWriter implements Flushable {
   /// Writes a row that says when an alert was presumed for a device.
   public void writePresumed(String operator, String device, long millis) throws IOException {
     writePlaceless(operator, device, ABSENT, ABSENT, ABSENT);
-    endRow(millis, PRESUMED, null, Hindrance.NONE, false);
+    endRow(millis, PRESUMED, null, Hindrance.NONE, null);
   }
 
   public void write(PositionCursor row, long clusterMillis) throws IOException {
@@ -75,7 +75,7 @@ public final class PositionCsvWriter implements Flushable {
         row.event().label(),
         row.rules(),
         row.hindrance(),
-        GuessedSpeed.isMarked(row.speedDmps()));
+        GuessedSpeed.of(row.speedDmps()));
   }
 
   private void writePlaceless(
@@ -91,7 +91,7 @@ public final class PositionCsvWriter implements Flushable {
 
   public void write(Position position) throws IOException {
     writeFields(position);
-    endRow(ABSENT, "", null, Hindrance.NONE, false);
+    endRow(ABSENT, "", null, Hindrance.NONE, null);
   }
 
   private void endRow(
@@ -99,7 +99,7 @@ public final class PositionCsvWriter implements Flushable {
       String event,
       @Nullable Rules rules,
       Hindrance hindrance,
-      boolean guessedSpeed)
+      @Nullable GuessedSpeed guess)
       throws IOException {
     if (history) {
       time(loggedAtMillis);
@@ -107,7 +107,7 @@ public final class PositionCsvWriter implements Flushable {
       count(rules == null || !event.isEmpty() ? ABSENT : rules.number());
       count(hindrance.stoodMillis() == 0 ? ABSENT : hindrance.stoodMillis());
       count(hindrance.leadMillis() == 0 ? ABSENT : hindrance.leadMillis());
-      csv.plain(hindrance.refusing() ? "true" : "").plain(guessedSpeed ? "true" : "");
+      csv.plain(hindrance.refusing() ? "true" : "").plain(guess == null ? "" : guess.word());
     }
     csv.endRow();
   }

@@ -12,6 +12,7 @@ import static dev.waypost.formats.position.PositionField.SPEED_MPS;
 import static dev.waypost.formats.position.PositionField.TIME;
 import static dev.waypost.formats.position.PositionField.VALID;
 
+import dev.waypost.model.GuessedSpeed;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -85,7 +86,9 @@ record Traccar() implements Dialect {
         .set(LON, members.get("position/longitude"))
         .set(VALID, guessed ? "false" : valid)
         .set(ACCURACY_M, accuracy)
-        .set(CLUSTER_GUESSED_SPEED, fromApp ? "true" : null)
+        .set(
+            CLUSTER_GUESSED_SPEED,
+            fromApp ? (inMps ? GuessedSpeed.MPS : GuessedSpeed.KNOTS).word() : null)
         .set(inMps ? SPEED_MPS : SPEED_KNOTS, members.ifPositive("position/speed"));
     return true;
   }

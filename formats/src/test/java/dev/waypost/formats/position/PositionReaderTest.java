@@ -332,7 +332,7 @@ class PositionReaderTest {
         .set(PositionField.LAT, "52")
         .set(PositionField.LON, "21")
         .set(PositionField.SPEED_MPS, "20")
-        .set(PositionField.CLUSTER_GUESSED_SPEED, "true")
+        .set(PositionField.CLUSTER_GUESSED_SPEED, "knots")
         .writeTo(saved);
     var bytes = new ByteArrayOutputStream();
     var csv = new PositionCsvWriter(bytes, true);

@@ -19,6 +19,7 @@ import dev.waypost.formats.position.PositionBuilder;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.value.Numbers;
 import dev.waypost.formats.value.TimeReader;
+import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.http.QueryText;
 import dev.waypost.server.problem.Problem;
@@ -87,7 +88,9 @@ final class OsmAndQuery {
         .set(SPEED_MPS, parameters.get("speed_mps"))
         .set(SPEED_KMH, ifNumber(parameters.get("spd_kph")))
         .set(SPEED_KMH, parameters.get("speed_kmh"))
-        .set(CLUSTER_GUESSED_SPEED, (hasOnlyPlainSpeed() && speedIsInMps()) ? "true" : null)
+        .set(
+            CLUSTER_GUESSED_SPEED,
+            (hasOnlyPlainSpeed() && speedIsInMps()) ? GuessedSpeed.MPS.word() : null)
         .writeTo(out);
   }
 

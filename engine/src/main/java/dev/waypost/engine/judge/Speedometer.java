@@ -1,0 +1,166 @@
+package dev.waypost.engine.judge;
+
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Haste.Waypoint;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.shape.Ground;
+import dev.waypost.model.GuessedSpeed;
+import dev.waypost.model.Provision;
+import java.util.List;
+
+/// How fast a device was at a position that is about to become its believed one.
+///
+/// @param before the [Haste#trail] up to its last position, if that has one
+record Speedometer(Device device, Fix fix, Place place, List<Waypoint> before) {
+  private static final int FASTEST_DMPS = 100_000;
+
+  /// A track that is slower than a speed by this factor shows that it was sent in knots.
+  private static final double OTHER_UNIT = 1.5;
+
+  /// A track must be as near as this to overrule the protocol's own unit.
+  private static final double SAME_UNIT = 1.25;
+
+  /// In less time than this, noise can hide much of a speed.
+  private static final long BASELINE_MILLIS = 5 * Limits.SECOND;
+
+  /// A noisy device is measured over so long that its noise hides no more than this.
+  private static final double HIDDEN_MPS = 4;
+
+  /// False if it plainly has no speed.
+  static boolean mayMove(Device device, Fix fix, Place place) {
+    Speedometer meter = new Speedometer(device, fix, place, List.of());
+    return fix.speedDmps > 0 || meter.aloneDmps() > 0 || meter.isBriefStep();
+  }
+
+  /// The speed that was sent, or else the least that explains the track since a time.
+  int dmpsSince(long sinceMillis) {
+    if (isGuessed()) {
+      return inTracksUnit(fix.statedDmps());
+    }
+    List<Waypoint> trail = trail();
+    if (before.isEmpty()
+        || trail.isEmpty()
+        || sharesItsTime()
+        || trail.getFirst().timeMillis() < sinceMillis
+        || fix.timeMillis - trail.getFirst().timeMillis() < BASELINE_MILLIS) {
+      return aloneDmps();
+    }
+    // One jump raises the mean for as long as it lies in the trail, but only one step.
+    int steadyDmps =
+        Math.min(dmpsFrom(before.getLast(), 0), dmpsFrom(trail.getFirst(), place.noiseMeters));
+    return Math.max(aloneDmps(), steadyDmps);
+  }
+
+  /// Whether this position and the last have speeds whose unit is a guess. Only the way between two
+  /// such can show it, since one alone may have been taken just after a start.
+  boolean revisesLast() {
+    return isGuessed() && !before.isEmpty() && before.getLast().guessedDmps() > 0;
+  }
+
+  /// The last position's speed, if this one [#revisesLast].
+  int lastDmps() {
+    return inTracksUnit(before.getLast().guessedDmps());
+  }
+
+  /// Whether it has moved, and has the time of the last position. That measures nothing.
+  boolean sharesItsTime() {
+    return !isGuessed() && isBriefStep() && fix.timeMillis == device.believedTimeMillis();
+  }
+
+  /// The [Haste#trail] up to this position.
+  List<Waypoint> trail() {
+    if (!isGuessed() && !isBriefStep()) {
+      return List.of();
+    }
+    if (sharesItsTime()) {
+      return before; // Of positions that share a time, only the first was taken then.
+    }
+    Waypoint here =
+        new Waypoint(fix.timeMillis, place.latE7, place.lonE7, isGuessed() ? fix.statedDmps() : 0);
+    if (before.size() < 2 || !isBriefStep()) {
+      return List.of(here, here);
+    }
+    Waypoint next = before.get(before.size() - 2);
+    double enoughMillis = Math.max(BASELINE_MILLIS, Limits.SECOND * place.noiseMeters / HIDDEN_MPS);
+    return fix.timeMillis - next.timeMillis() >= enoughMillis
+        ? List.of(next, here, here)
+        : List.of(before.getFirst(), next, here);
+  }
+
+  private boolean isGuessed() {
+    return GuessedSpeed.isMarked(fix.speedDmps);
+  }
+
+  private boolean isStated() {
+    return fix.speedDmps >= 0 && !isGuessed();
+  }
+
+  private boolean isMeasurable() {
+    return device.has(Device.PLACED) && fix.ownTime && fix.trusted;
+  }
+
+  /// Whether it has moved in too short a time for that step to be measured alone. Within a second,
+  /// the filter may hold the place of a device that moves.
+  private boolean isBriefStep() {
+    long millis = fix.timeMillis - device.believedTimeMillis();
+    return !isStated()
+        && millis < BASELINE_MILLIS
+        && device.follows(Provision.SPEED_IS_MEASURED_FAIRLY)
+        && isMeasurable()
+        && (millis < Limits.SECOND || dmpsFrom(lastPlace(), 0) > 0);
+  }
+
+  /// The speed that was sent, or else the least that explains the step, given the device's noise.
+  private int aloneDmps() {
+    if (isStated()) {
+      return fix.speedDmps;
+    }
+    return isMeasurable() && fix.timeMillis > device.believedTimeMillis()
+        ? dmpsFrom(lastPlace(), place.noiseMeters)
+        : 0;
+  }
+
+  /// A guessed speed in the unit that the track shows, or as it was read if that shows none.
+  private int inTracksUnit(int readDmps) {
+    if (!revisesLast() || !isMeasurable()) {
+      return readDmps;
+    }
+    Waypoint from = isBriefStep() ? trail().getFirst() : lastPlace();
+    long millis = fix.timeMillis - from.timeMillis();
+    if (millis <= 0 || dmpsFrom(from, 0) == 0) {
+      return readDmps;
+    }
+    int trackDmps = dmpsFrom(from, millis < BASELINE_MILLIS ? place.noiseMeters : 0);
+    // It may have gone at the least of its stated speeds for nearly all the way.
+    int leastDmps = Math.min(fix.statedDmps(), before.getLast().guessedDmps());
+    if (GuessedSpeed.of(fix.speedDmps) == GuessedSpeed.MPS) {
+      leastDmps = isBriefStep() ? Math.min(leastDmps, from.guessedDmps()) : leastDmps;
+      return leastDmps < OTHER_UNIT * trackDmps
+          ? readDmps
+          : (int) Math.round(readDmps * GuessedSpeed.MPS_PER_KNOT);
+    }
+    int mostDmps =
+        Math.max(from.guessedDmps(), Math.max(fix.statedDmps(), before.getLast().guessedDmps()));
+    return asMps(mostDmps) < SAME_UNIT * trackDmps && trackDmps < SAME_UNIT * asMps(mostDmps)
+        ? asMps(readDmps)
+        : readDmps;
+  }
+
+  /// What a guessed speed is if its sender meant metres a second.
+  private int asMps(int readDmps) {
+    return GuessedSpeed.of(fix.speedDmps) == GuessedSpeed.KNOTS
+        ? (int) Math.round(readDmps / GuessedSpeed.MPS_PER_KNOT)
+        : readDmps;
+  }
+
+  private Waypoint lastPlace() {
+    return new Waypoint(device.believedTimeMillis(), device.placeLatE7(), device.placeLonE7(), 0);
+  }
+
+  private int dmpsFrom(Waypoint from, double noiseMeters) {
+    double meters = Ground.meters(from.lonE7(), from.latE7(), place.lonE7, place.latE7);
+    long millis = Math.max(1, fix.timeMillis - from.timeMillis());
+    return Math.clamp(Math.round((meters - noiseMeters) * 10_000 / millis), 0, FASTEST_DMPS);
+  }
+}

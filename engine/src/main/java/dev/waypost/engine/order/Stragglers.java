@@ -1,0 +1,58 @@
+package dev.waypost.engine.order;
+
+import dev.waypost.engine.order.Placement.Slot;
+import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.tick.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Knows late positions with no `seq`. Their times fall in a hole, and the vehicle can have been at
+/// their places then. That their places would also suit a later time is no sign of another clock.
+final class Stragglers {
+  private Stragglers() {}
+
+  /// The remembered hole that a run fits by its times and its places.
+  static @Nullable Slot holeOf(Ledger ledger, Run run, Costs costs) {
+    List<Run> judged = ledger.judged;
+    for (int i = judged.size() - 1;
+        run.byTime && i > 0 && run.toMillis < judged.get(i).fromMillis;
+        i--) {
+      Run before = judged.get(i - 1);
+      Run after = judged.get(i);
+      if (!costs.goesOn(before, after)) {
+        return null;
+      }
+      if (before.toMillis < run.fromMillis) {
+        return after.outage != 0 && isInReach(before, run) && isInReach(run, after)
+            ? new Slot(before, after)
+            : null;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isInReach(Run before, Run after) {
+    return Trail.isInReach(before, after, after.fromMillis - before.toMillis);
+  }
+
+  /// Whether a position has come since a run did, and was live by the front's clock.
+  static boolean isLeftBehind(Ledger ledger, Run run, Costs costs) {
+    Run front = ledger.judged.getLast();
+    return (front.lastTurn > run.lastTurn && costs.isCurrent(front))
+        || ledger.nearest().stream()
+            .anyMatch(
+                other ->
+                    other.lastTurn > run.lastTurn
+                        && other.fromMillis > front.toMillis
+                        && Math.abs(Pace.slowerMillis(other.pace, front.pace))
+                            <= Limits.SMALL_GAP_WAIT_MILLIS);
+  }
+
+  /// Whether the first of two runs fits a hole, and the second lies beyond it.
+  static boolean endsBefore(Ledger ledger, Run run, Run next, Costs costs) {
+    Slot hole = holeOf(ledger, run, costs);
+    return hole != null && hole.after != null && next.fromMillis > hole.after.fromMillis;
+  }
+}
