@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.order.Sequencer;
 import dev.waypost.engine.pipeline.Pipeline;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Pace;
@@ -102,6 +103,7 @@ public final class Rerun {
   /// @param pace the device's [Pace] in the live engine
   /// @param happenings lets the pause pass
   public void pause(long lag, long pace, Runnable happenings, long silentUntilMillis) {
+    judgeHeld();
     long before = version;
     Device known = find();
     boolean keptTime = known != null && known.has(Device.KEEPS_TIME);
@@ -116,6 +118,7 @@ public final class Rerun {
 
   /// Moves on to the cluster's clock after a recording's last position. No wait runs meanwhile.
   public void endRecording(long arrivalMillis, long pace) {
+    judgeHeld();
     setClock(false, pace);
     // These dates had passed before the live engine heard the device, so their sweeps never come.
     pipeline.sweep.noteDates(arrivalMillis, Limits.NEVER / 2);
@@ -128,7 +131,7 @@ public final class Rerun {
   }
 
   /// Puts the clock forward, but not the waits.
-  public void skipTo(long millis) {
+  private void skipTo(long millis) {
     nowMillis = Math.max(nowMillis, millis);
     tick(nowMillis, version);
   }
@@ -142,7 +145,17 @@ public final class Rerun {
     Device known = find();
     if (known != null) {
       known.set(Device.KEEPS_TIME, keepsTime);
+      known.set(Device.RECORDED, !keepsTime && !Pace.isLive(pace));
       known.setPace(pace);
+    }
+  }
+
+  /// Ends any wait for a gap. Positions that were judged later would bring this run's pace back.
+  private void judgeHeld() {
+    Device known = find();
+    if (known != null && known.has(Device.GAPS)) {
+      pipeline.sequencer.attend(known, Sequencer.END_OF_TIME);
+      pipeline.waits.attend(known);
     }
   }
 

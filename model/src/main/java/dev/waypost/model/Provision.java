@@ -28,6 +28,9 @@ public enum Provision {
   /// An alert that is timed within a recomputed period has its device reviewed.
   ALERTS_IN_RECOMPUTED_TIME_ARE_REVIEWED(Rules.V5),
 
+  /// A retirement takes a device that does not keep our time to no date that it has yet to reach.
+  RETIREMENT_KEEPS_A_RECORDINGS_DATE(Rules.V5),
+
   /// A late position with no time starts a review too.
   LATE_POSITIONS_WITH_NO_TIME_ARE_REVIEWED(Rules.V5),
 

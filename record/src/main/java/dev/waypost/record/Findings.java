@@ -87,8 +87,12 @@ final class Findings {
   }
 
   private boolean differ(Visit a, Visit b) {
+    return differInTime(a, b)
+        || (renews && a.exitedAtMillis() != null && b.revision() > a.revision());
+  }
+
+  static boolean differInTime(Visit a, Visit b) {
     return !haveSameTimes(a, b)
-        || (renews && a.exitedAtMillis() != null && b.revision() > a.revision())
         || (a.exitedAtMillis() != null && a.lastInsideAtMillis() != b.lastInsideAtMillis())
         || Math.abs(a.unobservedMillis() - b.unobservedMillis()) > ROUNDING_MILLIS;
   }

@@ -1,10 +1,13 @@
 package dev.waypost.record;
 
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
+import dev.waypost.model.Rules;
 import dev.waypost.record.TimelyRun.Ending;
 import dev.waypost.store.GatheredTracks;
 import dev.waypost.store.Selection;
+import dev.waypost.store.Visit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,6 +22,7 @@ final class HindsightRun {
   private final GatheredTracks.Track track;
   private final Archive archive;
   private final Present present;
+  private final boolean isControl;
   private final ZoneCatalog catalog;
   private final Timekeeping timekeeping;
   private final List<TrueVisits.Stretch> stretches = new ArrayList<>();
@@ -32,9 +36,24 @@ final class HindsightRun {
   private long knownMillis;
 
   private boolean hasFault;
+  private boolean hasImports;
+  private boolean hasOlderRules;
   private long positions;
 
+  /// How many of them lie before the job's period.
+  private long warmUp;
+
   HindsightRun(Recomputation job, GatheredTracks.Track track, Archive archive, Present present) {
+    this(job, track, archive, present, false);
+  }
+
+  private HindsightRun(
+      Recomputation job,
+      GatheredTracks.Track track,
+      Archive archive,
+      Present present,
+      boolean isControl) {
+    this.isControl = isControl;
     this.job = job;
     this.track = track;
     this.archive = archive;
@@ -49,22 +68,56 @@ final class HindsightRun {
   /// @param isAllKept whether retention has dropped nothing
   TrueVisits judge(int rowsAtOnce, long nowMillis, boolean isAllKept)
       throws IOException, UnreviewableException {
-    for (Selection period : parts(rowsAtOnce)) {
+    List<Selection> parts = parts(rowsAtOnce);
+    Window whole = null;
+    for (Selection period : parts) {
       var window = new Window(period, 0, true, TrackReader.read(track, period, archive));
       timekeeping.see(window.rows());
+      whole = parts.size() == 1 ? window : null;
       long faultMillis = Long.MIN_VALUE;
       for (SavedTrack sound : SoundStretches.of(archive, window, null)) {
         if (sound.beginsAtFault()) {
           endRun(TrueVisits.Edge.FAULT, nowMillis, isAllKept);
           noteFault(faultMillis, sound.soundFromMillis());
         }
-        play(sound);
+        play(isControl ? sound.asHeard() : sound);
         faultMillis = sound.soundUntilMillis();
       }
     }
     endRun(track.isToEnd() ? TrueVisits.Edge.WHOLE : TrueVisits.Edge.CUT, nowMillis, isAllKept);
     return new TrueVisits(
-        track.device(), stretches, Math.min(job.toMillis() - 1, knownMillis), erased);
+        track.device(),
+        stretches,
+        Math.min(job.toMillis() - 1, knownMillis),
+        erased,
+        null,
+        whole == null ? null : witness(whole, nowMillis));
+  }
+
+  /// See [Control#hear]. Imported positions have no arrival by which they could be played.
+  private @Nullable List<Visit> witness(Window window, long nowMillis)
+      throws UnreviewableException {
+    if (!isControl || !hasFault || !window.positions(true).isEmpty()) {
+      return null;
+    }
+    var through = new TrackRun(archive, present, timekeeping, job.catalogVersion());
+    through.playAsTheyCame(new Redelivery(archive, window, Long.MAX_VALUE).with(_ -> false));
+    return end(through, track.isToEnd(), nowMillis).visits();
+  }
+
+  private TimelyRun end(TrackRun played, boolean isToEnd, long nowMillis) {
+    long version =
+        nowMillis > job.throughMillis()
+            ? catalog.versionAt(nowMillis, present.catalogVersion())
+            : 0;
+    return played.end(
+        isToEnd ? Ending.SILENCE : Ending.CUT, nowMillis, Math.max(version, job.catalogVersion()));
+  }
+
+  /// The [Control] of a run that has judged. A sound track that older rules judged has none, since
+  /// today's rules are new to all of it.
+  @Nullable HindsightRun control() {
+    return hasOlderRules && !hasFault ? null : new HindsightRun(job, track, archive, present, true);
   }
 
   /// Cuts the track's period into parts of about `rows` positions.
@@ -73,6 +126,8 @@ final class HindsightRun {
     var times = new LongArrayList();
     track.forEach(
         row -> {
+          hasOlderRules |=
+              row.event() == ClusterEvent.NONE && !row.isImported() && row.rules() != Rules.CURRENT;
           long millis =
               row.timeMillis() == Position.ABSENT ? SavedRow.arrivalOf(row) : row.timeMillis();
           if (millis > period.fromMillis() && millis < period.toMillis()) {
@@ -95,13 +150,15 @@ final class HindsightRun {
       return;
     }
     if (run == null) {
-      run = new TrackRun(archive, present, timekeeping, job.catalogVersion());
+      run = new TrackRun(archive, present, timekeeping, isControl ? 0 : job.catalogVersion());
       firstMillis = sound.rows().getFirst().timeMillis();
     }
     run.play(sound);
     erased = erased.along(sound);
     last = sound.rows().getLast();
     knownMillis = Math.max(knownMillis, job.lastMillisOf(sound.rows()));
+    warmUp += sound.countBefore(job.fromMillis());
+    hasImports |= sound.rows().stream().anyMatch(SavedRow::isImported);
     positions += sound.rows().size();
   }
 
@@ -109,15 +166,7 @@ final class HindsightRun {
     if (run == null || last == null) {
       return;
     }
-    long version =
-        nowMillis > job.throughMillis()
-            ? catalog.versionAt(nowMillis, present.catalogVersion())
-            : 0;
-    TimelyRun found =
-        run.end(
-            end == TrueVisits.Edge.WHOLE ? Ending.SILENCE : Ending.CUT,
-            nowMillis,
-            Math.max(version, job.catalogVersion()));
+    TimelyRun found = end(run, end == TrueVisits.Edge.WHOLE, nowMillis);
     run = null;
     if (found.lastDoubtMillis() != Long.MIN_VALUE) {
       noteFault(firstMillis, found.lastDoubtMillis());
@@ -135,7 +184,8 @@ final class HindsightRun {
             Math.min(last.timeMillis(), found.decidedMillis()),
             found.status() == null,
             Present.isDecided(found.status()),
-            last.isImported()));
+            last.isImported(),
+            hasImports));
   }
 
   private void noteFault(long fromMillis, long toMillis) {
@@ -143,6 +193,18 @@ final class HindsightRun {
     if (fromMillis < job.toMillis() && toMillis >= job.fromMillis()) {
       unjudged.add(job.unjudged(track.device(), fromMillis, toMillis, Unjudged.Cause.CLOCK));
     }
+  }
+
+  /// Whether the live engine's filter may have remembered positions that were not gathered.
+  boolean isCold() {
+    return warmUp < Review.REMEMBERED_POSITIONS;
+  }
+
+  /// Whether it has had all that the live engine went by, so that its control should agree with it.
+  boolean knowsAll() {
+    return !hasFault
+        && (!isCold()
+            || stretches.stream().allMatch(each -> each.start() == TrueVisits.Edge.WHOLE));
   }
 
   long positions() {

@@ -143,7 +143,7 @@ final class Joinery {
                     && !counted.contains(row.timeMillis()));
   }
 
-  private static long lastMillis(Visit visit) {
+  static long lastMillis(Visit visit) {
     return visit.exitedAtMillis() == null ? visit.lastInsideAtMillis() : visit.endMillis();
   }
 }

@@ -4,6 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.model.Position;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Gives a track one counter where imported positions follow live ones. An export has another
@@ -18,24 +19,27 @@ final class Numbering {
   /// Whether the imported positions since the last live one are enough to fill its gap.
   private boolean fillsGap;
 
+  private boolean countsAlong;
+
   /// To be asked for each row in turn.
   Position of(List<SavedRow> rows, int at) {
     SavedRow row = rows.get(at);
     SavedRow live = lastLive;
     long seq = row.seq();
     boolean counts = live != null && live.seq() != ABSENT;
-    if (live != null && row.isImported()) {
+    boolean isOwn = !row.isImported() || hasOwnCounter(rows, at);
+    if (live != null && !isOwn) {
       if (counts && lastSeq == live.seq() + shift) {
         fillsGap = fillsGap(live, rows, at);
       }
       lastSeq = counts ? lastSeq + rise(rows, at) : ABSENT;
       return row.numbered(live.position().epoch(), lastSeq);
     }
-    if (!row.isImported()) {
-      if (live == null || !counts || seq <= live.seq()) {
-        shift = 0;
-      } else if (lastSeq != live.seq() + shift) {
+    if (isOwn) {
+      if (live != null && counts && seq != ABSENT && lastSeq != live.seq() + shift) {
         shift = lastSeq + rise(rows, at) - seq;
+      } else if (live == null || !counts || seq <= live.seq()) {
+        shift = 0;
       }
       seq += shift;
       lastLive = row;
@@ -44,11 +48,34 @@ final class Numbering {
     return row.numbered(row.position().epoch(), seq);
   }
 
-  private static boolean fillsGap(SavedRow live, List<SavedRow> rows, int from) {
-    int next = from;
-    while (next < rows.size() && rows.get(next).isImported()) {
-      next++;
+  /// Whether a run of imported positions has the device's own numbers, which also show its
+  /// restarts.
+  private boolean hasOwnCounter(List<SavedRow> rows, int at) {
+    if (at > 0 && !rows.get(at - 1).isImported()) {
+      int next = nextLive(rows, at);
+      countsAlong =
+          next < rows.size()
+              && IntStream.rangeClosed(at, next)
+                  .allMatch(i -> rows.get(i).countsOnFrom(rows.get(i - 1)) || restarts(rows, i));
     }
+    return countsAlong;
+  }
+
+  private static boolean restarts(List<SavedRow> rows, int at) {
+    long seq = rows.get(at).seq();
+    return (seq == 0 || seq == 1) && rows.get(at - 1).seq() > seq;
+  }
+
+  private static int nextLive(List<SavedRow> rows, int from) {
+    int at = from;
+    while (at < rows.size() && rows.get(at).isImported()) {
+      at++;
+    }
+    return at;
+  }
+
+  private static boolean fillsGap(SavedRow live, List<SavedRow> rows, int from) {
+    int next = nextLive(rows, from);
     return next < rows.size()
         && rows.get(next).seq() > live.seq()
         && rows.get(next).seq() - live.seq() <= next - from + 1;

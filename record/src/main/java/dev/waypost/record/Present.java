@@ -28,6 +28,11 @@ record Present(
     return new Present(wider, status, stamp, catalogVersion, null, isEnd);
   }
 
+  /// That of a track which goes on to the present.
+  TimelyRun.Ending ending() {
+    return isEnd ? TimelyRun.Ending.END_OF_FILE : TimelyRun.Ending.SILENCE;
+  }
+
   @Nullable DevicePlace place() {
     return status == null ? null : status.place();
   }
@@ -76,6 +81,12 @@ record Present(
   static long judgedMillis(@Nullable DeviceStatus status) {
     DevicePlace place = status == null ? null : status.place();
     return status == null ? Long.MAX_VALUE : place == null ? Long.MIN_VALUE : place.timeMillis();
+  }
+
+  /// Whether an engine has yet to apply an edit, or a date, to a silent device.
+  static boolean awaitsEdit(@Nullable DeviceStatus status) {
+    return status != null
+        && status.waits().stream().anyMatch(wait -> wait.reason().equals("zone_edit"));
   }
 
   /// Whether an engine has made up its mind about every position of a device, as far as it will

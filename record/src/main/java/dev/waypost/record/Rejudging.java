@@ -107,6 +107,7 @@ public final class Rejudging implements AutoCloseable {
   private GatheredTracks tracks;
   private long reachMillis;
   private int slot = -1;
+  private int strayControls;
   private volatile Counts counts = Counts.NONE;
   private volatile double progress;
 
@@ -226,10 +227,25 @@ public final class Rejudging implements AutoCloseable {
     Present present = Reviewer.presentOf(host, device);
     var run = new HindsightRun(job, track, archive, present);
     try {
-      TrueVisits truth = run.judge(room.rows, lateMillis, keptFromMillis == Long.MIN_VALUE);
+      TrueVisits truth = visitsOf(run);
       var comparison = truth.compare(job, archive, present);
+      comparison.needsEarlier |= comparison.size() > 0 && run.isCold();
       if (widens(track, comparison)) {
         return;
+      }
+      HindsightRun control = comparison.size() == 0 ? null : run.control();
+      if (control != null) {
+        int before = comparison.size();
+        truth = truth.controlledBy(visitsOf(control));
+        comparison = truth.compare(job, archive, present);
+        if (comparison.size() < before
+            && run.knowsAll()
+            && !Present.awaitsEdit(present.status())
+            && strayControls++ == 0) {
+          LOG.warn(
+              "Some visits of {} stay as they were judged live, though judging the same input again gives others",
+              device);
+        }
       }
       List<Difference> differences = comparison.findings.differences();
       if (!differences.isEmpty()) {
@@ -245,6 +261,15 @@ public final class Rejudging implements AutoCloseable {
       LOG.error("The visits of {} stay as they are, because judging it failed", device, e);
       giveUp(track.device(), Unjudged.Cause.FAILED);
     }
+  }
+
+  private TrueVisits visitsOf(HindsightRun run) throws IOException, UnreviewableException {
+    return run.judge(room.rows, lateMillis, keptFromMillis == Long.MIN_VALUE);
+  }
+
+  /// Of how many sound tracks the [Control] has differed from what the live engine decided.
+  int strayControls() {
+    return strayControls;
   }
 
   /// Gives a device another pass if it needs more of its track, and there is more.

@@ -30,10 +30,10 @@ import org.jspecify.annotations.Nullable;
 /// begins a little before the stretch. It goes on until the filter has forgotten the stretch.
 final class Review {
   private static final long LEAST_REACH_MILLIS = 15 * MINUTE;
-  private static final int REACH_GROWTH = 8;
+  static final int REACH_GROWTH = 8;
 
   /// The run goes no further back than this only to find more positions to warm up on.
-  private static final long WARM_UP_MILLIS = 4 * HOUR;
+  static final long WARM_UP_MILLIS = 4 * HOUR;
 
   /// An alert can be dated back by five minutes among bays, and by a few positions anywhere.
   static final long DATED_BACK_MILLIS = 6 * MINUTE;
@@ -60,9 +60,6 @@ final class Review {
   /// Whether some late positions lie beyond all that the engine has judged, and so must wait.
   private final boolean leavesSomeOut;
 
-  /// The engine had to guess at a clock from the positions so far. So a stretch in which it doubted
-  /// one is first judged as if it were sound, which fails if the whole track says otherwise.
-  ///
   /// @param defer puts the review off if it still may be. The verdict then changes nothing
   static ReviewVerdict of(Archive archive, Present present, BooleanSupplier defer)
       throws IOException, UnreviewableException {
@@ -72,20 +69,42 @@ final class Review {
       return mended;
     }
     ClockDoubts.Doubt doubt = present.doubt();
-    if (doubt == null || Times.isWild(doubt.fromMillis(), doubt.toMillis())) {
-      return inParts(archive, present, defer);
+    ReviewVerdict sound = doubt == null ? null : overruling(doubt, archive, present, defer);
+    if (sound != null) {
+      return sound;
+    }
+    try {
+      ReviewVerdict verdict = inParts(archive, present, defer);
+      return doubt != null || verdict.blamesTheClock()
+          ? ReviewAcrossFaults.of(archive, present).orElse(verdict)
+          : verdict;
+    } catch (UnreviewableException e) {
+      if (e.why != Unjudged.Cause.CLOCK) {
+        throw e;
+      }
+      return ReviewAcrossFaults.of(archive, present).orElseThrow(() -> e);
+    }
+  }
+
+  /// The engine had to guess at a clock from the positions so far. So a stretch in which it doubted
+  /// one is first judged as if it were sound. That gives null if the whole track says otherwise.
+  private static @Nullable ReviewVerdict overruling(
+      ClockDoubts.Doubt doubt, Archive archive, Present present, BooleanSupplier defer)
+      throws IOException {
+    if (Times.isWild(doubt.fromMillis(), doubt.toMillis())) {
+      return null;
     }
     try {
       Present sound = present.overruling(doubt);
       ReviewVerdict verdict = widening(archive, sound, sound.dossier().toMillis(), defer);
       if (verdict.leavesUnjudged()) {
-        return inParts(archive, present, defer);
+        return null;
       }
       return verdict.changes(sound.dossier())
           ? verdict.overruling()
           : ReviewVerdict.of(present.dossier(), List.of());
     } catch (UnreviewableException unsound) {
-      return inParts(archive, present, defer);
+      return null;
     }
   }
 
@@ -228,7 +247,7 @@ final class Review {
                     .size()
                 < saved.rows().size();
     boolean isCut = !isAllJudged && retiredMillis.isEmpty();
-    ending = isCut ? Ending.CUT : present.isEnd() ? Ending.END_OF_FILE : Ending.SILENCE;
+    ending = isCut ? Ending.CUT : present.ending();
   }
 
   /// Release 0.3.0 noted arrivals only to the second.
@@ -283,18 +302,17 @@ final class Review {
           Math.max(dossier.fromMillis(), run.lastDoubtMillis()) + DATED_BACK_MILLIS);
     }
     long until = lastCompared(run);
-    List<Correction> versions =
-        archive
-            .visits()
-            .newestVersions(window.period(), window.fromStamp(), present.stamp(), MOST_VISITS);
-    if (versions.size() == MOST_VISITS) {
-      throw new UnreviewableException(Unjudged.Cause.TOO_MANY_VISITS);
-    }
+    List<Correction> versions = versions(archive, present, window);
     ErasedStretches erased = ErasedStretches.in(archive, window.period()).along(track);
     List<Visit> standing = erased.without(published(archive, present, window.period(), versions));
     Map<String, List<Visit>> published = byZone(standing);
-    Map<String, List<Visit>> truth =
-        byZone(erased.restOf(run.visits(), standing, archive, present));
+    List<Visit> found = erased.restOf(run.visits(), standing, archive, present);
+    if (!isWarm && !canGoBack && !(isSound && window.isFromFirstPosition())) {
+      // The live engine's filter knew more than this run's can.
+      List<Visit> control = erased.restOf(runs.controlOf(track), standing, archive, present);
+      found = new Control(found, control, standing, versions).sifted();
+    }
+    Map<String, List<Visit>> truth = byZone(found);
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
     var findings = new Findings(present, versions);
@@ -303,7 +321,7 @@ final class Review {
             archive,
             present,
             run,
-            knowsWhatIsPublished(),
+            knowsWhatIsPublished() && !runs.isRecomputed(),
             counted -> runs.of(uncorrected(counted)));
     long rightUntil = until;
     for (String zone : zones) {
@@ -371,8 +389,27 @@ final class Review {
     }
     boolean isDecided =
         ending == Ending.END_OF_FILE
-            || (ending == Ending.SILENCE && Present.isDecided(run.status()));
+            || (ending == Ending.SILENCE && Present.isDecided(run.status()) && !awaitsSweep());
     return isDecided ? Splice.PRESENT : Math.min(liveMillis, runMillis);
+  }
+
+  /// Whether what follows the last position is best left to the live engine, which may yet get more
+  /// of a backlog.
+  private boolean awaitsSweep() {
+    return Present.awaitsEdit(present.status()) && !Dossier.diverge(dossier.stays());
+  }
+
+  /// The newest of each closed visit in a window.
+  static List<Correction> versions(Archive archive, Present present, Window window)
+      throws IOException, UnreviewableException {
+    List<Correction> versions =
+        archive
+            .visits()
+            .newestVersions(window.period(), window.fromStamp(), present.stamp(), MOST_VISITS);
+    if (versions.size() == MOST_VISITS) {
+      throw new UnreviewableException(Unjudged.Cause.TOO_MANY_VISITS);
+    }
+    return versions;
   }
 
   /// The open visits of a period, and those of its `versions` that stand.

@@ -2,9 +2,11 @@ package dev.waypost.record;
 
 import dev.waypost.store.Visit;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /// Judges the track of a review's window. Where that has been [Recomputed], it is judged as each
 /// recomputation did, with that one's dated revisions and imported positions.
@@ -30,6 +32,28 @@ final class ReviewRuns {
 
   boolean isRecomputed() {
     return !jobs.isEmpty();
+  }
+
+  boolean isRecomputedAfter(long millis) {
+    return jobs.stream().anyMatch(job -> job.mayReach(millis));
+  }
+
+  /// The visits that an engine gives which gets these rows at their arrivals.
+  List<Visit> asTheyCame(List<SavedRow> came) throws UnreviewableException {
+    if (came.stream().noneMatch(SavedRow::isPosition)) {
+      return List.of();
+    }
+    var run = new TrackRun(archive, present, timekeeping, 0);
+    run.playAsTheyCame(came);
+    return run.end(ending, present.nowMillis(), present.catalogVersion()).visits();
+  }
+
+  /// The visits of a track's [Control].
+  List<Visit> controlOf(SavedTrack track) throws UnreviewableException {
+    return asTheyCame(
+        Stream.concat(track.asHeard().rows().stream(), track.events().stream())
+            .sorted(Comparator.comparingInt(SavedRow::number))
+            .toList());
   }
 
   TimelyRun of(SavedTrack track) throws IOException, UnreviewableException {

@@ -69,6 +69,10 @@ public final class ReviewVerdict {
     return unjudged != null;
   }
 
+  boolean blamesTheClock() {
+    return unjudged != null && unjudged.cause() == Unjudged.Cause.CLOCK;
+  }
+
   boolean changes(Dossier reviewed) {
     return corrections > 0 || !dossier.equals(reviewed);
   }

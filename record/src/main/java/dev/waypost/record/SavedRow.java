@@ -66,6 +66,11 @@ record SavedRow(
     return new SavedRow(position, event, number, arrivalMillis, version, isImported, millis);
   }
 
+  /// The same row, as if it had come at another moment.
+  SavedRow cameAt(long millis, long catalogVersion) {
+    return new SavedRow(position, event, number, millis, catalogVersion, isImported, timeMillis);
+  }
+
   /// Its position with another counter, and, if it has a fix, the time at which it counts as taken.
   Position numbered(long epoch, long seq) {
     boolean hasFloor = position.floor() != ABSENT && seq() != ABSENT && seq != ABSENT;

@@ -98,6 +98,11 @@ record SavedTrack(
     return new SavedTrack(kept, events, soundFromMillis, soundUntilMillis);
   }
 
+  /// Without the positions that the live engine may have lacked.
+  SavedTrack asHeard() {
+    return withoutOvertaken(_ -> true).only(row -> !row.isImported());
+  }
+
   /// In how many places a track that has only some of these rows lacks any.
   long gapsIn(SavedTrack thinner) {
     Set<Integer> kept = thinner.rows.stream().map(SavedRow::number).collect(toSet());

@@ -37,17 +37,23 @@ final class SoundStretches {
       faults.add(faultOf(doubt, live));
     }
     faults.sort(Comparator.comparingLong(Fault::fromMillis));
-    List<SavedRow> rows = eachOnce(live);
-    rows.addAll(ImportedRows.eachOnce(imported, archive.edits()));
-    List<SavedRow> events = window.rows().stream().filter(row -> !row.isPosition()).toList();
-    return cut(SavedTrack.whole(sorted(rows), events), faults);
+    return cut(joined(archive, window, live, imported), faults);
   }
 
-  /// All that came live in the order of their times, sound or not.
-  static SavedTrack despiteFaults(Window window) {
+  /// All in the order of their times, sound or not.
+  static SavedTrack despiteFaults(Archive archive, Window window) {
     List<SavedRow> live = live(window);
+    List<SavedRow> imported = ImportedRows.beside(live, sorted(window.positions(true)));
     live.removeIf(row -> !window.holds(row));
-    return SavedTrack.whole(eachOnce(live), List.of());
+    return joined(archive, window, live, imported);
+  }
+
+  private static SavedTrack joined(
+      Archive archive, Window window, List<SavedRow> live, List<SavedRow> imported) {
+    List<SavedRow> all = eachOnce(live);
+    all.addAll(ImportedRows.eachOnce(imported, archive.edits()));
+    return SavedTrack.whole(
+        sorted(all), window.rows().stream().filter(row -> !row.isPosition()).toList());
   }
 
   private static List<SavedRow> live(Window window) {

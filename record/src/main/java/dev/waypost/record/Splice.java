@@ -28,6 +28,22 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
     boolean endsOutside() {
       return !end.equals(visit);
     }
+
+    /// Whether the true visit has both those ends itself.
+    boolean isWhole() {
+      return !beginsOutside()
+          && end.endMillis() == visit.endMillis()
+          && (end.exitedAtMillis() != null
+              || end.lastInsideAtMillis() == visit.lastInsideAtMillis());
+    }
+
+    /// With the most unobserved time that any of its parts has. A review has a [Joinery] instead,
+    /// since its late positions take such time away.
+    Visit roughly() {
+      long ofStart = beginsOutside() ? start.unobservedMillis() : 0;
+      long most = Math.max(visit.unobservedMillis(), Math.max(ofStart, end.unobservedMillis()));
+      return isWhole() ? visit : joined(start, end, most);
+    }
   }
 
   /// Moves each joint back until both agree there. The first is moved on instead if it would come
@@ -63,10 +79,14 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
         .result();
   }
 
-  /// All the published visits, with the [#replacements] in their places.
-  List<Visit> result() {
+  private List<Visit> result() {
+    return resultWith(grafts().stream().map(Graft::roughly).toList());
+  }
+
+  /// All the published visits, with others in the place of those that are [#replaced].
+  List<Visit> resultWith(List<Visit> replacements) {
     return Stream.concat(
-            published.stream().filter(visit -> !isBetweenJoints(visit)), replacements().stream())
+            published.stream().filter(visit -> !isBetweenJoints(visit)), replacements.stream())
         .sorted(Comparator.comparingLong(Visit::enteredAtMillis))
         .toList();
   }
@@ -138,26 +158,6 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
           new Graft(visit, start, end, head != null && head.equals(tail) && !start.equals(end)));
     }
     return grafts;
-  }
-
-  /// The [#grafts] of a truth that may lack the far ends of a stay, and so some of its unobserved
-  /// time. A review has a [Joinery] instead, since its late positions take such time away.
-  private List<Visit> replacements() {
-    List<Visit> visits = new ArrayList<>();
-    for (Graft graft : grafts()) {
-      if (!graft.beginsOutside()
-          && graft.end.endMillis() == graft.visit.endMillis()
-          && (graft.end.exitedAtMillis() != null
-              || graft.end.lastInsideAtMillis() == graft.visit.lastInsideAtMillis())) {
-        visits.add(graft.visit);
-        continue;
-      }
-      long own = graft.visit.unobservedMillis();
-      long ofStart = graft.beginsOutside() ? graft.start.unobservedMillis() : 0;
-      long ofEnd = graft.end.unobservedMillis();
-      visits.add(joined(graft.start, graft.end, Math.max(own, Math.max(ofStart, ofEnd))));
-    }
-    return visits;
   }
 
   static Visit joined(Visit start, Visit end, long unobservedMillis) {

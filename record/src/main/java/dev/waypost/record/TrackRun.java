@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class TrackRun {
   private static final int MOST_ALERTS = 150_000;
 
-  /// In so long the sweep reaches even the devices that have been silent for hours.
-  private static final long SWEEP_MILLIS = Limits.MINUTE;
-
   private final Archive archive;
   private final Present present;
   private final String operator;
@@ -98,7 +95,23 @@ final class TrackRun {
       lacksZones |=
           !turn.row().isImported()
               && horizon.isAfter(ZoneView.at(turn.knownVersion(), turn.cameMillis()));
+      run.foresee(turn.knownVersion());
       add(numbering.of(rows, i), turn);
+    }
+  }
+
+  /// Takes positions and events in order of arrival, each at its own moment, instead of a stretch.
+  void playAsTheyCame(List<SavedRow> came) throws UnreviewableException {
+    for (SavedRow row : came) {
+      long millis = row.arrivalMillis();
+      long version = Math.max(row.version(), archive.edits().catalog().horizon().version());
+      if (row.isPosition()) {
+        add(
+            row.position(),
+            new Turn(row, row, millis, millis, version, version, Timetable.Source.LIVE));
+      } else if (last != null) {
+        pass(List.of(row), 0, millis, version);
+      }
     }
   }
 
@@ -184,16 +197,16 @@ final class TrackRun {
         retire();
       } else {
         Position noted = event.position();
-        var order =
-            new Reclassification(
-                DeviceKey.of(operator, device),
-                noted.receivedAtMillis(),
-                noted.timeMillis() - lagMillis,
-                noted.floor());
-        run.engine().repeat(order, run.alerts());
+        reclassify(noted.receivedAtMillis(), noted.timeMillis() - lagMillis, noted.floor());
       }
     }
     run.advanceTo(untilMillis, version);
+  }
+
+  private void reclassify(long editMillis, long untilMillis, long silentMillis) {
+    byte[] key = DeviceKey.of(operator, device);
+    run.engine()
+        .repeat(new Reclassification(key, editMillis, untilMillis, silentMillis), run.alerts());
   }
 
   private void retire() {
@@ -202,7 +215,6 @@ final class TrackRun {
   }
 
   private void add(Position position, Turn turn) throws UnreviewableException {
-    run.foresee(turn.knownVersion());
     run.setRecorded(turn.isRecorded() || (last != null && last.isRecorded()));
     if (!run.add(position, turn.millis(), turn.version())) {
       doubtMillis = turn.row().timeMillis();
@@ -235,7 +247,8 @@ final class TrackRun {
         visits, status, doubtMillis, run.unobservedMillis() - givenUpMillis, decidedMillis);
   }
 
-  /// The silence after the last position is as long as the live engine has seen it to be.
+  /// Lets the silence after the last position pass. No edit is left waiting that the live engine is
+  /// done with, since nothing would start another review when that wait ends.
   private void fallSilent(Turn turn, long nowMillis, long version) {
     if (turn.row().isImported() && present.status() == null && events.isEmpty()) {
       // The device has never been live, so nothing else could end its last stay.
@@ -245,13 +258,13 @@ final class TrackRun {
       run.endRecording(turn.cameMillis(), pace);
       pass(events, 0, nowMillis, version);
     } else {
-      long cameMillis = turn.row().isImported() ? turn.millis() : turn.row().arrivalMillis();
-      long lagMillis = cameMillis - turn.millis();
-      pass(events, lagMillis, nowMillis - lagMillis, version);
-      if (nowMillis - cameMillis >= Limits.LONG_SILENCE_MILLIS && lagMillis > SWEEP_MILLIS) {
-        run.skipTo(nowMillis - SWEEP_MILLIS);
-        run.advanceTo(nowMillis, version);
-      }
+      pass(events, 0, nowMillis, version);
+    }
+    DeviceStatus own = status();
+    if (Present.awaitsEdit(own)
+        && Present.isDecided(own)
+        && !Present.awaitsEdit(present.status())) {
+      reclassify(nowMillis, nowMillis, Limits.LONG_SILENCE_MILLIS);
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -20,8 +21,15 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param stretches in order, with a fault of the clock between each two
 /// @param untilMillis the last time of the job's period
+/// @param control the visits of its [Control], if it has had one
+/// @param witness see [Control#hear]
 record TrueVisits(
-    String device, List<Stretch> stretches, long untilMillis, ErasedStretches erased) {
+    String device,
+    List<Stretch> stretches,
+    long untilMillis,
+    ErasedStretches erased,
+    @Nullable List<Visit> control,
+    @Nullable List<Visit> witness) {
   /// What lies beyond an end of a stretch.
   enum Edge {
     /// No position.
@@ -46,7 +54,19 @@ record TrueVisits(
       long decidedMillis,
       boolean isRetired,
       boolean isDecided,
-      boolean endsImported) {
+      boolean endsImported,
+      boolean hasImports) {
+    /// Its visits, of which none goes on beyond a fault.
+    private List<Visit> clipped() {
+      return visits.stream()
+          .map(
+              visit ->
+                  end == Edge.FAULT && visit.exitedAtMillis() == null
+                      ? Findings.with(visit, lastMillis + 1, visit.flags())
+                      : visit)
+          .toList();
+    }
+
     /// Up to when both engines have decided.
     private long latestMillis(@Nullable DeviceStatus live) {
       if (live == null) {
@@ -62,20 +82,20 @@ record TrueVisits(
     }
 
     private void writeTo(ByteWriter out) {
-      out.varint(visits.size());
-      visits.forEach(visit -> visit.writeTo(out));
+      write(visits, out);
       out.text(start.name()).i64(firstMillis).text(end.name()).i64(lastMillis).i64(decidedMillis);
-      out.bool(isRetired).bool(isDecided).bool(endsImported);
+      out.bool(isRetired).bool(isDecided).bool(endsImported).bool(hasImports);
     }
 
     private static Stretch readFrom(String device, ByteReader in) {
       return new Stretch(
-          Stream.generate(() -> Visit.readFrom(device, in)).limit(in.count()).toList(),
+          readVisits(device, in),
           Edge.valueOf(in.text()),
           in.i64(),
           Edge.valueOf(in.text()),
           in.i64(),
           in.i64(),
+          in.bool(),
           in.bool(),
           in.bool(),
           in.bool());
@@ -97,6 +117,19 @@ record TrueVisits(
     private Comparison(Findings findings) {
       this.findings = findings;
     }
+
+    /// How many visits it would change, or disputes.
+    int size() {
+      return findings.differences().size() + unjudged.size();
+    }
+  }
+
+  TrueVisits controlledBy(TrueVisits other) {
+    return new TrueVisits(device, stretches, untilMillis, erased, other.visits(), other.witness);
+  }
+
+  private List<Visit> visits() {
+    return stretches.stream().flatMap(stretch -> stretch.clipped().stream()).toList();
   }
 
   /// Finds the corrections of the period's visits, as they are in `present`.
@@ -131,22 +164,35 @@ record TrueVisits(
 
     Map<String, List<Visit>> mended = new TreeMap<>(published);
     mended.keySet().removeIf(zone -> !job.hasZone(zone));
+    var unobserved = new UnobservedTime(archive, present);
+    List<Visit> sifted =
+        sifted(
+            standing.stream().filter(visit -> job.hasZone(visit.zone())).toList(),
+            versions,
+            archive,
+            present);
     for (Stretch stretch : stretches) {
       outcome.needsEarlier |= stretch.start == Edge.CUT && stretch.firstMillis >= job.fromMillis();
       outcome.needsLater |= stretch.end == Edge.CUT && stretch.decidedMillis < untilMillis;
       Map<String, List<Visit>> truth =
-          Review.byZone(erased.restOf(stretch.visits, standing, archive, present));
+          Review.byZone(
+              sifted != null ? sifted : erased.restOf(stretch.visits, standing, archive, present));
       truth.keySet().forEach(zone -> mended.putIfAbsent(zone, List.of()));
       long latest = stretch.latestMillis(present.status());
-      mended.replaceAll(
-          (zone, theirs) ->
-              splice(
-                  job,
-                  stretch,
-                  theirs,
-                  yielding(truth.getOrDefault(zone, List.of()), theirs, zone, newer),
-                  latest,
-                  outcome));
+      for (var zone : mended.entrySet()) {
+        List<Visit> ours =
+            yielding(
+                truth.getOrDefault(zone.getKey(), List.of()),
+                zone.getValue(),
+                zone.getKey(),
+                newer);
+        // Those that stand are kept out, since a clock that was set back can make them overlap.
+        List<Visit> open = without(zone.getValue(), ours);
+        Splice splice = splice(job, stretch, open, without(ours, zone.getValue()), latest, outcome);
+        List<Visit> others = replacements(splice, stretch, unobserved);
+        others.addAll(without(zone.getValue(), open));
+        zone.setValue(splice.resultWith(others));
+      }
     }
     mended.forEach(
         (zone, ours) -> {
@@ -156,8 +202,49 @@ record TrueVisits(
     return outcome;
   }
 
-  /// The published visits to one zone, with those of a stretch in their place.
-  private List<Visit> splice(
+  /// Null if there has been no control run.
+  private @Nullable List<Visit> sifted(
+      List<Visit> standing, List<Correction> versions, Archive archive, Present present)
+      throws IOException, UnreviewableException {
+    if (control == null) {
+      return null;
+    }
+    var both =
+        new Control(
+            erased.restOf(visits(), standing, archive, present),
+            erased.restOf(control, standing, archive, present),
+            standing,
+            versions);
+    if (witness != null) {
+      both.hear(witness);
+    }
+    return both.sifted();
+  }
+
+  /// What a stay has unobserved beyond its stretch is counted from the track, unless it cannot have
+  /// changed.
+  private static List<Visit> replacements(Splice splice, Stretch stretch, UnobservedTime unobserved)
+      throws IOException, UnreviewableException {
+    List<Visit> visits = new ArrayList<>();
+    for (Splice.Graft graft : splice.grafts()) {
+      Visit rough = graft.roughly();
+      boolean mayDiffer =
+          !graft.isWhole()
+              && rough.unobservedMillis() > 0
+              && (stretch.hasImports
+                  || splice.replaced().stream()
+                      .allMatch(each -> Findings.differInTime(each, rough)));
+      OptionalLong counted = mayDiffer ? unobserved.of(graft) : OptionalLong.empty();
+      visits.add(
+          counted.isEmpty()
+              ? rough
+              : Splice.joined(graft.start(), graft.end(), counted.getAsLong()));
+    }
+    return visits;
+  }
+
+  /// Where the visits of a stretch to one zone take the place of the published ones.
+  private Splice splice(
       Recomputation job,
       Stretch stretch,
       List<Visit> theirs,
@@ -171,7 +258,7 @@ record TrueVisits(
     long after = Math.max(job.fromMillis() - 1, earliest);
     long wanted = Math.min(untilMillis, decided);
     if (after >= wanted) {
-      return theirs;
+      return new Splice(theirs, ours, after, after);
     }
     long until = Math.min(wanted, latest);
     Splice splice = Splice.of(theirs, ours, earliest, after, until).reaching(until, latest);
@@ -187,7 +274,7 @@ record TrueVisits(
           stretch.end == Edge.FAULT ? Unjudged.Cause.CLOCK : Unjudged.Cause.STAY_GOES_ON;
       outcome.unjudged.add(job.unjudged(device, splice.untilMillis() + 1, wanted, cause));
     }
-    return splice.result();
+    return splice;
   }
 
   private static List<Visit> without(List<Visit> all, List<Visit> others) {
@@ -223,6 +310,24 @@ record TrueVisits(
     stretches.forEach(stretch -> stretch.writeTo(out));
     out.i64(untilMillis);
     erased.writeTo(out);
+    writeAny(control, out);
+    writeAny(witness, out);
+  }
+
+  private static void writeAny(@Nullable List<Visit> visits, ByteWriter out) {
+    out.bool(visits != null);
+    if (visits != null) {
+      write(visits, out);
+    }
+  }
+
+  private static void write(List<Visit> visits, ByteWriter out) {
+    out.varint(visits.size());
+    visits.forEach(visit -> visit.writeTo(out));
+  }
+
+  private static List<Visit> readVisits(String device, ByteReader in) {
+    return Stream.generate(() -> Visit.readFrom(device, in)).limit(in.count()).toList();
   }
 
   static TrueVisits readFrom(ByteReader in) {
@@ -231,6 +336,8 @@ record TrueVisits(
         device,
         Stream.generate(() -> Stretch.readFrom(device, in)).limit(in.count()).toList(),
         in.i64(),
-        ErasedStretches.readFrom(in));
+        ErasedStretches.readFrom(in),
+        in.bool() ? readVisits(device, in) : null,
+        in.bool() ? readVisits(device, in) : null);
   }
 }

@@ -4,10 +4,12 @@ import static dev.waypost.engine.tick.Limits.HOUR;
 
 import dev.waypost.engine.Rerun;
 import dev.waypost.store.Selection;
+import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /// Counts the time in which a device was not heard, by having an engine follow its saved track. The
@@ -51,30 +53,60 @@ final class UnobservedTime {
     return count;
   }
 
-  private Count count(long fromMillis, long toMillis) throws IOException, UnreviewableException {
-    Count all = withWarmUp(fromMillis, toMillis + 1);
-    long before = withWarmUp(fromMillis, fromMillis + 1).millis;
-    return new Count(Math.max(0, all.millis - before), all.isSure);
+  /// What a true visit has once its ends are those of its graft, if that can be counted.
+  OptionalLong of(Splice.Graft graft) throws IOException, UnreviewableException {
+    Visit visit = graft.visit();
+    Count head = signed(graft.start().enteredAtMillis(), visit.enteredAtMillis());
+    Count tail = signed(Joinery.lastMillis(visit), Joinery.lastMillis(graft.end()));
+    return head.isSure && tail.isSure
+        ? OptionalLong.of(Math.max(0, head.millis + visit.unobservedMillis() + tail.millis))
+        : OptionalLong.empty();
   }
 
-  private Count withWarmUp(long fromMillis, long endMillis)
+  private Count signed(long fromMillis, long toMillis) throws IOException, UnreviewableException {
+    Count count = between(Math.min(fromMillis, toMillis), Math.max(fromMillis, toMillis));
+    return fromMillis <= toMillis ? count : new Count(-count.millis, count.isSure);
+  }
+
+  /// An edit can begin or end a stay between two positions. It then has its part of that step.
+  private Count count(long fromMillis, long toMillis) throws IOException, UnreviewableException {
+    Pass all = follow(fromMillis, toMillis);
+    long firstMillis = Math.min(all.firstMillis, toMillis);
+    long millis = 0;
+    if (all.firstMillis <= toMillis) {
+      millis = Math.max(0, all.millis - follow(fromMillis, firstMillis).millis);
+      millis += partOfStep(all.lastMillis, toMillis);
+    }
+    return new Count(millis + partOfStep(fromMillis, firstMillis), all.isSure);
+  }
+
+  /// For a period within which no position lies.
+  private long partOfStep(long fromMillis, long toMillis)
       throws IOException, UnreviewableException {
-    String operator = present.dossier().operator();
-    String device = present.dossier().device();
-    var run = new Rerun(archive.edits(), operator, device, archive.hasTrueClock());
+    if (toMillis <= fromMillis) {
+      return 0;
+    }
+    Pass before = follow(fromMillis, fromMillis);
+    long nextMillis = follow(toMillis, toMillis + WARM_UP_MILLIS).firstMillis;
+    boolean isSleep = before.lastMillis == Long.MIN_VALUE || nextMillis == Long.MAX_VALUE;
+    return isSleep
+        ? toMillis - fromMillis
+        : Math.clamp(
+            follow(fromMillis, nextMillis).millis - before.millis, 0, toMillis - fromMillis);
+  }
+
+  /// Follows a period, with both its ends, after a warm-up.
+  private Pass follow(long fromMillis, long toMillis) throws IOException, UnreviewableException {
+    var pass = new Pass(fromMillis);
+    Selection all =
+        Selection.of(present.dossier().operator()).withDevice(present.dossier().device());
+    long endMillis = toMillis + 1;
     long startMillis = fromMillis - WARM_UP_MILLIS;
     long spanMillis = endMillis - startMillis;
-    boolean isSure = true;
     for (long from = startMillis; from < endMillis; ) {
       long to = Math.min(endMillis, from + spanMillis);
-      Selection period = Selection.of(operator).withDevice(device).between(from, to);
       try {
-        Window window = Window.read(archive, period, present.leadMillis());
-        isSure &=
-            window.period().fromMillis() <= Math.max(from, fromMillis)
-                && SoundStretches.of(archive, window, null).getLast().soundFromMillis()
-                    < fromMillis;
-        follow(SoundStretches.despiteFaults(window), period, to == endMillis, run);
+        pass.take(all.between(from, to), to == endMillis);
         from = to;
       } catch (UnreviewableException.TooLong e) {
         spanMillis /= 2;
@@ -83,19 +115,46 @@ final class UnobservedTime {
         }
       }
     }
-    run.engine().finish(run.alerts());
-    return new Count(run.unobservedMillis(), isSure);
+    pass.run.engine().finish(pass.run.alerts());
+    pass.millis = pass.run.unobservedMillis();
+    return pass;
   }
 
-  /// Only the last period is sure to hold the positions that overtook its late ones.
-  private void follow(SavedTrack track, Selection period, boolean isLast, Rerun run) {
-    SavedTrack heard = isLast ? track.withoutOvertaken(unheard) : track.only(unheard.negate());
-    for (SavedRow row : heard.rows()) {
-      if (row.isIn(period)) {
-        run.add(
-            row.numbered(row.position().epoch(), row.seq()),
-            row.timeMillis(),
-            present.catalogVersion());
+  /// An engine's way along the track.
+  private final class Pass {
+    final Rerun run =
+        new Rerun(
+            archive.edits(),
+            present.dossier().operator(),
+            present.dossier().device(),
+            archive.hasTrueClock());
+    final Numbering numbering = new Numbering();
+    final long fromMillis;
+
+    /// The time of the first position after the warm-up.
+    long firstMillis = Long.MAX_VALUE;
+
+    long lastMillis = Long.MIN_VALUE;
+    long millis;
+    boolean isSure = true;
+
+    Pass(long fromMillis) {
+      this.fromMillis = fromMillis;
+    }
+
+    /// Only the last period is sure to hold the positions that overtook its late ones.
+    void take(Selection period, boolean isLast) throws IOException, UnreviewableException {
+      Window window = Window.read(archive, period, present.leadMillis());
+      isSure &=
+          window.period().fromMillis() <= Math.max(period.fromMillis(), fromMillis)
+              && SoundStretches.of(archive, window, null).getLast().soundFromMillis() < fromMillis;
+      SavedTrack track = SoundStretches.despiteFaults(archive, window);
+      SavedTrack heard = isLast ? track.withoutOvertaken(unheard) : track.only(unheard.negate());
+      List<SavedRow> rows = heard.only(row -> row.isIn(period)).rows();
+      for (int i = 0; i < rows.size(); i++) {
+        lastMillis = rows.get(i).timeMillis();
+        firstMillis = lastMillis < fromMillis ? firstMillis : Math.min(firstMillis, lastMillis);
+        run.add(numbering.of(rows, i), lastMillis, present.catalogVersion());
         run.alerts().clear();
       }
     }

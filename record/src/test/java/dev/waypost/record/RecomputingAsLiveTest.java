@@ -271,6 +271,27 @@ class RecomputingAsLiveTest extends WithVan {
   }
 
   @Test
+  void aRecordingThatGoesOnAfterItsRetirementMeetsTheZonesOfItsTime() throws IOException {
+    shard.edit(DOCK.withEffectiveAt(minute(0)));
+    shard.edit(Zone.of(OPERATOR, "dock", Town.box(-50, -50, 600, 50)).withEffectiveAt(minute(100)));
+    List<Position> rows = trip(60, 5, 15, 30, 40);
+    van.upload(rows.subList(0, 10));
+    shard.retire(Story.DEVICE);
+    van.upload(rows.subList(10, 60));
+    findsNothing("5 to 9", "10 to 15", "30 to 40");
+  }
+
+  @Test
+  void anImportFillsTheGapOfAStayThatGoesOnLongAfterThePeriod() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(900, 5, 890);
+    van.drive(without(without(rows, 800, 809), 20, 50));
+    shard.importHistory(exported(rows.subList(20, 50), millis -> millis));
+    Jobs.apply(shard, Jobs.begin(shard, minute(0), minute(60)));
+    assertThat(shard.visits()).map(Visit::unobservedMillis).containsExactly(10 * MINUTE);
+  }
+
+  @Test
   void noZoneReachesADeviceAtItsLastPlaceBeforeAnErasedPeriod() throws IOException {
     List<Position> rows = Van.asleep(trip(200, 0, 12), 30, 180);
     van.drive(rows.subList(0, 30));

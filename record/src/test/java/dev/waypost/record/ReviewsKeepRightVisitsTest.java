@@ -17,7 +17,6 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -206,7 +205,6 @@ class ReviewsKeepRightVisitsTest extends WithVan {
   }
 
   @Test
-  @KnownBug("stay-across-clock-step-is-not-split")
   void aStayIsSplitThoughItsStartHasMovedWithTheClock() throws IOException {
     shard.edit(DOCK);
     List<Position> rows = trip(2_600, 5, 1_210, 1_240, 2_550);
@@ -221,7 +219,9 @@ class ReviewsKeepRightVisitsTest extends WithVan {
             .toList());
 
     shard.send(rows.subList(1_200, 1_260)).settle();
-    assertThat(van.visits()).hasSize(2);
+    assertThat(van.visits()).containsExactly("5 to 1210", "1300 to 2610");
+    assertThat(Unjudged.since(shard.record.notes, OPERATOR, 0)).isEmpty();
+    assertThat(Jobs.preview(shard, van.job()).differences()).isEmpty();
   }
 
   @Test

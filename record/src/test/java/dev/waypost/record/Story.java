@@ -23,18 +23,27 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /// A seeded trip through the [Town] with sleeps of hours, and what the operator does meanwhile:
 /// edits with and without dates, job zones, reclassifications and a retirement.
 final class Story {
   static final String DEVICE = "van";
 
+  /// Stories from this seed on are of every [Kind], and have longer sleeps. Their recordings come
+  /// in more files, up to a day apart, and may have no `floor`.
+  static final int FIRST_WIDE = 10_000;
+
   enum Kind {
     LIVE,
     /// Its day is uploaded three days later, and the operator acts between two uploads.
     RECORDING,
     /// It is live, but its clock is two hours slow.
-    SLOW_CLOCK
+    SLOW_CLOCK,
+    /// It is live, but its clock is two hours fast.
+    FAST_CLOCK,
+    /// It sends what it has taken every few minutes.
+    BATCHES
   }
 
   @FunctionalInterface
@@ -45,6 +54,7 @@ final class Story {
   /// Something that the operator does some time after a position has come.
   private record Act(int after, long waitMillis, String name, Deed deed) {}
 
+  final boolean isWide;
   final Kind kind;
   final List<Position> positions = new ArrayList<>();
 
@@ -56,10 +66,15 @@ final class Story {
   private final List<Integer> sleeps = new ArrayList<>();
   private final long pauseMillis;
   private final long quietMillis;
+  private final boolean hasFloors;
 
   Story(int seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    kind = random.nextInt(2) == 1 ? Kind.RECORDING : seed % 4 == 0 ? Kind.SLOW_CLOCK : Kind.LIVE;
+    isWide = seed >= FIRST_WIDE;
+    kind =
+        isWide && seed % 3 > 0
+            ? Kind.values()[random.nextInt(Kind.values().length)]
+            : random.nextInt(2) == 1 ? Kind.RECORDING : seed % 4 == 0 ? Kind.SLOW_CLOCK : Kind.LIVE;
     drive();
     for (int i = random.nextInt(4); i > 0; i--) {
       dated.add(datedZone(i));
@@ -71,21 +86,27 @@ final class Story {
       int after = restingPlace();
       acts.add(new Act(after, waitAfter(after), "retire", shard -> shard.retire(DEVICE)));
     }
+    for (int i = isWide && kind == Kind.RECORDING ? random.nextInt(3) : 0; i > 0; i--) {
+      acts.add(
+          new Act(
+              anyPlace(), random.nextLong(random.nextBoolean() ? MINUTE : DAY), "pause", _ -> {}));
+    }
     acts.sort(Comparator.comparingInt(Act::after).thenComparingLong(Act::waitMillis));
     pauseMillis = random.nextBoolean() ? 1_000 : 40_000;
     quietMillis = random.nextBoolean() ? MINUTE : 3 * HOUR;
+    hasFloors = !isWide || random.nextBoolean();
   }
 
   private void drive() {
     List<Position> trip = Town.trip(DEVICE, random);
-    long sleptMillis = 0;
+    long sleptMillis = kind == Kind.FAST_CLOCK ? 2 * HOUR : 0;
     for (int i = 0; i < trip.size(); i++) {
       Position was = trip.get(i);
       if (i > 8
           && i + 8 < trip.size()
           && isNear(trip.get(i - 6), was)
           && random.nextInt(trip.size()) < 3) {
-        sleptMillis += random.nextLong(10 * MINUTE, 5 * HOUR);
+        sleptMillis += random.nextLong(10 * MINUTE, (isWide ? 14 : 5) * HOUR);
         sleeps.add(i - 1);
       }
       positions.add(copy(was, was.seq(), was.timeMillis() + sleptMillis));
@@ -146,7 +167,8 @@ final class Story {
   }
 
   private void edit() {
-    int after = anyPlace();
+    // An edit that overtakes a batch meets the device in another place than if it had come in time.
+    int after = kind == Kind.BATCHES ? restingPlace() : anyPlace();
     long waitMillis = waitAfter(after);
     String id = random.nextBoolean() ? "district" : "yard";
     Zone zone =
@@ -157,13 +179,23 @@ final class Story {
             waitMillis,
             (zone.deleted() ? "delete " : "draw ") + id,
             shard -> shard.edit(zone)));
-    if (random.nextInt(4) == 0) {
+    // Only an edit can be reclassified, and deleting a zone that is not there makes none.
+    if (random.nextInt(4) == 0 && !(isWide && zone.deleted())) {
       acts.add(new Act(after, waitMillis + 100, "reclassify", LoneShard::reclassify));
     }
   }
 
   long lastMillis() {
     return positions.getLast().timeMillis();
+  }
+
+  /// Whether its counter restarts among some positions, or just after one of them.
+  boolean restartsAmong(Set<Position> some) {
+    return IntStream.range(1, positions.size())
+        .anyMatch(
+            i ->
+                positions.get(i).seq() == 1
+                    && (some.contains(positions.get(i - 1)) || some.contains(positions.get(i))));
   }
 
   /// A few stretches of the trip. What the operator does falls between positions that came in time,
@@ -184,7 +216,7 @@ final class Story {
   /// @param known the dated revisions that are saved beforehand
   LoneShard tell(Path folder, List<Zone> known, List<Position> withheld) throws IOException {
     LoneShard shard = shardWith(folder, known);
-    shard.passUntil(kind == Kind.RECORDING ? START_MILLIS + 3 * DAY : 0);
+    shard.passUntil(kind == Kind.RECORDING ? START_MILLIS + (isWide ? 9 : 3) * DAY : 0);
     Set<Position> unsent = Set.copyOf(withheld);
     int sent = 0;
     long heardMillis = 0;
@@ -202,6 +234,31 @@ final class Story {
     return shard.settle();
   }
 
+  /// Has a few more positions come from far away, soon after a moment.
+  void leaveTown(LoneShard shard, long nowMillis) throws IOException {
+    long seq = positions.getLast().seq();
+    long millis =
+        kind == Kind.RECORDING
+            ? lastMillis() + HOUR
+            : 2 * nowMillis - arrivalOf(nowMillis) + 5 * MINUTE;
+    shard.passUntil(nowMillis);
+    send(
+        shard,
+        IntStream.rangeClosed(1, 8)
+            .mapToObj(
+                i ->
+                    Position.of(
+                        OPERATOR,
+                        DEVICE,
+                        seq == Position.ABSENT ? seq : seq + i,
+                        millis + i * MINUTE,
+                        Town.lat(-4_000),
+                        Town.lon(0)))
+            .toList(),
+        Set.of());
+    shard.settle();
+  }
+
   static LoneShard shardWith(Path folder, List<Zone> known) throws IOException {
     CatalogWriter zones = Town.zones();
     known.forEach(zone -> zones.edit(START_MILLIS - 1_000, zone.states()));
@@ -212,14 +269,23 @@ final class Story {
     List<Position> rows = some.stream().filter(each -> !unsent.contains(each)).toList();
     if (kind == Kind.RECORDING) {
       shard.passUntil(shard.nowMillis() + pauseMillis);
-      shard.send(rows.stream().map(each -> each.withFloor(each.seq())).toList());
+      shard.send(rows.stream().map(each -> hasFloors ? each.withFloor(each.seq()) : each).toList());
+      shard.passUntil(shard.nowMillis() + (hasFloors ? 0 : 5 * MINUTE));
     } else {
-      long slowMillis = kind == Kind.SLOW_CLOCK ? 2 * HOUR : 0;
       shard.deliver(
           Delivery.timely(rows).stream()
-              .map(each -> new Delivery(each.position(), each.millis() + slowMillis))
+              .map(each -> new Delivery(each.position(), arrivalOf(each.millis())))
               .toList());
     }
+  }
+
+  private long arrivalOf(long timelyMillis) {
+    return switch (kind) {
+      case SLOW_CLOCK -> timelyMillis + 2 * HOUR;
+      case FAST_CLOCK -> timelyMillis - 2 * HOUR;
+      case BATCHES -> Math.ceilDiv(timelyMillis, 3 * MINUTE) * 3 * MINUTE;
+      case LIVE, RECORDING -> timelyMillis;
+    };
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.waypost.record;
 
 import static dev.waypost.engine.tick.Limits.DAY;
 import static dev.waypost.engine.tick.Limits.HOUR;
+import static dev.waypost.engine.tick.Limits.MINUTE;
 import static dev.waypost.record.Town.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +34,12 @@ class TwinsTest {
   /// next position, or an import has an uneven step.
   private static final int[] RARE = {195, 654, 411, 666, 384, 402, 742, 665, 465};
 
+  /// In these, a recording is retired or reclassified and goes on, a date follows the last batch,
+  /// an import spans a restart or comes live too, or an edit bounds a stay within a sleep.
+  private static final int[] RARER = {
+    671, 735, 1013, 1033, 1247, 10_001, 10_060, 10_417, 10_467, 10_494, 10_726
+  };
+
   @TempDir Path folder;
 
   @FunctionalInterface
@@ -56,22 +63,55 @@ class TwinsTest {
   }
 
   @Test
-  @KnownBug("recomputing-beside-clock-faults")
   void norAfterFaultsOfTheClockOrTheCounter() {
-    hold("garbled", IntStream.of(10, 34, 40, 57, 63, 70), (story, _) -> afterFaults(story));
+    hold("garbled", (story, _) -> afterFaults(story));
   }
 
   @Test
-  void butForAFewOfThoseStories() {
-    assertThat(broken("garbled", IntStream.range(0, 100), (story, _) -> afterFaults(story)))
-        .isSubsetOf(10, 34, 40, 57, 63, 70);
+  void latePositionsBesideAStepOfTheClockGiveTheTwinsVisitsOrAreNamed() {
+    hold("stepped", IntStream.range(2, 40), (story, _) -> afterStep(story));
+  }
+
+  @Test
+  @KnownBug("clock-steps-amid-late-positions")
+  void alsoIfItStepsAmidThem() {
+    hold("amid", IntStream.of(1, 74, 83, 84, 167), (story, _) -> afterStep(story));
+  }
+
+  private List<String> afterStep(Story story) throws IOException {
+    int from = story.random.nextInt(story.positions.size());
+    long stepMillis =
+        (story.random.nextBoolean() ? 1 : -1) * story.random.nextLong(4 * MINUTE, 2 * HOUR);
+    Set<Position> withheld = Set.copyOf(story.someStretches());
+    List<Delivery> all = new ArrayList<>();
+    List<Delivery> timely = new ArrayList<>();
+    List<Position> late = new ArrayList<>();
+    for (Delivery each : Delivery.timely(story.positions)) {
+      Position was = each.position();
+      Position is =
+          Story.copy(was, was.seq(), was.timeMillis() + (all.size() < from ? 0 : stepMillis));
+      all.add(new Delivery(is, each.millis()));
+      if (withheld.contains(was)) {
+        late.add(is);
+      } else {
+        timely.add(all.getLast());
+      }
+    }
+    LoneShard shard =
+        Story.shardWith(folder, List.of()).deliver(timely).settle().send(late).settle();
+    LoneShard twin = Story.shardWith(folder, List.of()).deliver(all);
+    return Unjudged.since(shard.record.notes, null, 0).isEmpty()
+        ? butForClocks(differences(shard, twin))
+        : List.of();
+  }
+
+  private static List<String> butForClocks(List<String> found) {
+    return found.stream().filter(each -> !each.startsWith("CLOCK")).toList();
   }
 
   private List<String> afterFaults(Story story) throws IOException {
-    return foundAfter(story, Delivery.garbled(Delivery.timely(story.positions), story.random))
-        .stream()
-        .filter(each -> !each.startsWith("CLOCK"))
-        .toList();
+    return butForClocks(
+        foundAfter(story, Delivery.garbled(Delivery.timely(story.positions), story.random)));
   }
 
   private List<String> foundAfter(Story story, List<Delivery> deliveries) throws IOException {
@@ -101,23 +141,28 @@ class TwinsTest {
   @Test
   @KnownBug("rare-stories-differ-from-their-twins")
   void alsoInTheRarestStories() {
-    hold("rarest", IntStream.of(661, 671, 735), this::afterImport);
+    hold("rarest", IntStream.of(661, 11_116), this::afterImport);
   }
 
   private List<String> afterImport(Story story, LoneShard twin) throws IOException {
-    List<Position> late = story.someStretches();
+    List<Position> late = new ArrayList<>(story.someStretches());
+    if (story.isWide) {
+      late.remove(story.positions.getFirst()); // What lies before that meets the import's zones.
+    }
     LoneShard shard = story.tell(folder, story.dated, late);
     Set<Position> exact = Set.copyOf(late);
+    // A restart counts as one unobserved step, and only the counter can tell where it was.
+    boolean counts = story.isWide && (story.restartsAmong(exact) || story.random.nextInt(4) == 0);
     shard.importHistory(
         story.positions.stream()
             .map(
                 each ->
                     Story.copy(
                         each,
-                        Position.ABSENT,
+                        counts ? each.seq() : Position.ABSENT,
                         exact.contains(each) ? each.timeMillis() : each.timeMillis() / 1000 * 1000))
             .toList());
-    recompute(shard);
+    recompute(story, shard, twin);
     return differences(story.random.nextBoolean() ? shard.send(late) : shard, twin);
   }
 
@@ -132,7 +177,7 @@ class TwinsTest {
             shard.edit(zone);
           }
           shard.passUntil(shard.nowMillis() + 4 * HOUR);
-          recompute(shard);
+          recompute(story, shard, twin);
           List<String> again = found(shard, 0, shard.nowMillis());
           return again.isEmpty() ? differences(shard.send(late), twin) : again;
         });
@@ -140,6 +185,27 @@ class TwinsTest {
 
   private static void recompute(LoneShard shard) throws IOException {
     Jobs.apply(shard, Jobs.begin(shard, START_MILLIS - DAY, shard.nowMillis() + DAY));
+  }
+
+  /// In one job, or in two. A stay that is still going on is left as it is, and named. Both vans
+  /// then report from out of town, and it is recomputed again.
+  private static void recompute(Story story, LoneShard shard, LoneShard twin) throws IOException {
+    if (story.isWide && story.random.nextBoolean()) {
+      long cutMillis =
+          story.positions.get(story.random.nextInt(story.positions.size())).timeMillis();
+      Jobs.apply(shard, Jobs.begin(shard, cutMillis, shard.nowMillis() + DAY));
+      Jobs.apply(shard, Jobs.begin(shard, START_MILLIS - DAY, cutMillis));
+    } else {
+      recompute(shard);
+    }
+    if (story.isWide
+        && found(shard, 0, shard.nowMillis()).stream()
+            .anyMatch(each -> each.startsWith("STAY_GOES_ON"))) {
+      long nowMillis = shard.nowMillis();
+      story.leaveTown(shard, nowMillis);
+      story.leaveTown(twin, nowMillis);
+      recompute(shard);
+    }
   }
 
   private static List<String> found(LoneShard shard, long from, long to) throws IOException {
@@ -185,7 +251,9 @@ class TwinsTest {
   private void hold(String name, Law law) {
     hold(
         name,
-        IntStream.concat(IntStream.range(FIRST, FIRST + TRIPS), IntStream.of(RARE)).distinct(),
+        Stream.of(IntStream.range(FIRST, FIRST + TRIPS), IntStream.of(RARE), IntStream.of(RARER))
+            .flatMapToInt(seeds -> seeds)
+            .distinct(),
         law);
   }
 

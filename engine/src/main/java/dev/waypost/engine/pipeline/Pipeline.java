@@ -47,7 +47,7 @@ public final class Pipeline {
   final LateVisits lateVisits;
   final Judge judge;
   public final Tracker tracker;
-  final Sequencer sequencer;
+  public final Sequencer sequencer;
   final Inquiries inquiries;
   final Mender mender;
   public final Silence silence;

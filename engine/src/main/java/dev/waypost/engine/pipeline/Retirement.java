@@ -68,7 +68,8 @@ final class Retirement {
     int now =
         revisions.governing(
             revisions.zone(revision),
-            new ZoneView().set(world.version, world.undatedBy(world.version), world.wallMillis));
+            new ZoneView()
+                .set(world.version, world.undatedBy(world.version), device.presentMillis()));
     return now > revision && world.jobs.appliesTo(device, now) ? now : revision;
   }
 
@@ -107,7 +108,7 @@ final class Retirement {
       device.setView(
           world.version,
           world.undatedBy(world.version),
-          Math.max(device.viewTimeMillis(), world.wallMillis));
+          Math.max(device.viewTimeMillis(), device.presentMillis()));
     }
   }
 }

@@ -382,7 +382,14 @@ public final class Device extends DeviceRow {
   private long pinnedMillis() {
     return pins().values().stream()
         .mapToLong(world.revisions::effectiveMillis)
-        .reduce(world.wallMillis, Math::max);
+        .reduce(presentMillis(), Math::max);
+  }
+
+  /// The date that it is known to have reached. The rest of a recording has yet to meet later ones.
+  public long presentMillis() {
+    return has(KEEPS_TIME) || !follows(Provision.RETIREMENT_KEEPS_A_RECORDINGS_DATE)
+        ? world.wallMillis
+        : viewTimeMillis();
   }
 
   /// The open episodes, for reading only, and good until another device's are asked for.

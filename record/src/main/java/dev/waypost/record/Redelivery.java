@@ -1,0 +1,160 @@
+package dev.waypost.record;
+
+import static dev.waypost.model.Position.ABSENT;
+
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.Position;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// A window's rows in order of arrival, but with the overtaken ones in the gaps that they left.
+/// That needs no sound clock. A counter finds the gap, and else the times of a sound stretch do.
+final class Redelivery {
+  /// What lies between a position that came in its turn and the next.
+  private static final class Gap {
+    final SavedRow before;
+    final List<SavedRow> filling = new ArrayList<>();
+    SavedRow after;
+
+    Gap(SavedRow before) {
+      this.before = before;
+      after = before;
+    }
+
+    /// Its time must fit the clock of either end.
+    boolean counts(SavedRow row) {
+      return row.seq() < after.seq()
+          && (hasRoom(row.timeMillis() - before.timeMillis())
+              || hasRoom(after.timeMillis() - row.timeMillis()));
+    }
+
+    private boolean hasRoom(long millis) {
+      return millis > 0
+          && (millis < after.arrivalMillis() - before.arrivalMillis()
+              || millis < after.timeMillis() - before.timeMillis());
+    }
+
+    long arrivalOf(SavedRow row) {
+      long millis = row.timeMillis() - before.leadMillis();
+      boolean fits = millis >= before.arrivalMillis() && millis <= after.arrivalMillis();
+      return Math.clamp(
+          fits ? millis : row.timeMillis() - after.leadMillis(),
+          before.arrivalMillis(),
+          Math.max(before.arrivalMillis(), after.arrivalMillis()));
+    }
+  }
+
+  private record Identity(long seq, long timeMillis, int latE7, int lonE7) {}
+
+  private final ZoneCatalog catalog;
+  private final List<SavedRow> came = new ArrayList<>();
+  private final Map<SavedRow, Gap> gaps = new HashMap<>();
+  private final NavigableMap<Long, Gap> byCounter = new TreeMap<>();
+  private final Set<SavedRow> placed = new HashSet<>();
+
+  /// It leaves out repeats, which only a look-up could tell from new positions, and all that came
+  /// after `nowMillis`.
+  Redelivery(Archive archive, Window window, long nowMillis) {
+    catalog = archive.edits().catalog();
+    Map<SavedRow, SavedRow> leaders = leaders(SoundStretches.of(archive, window, null));
+    Set<Identity> seen = new HashSet<>();
+    Gap open = null;
+    for (SavedRow row : window.rows()) {
+      Position sent = row.position();
+      var identity = new Identity(sent.seq(), sent.timeMillis(), sent.latE7(), sent.lonE7());
+      if (row.isImported()
+          || row.arrivalMillis() > nowMillis
+          || (row.isPosition() && !seen.add(identity))) {
+        continue;
+      }
+      came.add(row);
+      Gap gap = leaders.containsKey(row) ? gaps.get(leaders.get(row)) : counting(row);
+      if (gap != null) {
+        gap.filling.add(row);
+        placed.add(row);
+      } else if (row.isPosition()) {
+        open = follow(open, row);
+      }
+    }
+  }
+
+  /// For each overtaken position of a sound stretch, the last before it that came in its turn.
+  private static Map<SavedRow, SavedRow> leaders(List<SavedTrack> stretches) {
+    Map<SavedRow, SavedRow> leaders = new HashMap<>();
+    for (SavedTrack stretch : stretches) {
+      Set<SavedRow> heard = Set.copyOf(stretch.asHeard().rows());
+      SavedRow last = null;
+      for (SavedRow row : stretch.rows()) {
+        if (heard.contains(row)) {
+          last = row;
+        } else if (last != null) {
+          leaders.put(row, last);
+        }
+      }
+    }
+    return leaders;
+  }
+
+  private @Nullable Gap counting(SavedRow row) {
+    Map.Entry<Long, Gap> lower = byCounter.floorEntry(row.seq());
+    return row.isPosition()
+            && row.isTimed()
+            && lower != null
+            && lower.getKey() != ABSENT
+            && lower.getKey() < row.seq()
+            && lower.getValue().counts(row)
+        ? lower.getValue()
+        : null;
+  }
+
+  private Gap follow(@Nullable Gap open, SavedRow row) {
+    if (open != null) {
+      open.after = row;
+    }
+    var next = new Gap(row);
+    gaps.put(row, next);
+    byCounter.put(row.seq(), next);
+    return next;
+  }
+
+  List<SavedRow> came() {
+    return came;
+  }
+
+  boolean hasPlaceFor(SavedRow row) {
+    return placed.contains(row);
+  }
+
+  /// All rows, of which the overtaken ones come in their turn unless they are to be `late`.
+  List<SavedRow> with(Predicate<SavedRow> late) {
+    List<SavedRow> rows = new ArrayList<>();
+    for (SavedRow row : came) {
+      if (!placed.contains(row) || late.test(row)) {
+        rows.add(row);
+      }
+      Gap gap = gaps.get(row);
+      if (gap != null) {
+        gap.filling.stream()
+            .filter(late.negate())
+            .sorted(Comparator.comparingLong(SavedRow::seq).thenComparingLong(SavedRow::timeMillis))
+            .forEach(each -> rows.add(inTurn(each, gap)));
+      }
+    }
+    return rows;
+  }
+
+  private SavedRow inTurn(SavedRow row, Gap gap) {
+    long millis = gap.arrivalOf(row);
+    return row.cameAt(
+        millis, Math.max(gap.before.version(), catalog.versionAt(millis, gap.after.version())));
+  }
+}
