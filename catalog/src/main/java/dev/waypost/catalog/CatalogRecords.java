@@ -16,6 +16,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Makes the records of the catalog's log, which [ZoneStore#append] takes.
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /// signed     8  length:4  key id  label  a whole commit; the length is that of the id and label
 /// tuning     9  time:8  a [Tuning]  name
 /// end       10  the next horizon: generation:4  version:8  time:8  forgotten by:8  1 if traced
+///               erased handles:4 each
 /// zones      any number of: zone  |  0:4  generation of the handles after it:4, which is otherwise 0
 /// zone       as [dev.waypost.geo.zone.ZoneCodec] has it, or the complement of a revision's handle:4
 /// ```
@@ -170,13 +172,22 @@ public final class CatalogRecords {
   private static byte[] naming(byte kind, Horizon horizon) {
     ByteWriter out = new ByteWriter().u8(kind).i32(horizon.generation());
     out.i64(horizon.version()).i64(horizon.timeMillis()).i64(horizon.forgottenMillis());
-    return (horizon.traced() ? out.bool(true) : out).toByteArray();
+    if (horizon.traced()) {
+      horizon.erased().forEach(out.bool(true)::i32);
+    }
+    return out.toByteArray();
   }
 
   /// The horizon in an end or a head.
   static Horizon horizon(MemorySegment record) {
     ByteReader in = reader(record, 1, record.byteSize() - 1);
-    return new Horizon(in.i32(), in.i64(), in.i64(), in.i64(), in.hasMore() && in.bool());
+    return new Horizon(
+        in.i32(),
+        in.i64(),
+        in.i64(),
+        in.i64(),
+        in.hasMore() && in.bool(),
+        Stream.generate(in::i32).limit(in.remaining() / Integer.BYTES).toList());
   }
 
   /// Sets back a catalog that was dated ahead. Release 0.2.0 cannot read it.

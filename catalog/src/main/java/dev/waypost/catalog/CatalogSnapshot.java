@@ -6,6 +6,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Stubs;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.Traces;
 import dev.waypost.geo.zone.ZoneCodec;
@@ -120,7 +121,9 @@ final class CatalogSnapshot {
   private void copy(long version, long newest) throws IOException {
     parts = 0;
     for (int r = revisions.firstOf(version), end = revisions.endOf(version); r < end; r++) {
-      if (survivors.keeps(r)) {
+      if (survivors.keeps(r) && survivors.erases(r)) {
+        addStub(r);
+      } else if (survivors.keeps(r)) {
         addRevision(r);
       }
     }
@@ -152,6 +155,15 @@ final class CatalogSnapshot {
       }
     }
     return dates;
+  }
+
+  private void addStub(int revision) throws IOException {
+    byte[] stub = Stubs.recordFor(revisions, revision);
+    makeRoom(stub.length);
+    items.varint(revisions.number(revision)).raw(stub);
+    if (revisions.number(revision) > 1) {
+      Traces.none(revisions).writeTo(items);
+    }
   }
 
   private void addRevision(int revision) throws IOException {

@@ -11,12 +11,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// Where each generation lies. The first is in the catalog's folder itself, and each later one in a
 /// folder there that is named after its horizon.
 record GenerationFolders(Path root) {
+  private static final String DRAFT = "draft";
   private static final Pattern NAME =
-      Pattern.compile("generation-(\\d+)_(\\d+)_(-?\\d+)_(-?\\d+)(_traced)?");
+      Pattern.compile("generation-(\\d+)_(\\d+)_(-?\\d+)_(-?\\d+)(_traced)?((?:_\\d+)*)");
 
   Path of(Horizon horizon) {
     return horizon.generation() == 0
@@ -30,7 +33,8 @@ record GenerationFolders(Path root) {
                 + horizon.timeMillis()
                 + "_"
                 + horizon.forgottenMillis()
-                + (horizon.traced() ? "_traced" : ""));
+                + (horizon.traced() ? "_traced" : "")
+                + horizon.erased().stream().map(last -> "_" + last).collect(Collectors.joining()));
   }
 
   /// In no order.
@@ -48,7 +52,8 @@ record GenerationFolders(Path root) {
                 Long.parseLong(name.group(2)),
                 Long.parseLong(name.group(3)),
                 Long.parseLong(name.group(4)),
-                name.group(5) != null));
+                name.group(5) != null,
+                Stream.of(name.group(6).split("_")).skip(1).map(Integer::valueOf).toList()));
       }
     }
     return found;
@@ -57,8 +62,13 @@ record GenerationFolders(Path root) {
   /// Keeps the journal of a generation that a snapshot has replaced before its end, in place of the
   /// last such. No other node could tell any more whether it has edits that they lost.
   void setAside(ZoneStore store) throws IOException {
-    Files.deleteIfExists(aside());
+    dropSetAside();
     Files.createLink(aside(), of(store.horizon()).resolve(ZoneStore.JOURNAL));
+  }
+
+  void dropSetAside() throws IOException {
+    Files.deleteIfExists(aside());
+    DurableFiles.deleteTree(root.resolve(DRAFT));
   }
 
   /// That of the journal which was set aside, if there is one.
@@ -76,7 +86,7 @@ record GenerationFolders(Path root) {
 
   /// A folder that counts as no generation, with a copy of that journal.
   Path draftFromSetAside() throws IOException {
-    Path draft = root.resolve("draft");
+    Path draft = root.resolve(DRAFT);
     DurableFiles.deleteTree(draft);
     Files.copy(aside(), DurableFiles.createDirectories(draft).resolve(ZoneStore.JOURNAL));
     return draft;

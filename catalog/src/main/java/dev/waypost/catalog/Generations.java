@@ -204,9 +204,7 @@ public final class Generations implements Closeable {
   /// @return false if there is more to copy now
   public synchronized boolean copyAhead(Horizon next, long versions) throws IOException {
     ZoneStore source = current();
-    if (!next.follows(source.horizon())
-        || next.version() > source.version()
-        || !source.successor().orElse(next).equals(next)) {
+    if (!source.catalog().canMoveTo(next) || !source.successor().orElse(next).equals(next)) {
       return true;
     }
     // One that throws is of no more use, and its successor passes over what it has stored.
@@ -297,6 +295,11 @@ public final class Generations implements Closeable {
       }
       storeOf(aside.get());
     }
+  }
+
+  /// Deletes the journal that [#bringBack] would use.
+  public synchronized void dropSetAside() throws IOException {
+    folders.dropSetAside();
   }
 
   /// See [ZoneStore#tellTimeBy].

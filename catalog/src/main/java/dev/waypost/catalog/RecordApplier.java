@@ -100,7 +100,7 @@ final class RecordApplier {
   }
 
   private void end(long place, Horizon next) {
-    boolean fits = next.follows(horizon) && next.version() <= outcomes.version();
+    boolean fits = writer.catalog().canMoveTo(next);
     outcomes.add(place, pass(fits ? Status.NO_EDIT : Status.INCOMPLETE, 0));
     successor = fits ? next : null;
   }

@@ -71,6 +71,32 @@ class GenerationsTest {
   }
 
   @Test
+  void numbersGoOnThroughErasuresAndCompactions() throws IOException {
+    node.save(1000, A);
+    node.save(2000, GONE);
+    eraseAll();
+    assertThat(numbers()).isEmpty();
+
+    node.save(3000, B);
+    node.save(4000, C);
+    assertThat(numbers()).containsExactly(3, 4);
+
+    node.compactAt(4500);
+    node.save(5000, GONE);
+    eraseAll();
+    node.reopen();
+    String stub = node.store().catalog().revisions().id(0);
+    assertThat(node.save(6000, named(stub, 0)).changed()).isZero();
+    node.save(7000, A);
+    assertThat(numbers()).containsExactly(6);
+  }
+
+  private void eraseAll() throws IOException {
+    int last = node.store().catalog().revisions().count() - 1;
+    node.all.append(CatalogRecords.end(node.store().horizon().erasing(List.of(last))));
+  }
+
+  @Test
   void anIdStartsAgainOnlyOnceAllItsHistoryIsGone() throws IOException {
     node.save(1000, A);
     node.save(2000, GONE);

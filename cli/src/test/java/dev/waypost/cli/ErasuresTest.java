@@ -1,13 +1,14 @@
 package dev.waypost.cli;
 
+import static dev.waypost.cli.InProcessNodes.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.objects.FolderStore;
 import dev.waypost.model.Erasure;
-import dev.waypost.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -56,13 +57,17 @@ class ErasuresTest {
   }
 
   @Test
-  @KnownBug("erased-operators-zones-stay")
   void anErasedOperatorsZonesLeaveTheFiles() throws Exception {
-    try (var nodes = new InProcessNodes(folder, 1)) {
+    Path saved = folder.resolve("saved");
+    try (var nodes = new InProcessNodes(folder.resolve("old"), 3)) {
       nodes.putZone("home", "'customer': 'Patient Kowalska'");
-      if (nodes.run("operators", "erase", "acme", "--wait").exitCode() != 0) {
-        throw new IllegalStateException("the erasure failed");
-      }
+      nodes.putZone("depot", "'only_devices': ['Kowalska']");
+      nodes.putZone("Kowalska", "'tags': []");
+      nodes.park("van");
+      nodes.client().http().delete("/v1/operators/acme");
+      nodes.putZone("home", "'customer': 'Another'");
+      await().until(() -> ErasureOrders.open(nodes.first().control().refresh()).isEmpty());
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
     }
 
     try (Stream<Path> files = Files.walk(folder)) {
@@ -70,6 +75,16 @@ class ErasuresTest {
           .allSatisfy(
               file ->
                   assertThat(Files.readString(file, ISO_8859_1).contains("Kowalska")).isFalse());
+    }
+    try (var nodes = new InProcessNodes(folder.resolve("new"), 3, new FolderStore(saved))) {
+      nodes.putZone("depot", "'name': 'First'");
+      nodes.putZone("depot", "'name': 'Second'");
+      nodes.park("van");
+      JsonNode alerts =
+          await().until(() -> nodes.get("alerts").get("alerts"), all -> all.size() == 2);
+      assertThat(alerts.findValuesAsText("revision"))
+          .as("depot and home")
+          .containsExactly("4", "3");
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.waypost.cluster.archive.BucketArchive;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.catalog.Compactor;
+import dev.waypost.cluster.catalog.ZoneErasure;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
@@ -86,7 +87,8 @@ public final class Node implements AutoCloseable {
     imports = new HistoryImports(shards, shares.turns());
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
     Rescue rescue = new Rescue(shards, imports, raft(), control(), registry());
-    parts.add(new Compactor(catalog, shards, peers(), control(), registry()));
+    var erasedZones = new ZoneErasure(catalog, shards, raft(), control());
+    parts.add(new Compactor(catalog, shards, erasedZones, peers(), control(), registry()));
     String clusterId = Founding.of(control().view()).clusterId();
     archive =
         parts
@@ -96,7 +98,8 @@ public final class Node implements AutoCloseable {
             .measuredIn(registry());
     erasures =
         new Erasures(
-            peers(), new Leftovers(stateFolder(), raft(), shards, exports, control(), archive));
+            peers(),
+            new Leftovers(stateFolder(), raft(), shards, exports, control(), archive, erasedZones));
     shards.start();
     parts.add(new Chore("erase history", Duration.ofSeconds(1), erasures::round));
     parts.add(

@@ -11,6 +11,7 @@ import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
+import dev.waypost.geo.zone.Stubs;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneUsage;
@@ -132,8 +133,11 @@ public final class CatalogWriter {
       }
       if (zone == NONE) {
         if (!ZoneCodec.deleted(records.memory(), record)) {
-          create(i, record, 1);
+          create(i, record, firstNumber(i, record));
         }
+      } else if (Stubs.isStub(revisions, zone)) {
+        unchanged++;
+        continue;
       } else if (zone < firstRevision && rules != EditRules.VERBATIM) {
         oldZones.add(zone);
         oldRecords.add(record);
@@ -166,7 +170,7 @@ public final class CatalogWriter {
       if (zone == NONE) {
         create(i, addresses.getLong(i), numbers.getInt(i));
       } else {
-        revise(zone, addresses.getLong(i));
+        revise(zone, addresses.getLong(i), numbers.getInt(i));
       }
     }
     settings.forEach(each -> catalog.operator(each.name()).configure(version, each));
@@ -336,8 +340,20 @@ public final class CatalogWriter {
     note(operator, zone);
   }
 
+  /// An operator's [Stubs] come before all its other zones.
+  private int firstNumber(int place, long record) {
+    int oldest = operators[place % GROUP].zones().first();
+    return oldest != NONE && Stubs.isStub(revisions, oldest)
+        ? Stubs.lastNumber(revisions, record) + 1
+        : 1;
+  }
+
   private void revise(int zone, long record) {
-    note(catalog.operator(revisions.operator(zone)), revisions.revise(zone, record));
+    revise(zone, record, revisions.number(revisions.latest(zone)) + 1);
+  }
+
+  private void revise(int zone, long record, int number) {
+    note(catalog.operator(revisions.operator(zone)), revisions.revise(zone, record, number));
   }
 
   private void note(OperatorZones operator, int revision) {

@@ -165,6 +165,14 @@ public final class ZoneCatalog {
     tiles.clear();
   }
 
+  /// Whether a horizon follows this one, and names only what the catalog has.
+  public boolean canMoveTo(Horizon next) {
+    long newest = version();
+    return next.follows(horizon)
+        && next.version() <= newest
+        && next.erased().stream().allMatch(last -> last < revisions.endOf(newest));
+  }
+
   /// The time from which an operator's dated revisions apply as they did before any compaction.
   public long wholeFromMillis(String operator) {
     OperatorZones own = operator(operator);

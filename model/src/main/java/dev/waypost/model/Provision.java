@@ -8,7 +8,8 @@ public enum Provision {
 
   // The zone catalog, its compaction, and repairs.
 
-  /// A compaction keeps traces of what it drops, by which an edit knows old history.
+  /// A compaction keeps traces of what it drops, by which an edit knows old history, and can leave
+  /// only stubs of an erased operator's zones.
   ZONE_TRACES(Rules.V5),
 
   /// An edit saves a state again if the zone's schedule cuts it short, and reads those traces.

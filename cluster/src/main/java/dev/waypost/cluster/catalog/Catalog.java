@@ -250,6 +250,11 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return puller.freshness().isCurrent();
   }
 
+  /// How far this node's replica of the group has come, which its copy may be ahead of.
+  long orderedVersion() {
+    return sequencer.version();
+  }
+
   Generations generations() {
     return copy.generations();
   }

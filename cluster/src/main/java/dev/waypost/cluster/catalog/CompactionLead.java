@@ -42,6 +42,9 @@ final class CompactionLead {
   /// last file.
   private static final int ROOM_FACTOR = 2;
 
+  /// Operators at a time. Each adds to the name of the generation's folder.
+  private static final int MOST_ERASED = 12;
+
   /// What one node tells of itself.
   ///
   /// @param oldestVersion the least catalog version from which it might restart a replica
@@ -56,6 +59,9 @@ final class CompactionLead {
     /// The time from which the shards need their zones' history, if it is time to look and they do
     /// not need all.
     OptionalLong neededFromMillis();
+
+    /// For each erased operator whose zones are due to leave the catalog, its last revision.
+    List<Integer> erasedRevisions(ZoneCatalog zones);
 
     /// See [HeldIds].
     IntSet heldZones(int generation);
@@ -94,12 +100,10 @@ final class CompactionLead {
   }
 
   private Optional<Horizon> choose(CompactionPlan plan, ZoneStore store) throws IOException {
-    OptionalLong from = cluster.neededFromMillis();
-    if (from.isEmpty()) {
-      return Optional.empty();
-    }
-    long millis = from.getAsLong();
-    Optional<Horizon> next = generations.worthwhileHorizon(millis, plan.forgottenMillis(millis));
+    List<Integer> erased =
+        cluster.erasedRevisions(store.catalog()).stream().limit(MOST_ERASED).toList();
+    Optional<Horizon> next =
+        erased.isEmpty() ? byRetention(plan) : Optional.of(store.horizon().erasing(erased));
     if (next.isPresent()) {
       long bytes = ROOM_FACTOR * store.sizeBytes();
       if (cluster.standings().stream().anyMatch(node -> node.freeBytes < bytes)) {
@@ -109,6 +113,13 @@ final class CompactionLead {
       LOG.info("Compacting the zone catalog up to version {}", next.get().version());
     }
     return next;
+  }
+
+  private Optional<Horizon> byRetention(CompactionPlan plan) {
+    OptionalLong from = cluster.neededFromMillis();
+    return from.isEmpty()
+        ? Optional.empty()
+        : generations.worthwhileHorizon(from.getAsLong(), plan.forgottenMillis(from.getAsLong()));
   }
 
   /// Saves again each deletion that would be forgotten although its id is held. The new revision is
@@ -133,7 +144,9 @@ final class CompactionLead {
 
   private CompactionPlan afterCopies(CompactionPlan plan, Horizon next, ZoneStore store) {
     // An override may have lost the versions by which it was chosen.
-    if (!next.follows(store.horizon()) || next.version() > store.version()) {
+    if (!store.catalog().canMoveTo(next)
+        || (!next.erased().isEmpty()
+            && !cluster.erasedRevisions(store.catalog()).containsAll(next.erased()))) {
       return plan.copying(null);
     }
     if (cluster.standings().stream().allMatch(node -> next.equals(node.copied))) {

@@ -9,6 +9,7 @@ import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.upkeep.NeededZones;
+import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Horizon;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -42,6 +43,7 @@ public final class Compactor implements AutoCloseable {
   private final Control control;
   private final NeededZones needed;
   private final HeldIds held;
+  private final ZoneErasure erasure;
   private final List<Chore> chores;
   private long weighedNanos = System.nanoTime();
   private int collectionsOwed;
@@ -49,7 +51,13 @@ public final class Compactor implements AutoCloseable {
   private volatile boolean closed;
 
   public Compactor(
-      Catalog catalog, Shards shards, Peers peers, Control control, MeterRegistry registry) {
+      Catalog catalog,
+      Shards shards,
+      ZoneErasure erasure,
+      Peers peers,
+      Control control,
+      MeterRegistry registry) {
+    this.erasure = erasure;
     this.catalog = catalog;
     this.shards = shards;
     this.peers = peers;
@@ -73,6 +81,7 @@ public final class Compactor implements AutoCloseable {
     chores =
         List.of(
             new Chore("compact the zone catalog", PAUSE, this::follow),
+            new Chore("trim the log of zone edits", PAUSE, erasure::trimLog),
             new Chore(
                 "go on with compacting zones",
                 PAUSE,
@@ -137,6 +146,11 @@ public final class Compactor implements AutoCloseable {
       }
       weighedNanos = System.nanoTime();
       return needed.fromMillis(catalog::nowMillis);
+    }
+
+    @Override
+    public List<Integer> erasedRevisions(ZoneCatalog zones) {
+      return erasure.dueIn(zones);
     }
 
     @Override

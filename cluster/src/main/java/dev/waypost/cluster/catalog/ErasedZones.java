@@ -4,17 +4,19 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.geo.zone.ZoneRevision;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/// The revisions of an erased operator. They stay in the catalog until it is compacted, but nobody
-/// is shown them, since the name may be another's by now.
+/// The revisions of an erased operator. They stay in the catalog until [ZoneErasure] has had it
+/// compacted, but nobody is shown them, since the name may be another's by now.
 ///
 /// @param throughVersion the catalog's version once its zones had been deleted
-public record ErasedZones(long throughVersion) {
+/// @param order the erasure's id, which is saved afterwards. Release 0.4.0 left it out
+public record ErasedZones(long throughVersion, @Nullable String order) {
   /// By operator.
   public static final Table<ErasedZones> TABLE = new Table<>("erased-zones", ErasedZones.class);
 
   public static ErasedZones of(ControlView view, String operator) {
-    return view.get(TABLE, operator).orElse(new ErasedZones(-1));
+    return view.get(TABLE, operator).orElse(new ErasedZones(-1, null));
   }
 
   /// What is left of a zone's history without them.

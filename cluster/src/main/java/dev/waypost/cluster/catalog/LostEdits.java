@@ -45,11 +45,13 @@ final class LostEdits {
   private final Path copy;
   private final Path forked;
   private final Path waiting;
+  private final Path aside;
 
   LostEdits(Path copyFolder) {
     copy = copyFolder;
     forked = copy.resolveSibling("catalog-forked");
     waiting = copy.resolveSibling("lost-edits");
+    aside = copy.resolveSibling("catalog-set-aside");
   }
 
   /// Returns once all that the store has after version `shared` is on disk.
@@ -108,14 +110,17 @@ final class LostEdits {
     CheckedFile.write(folder.resolve(UUID.randomUUID() + SUFFIX), lot);
   }
 
+  void dropSetAside() throws IOException {
+    DurableFiles.deleteTree(aside);
+  }
+
   /// Called before the copy is opened. One that has lost edits makes way for a new one.
   void setAsideIfForked() throws IOException {
     if (!Files.exists(forked)) {
       return;
     }
     if (Files.exists(copy)) {
-      Path aside = copy.resolveSibling("catalog-set-aside");
-      DurableFiles.deleteTree(aside);
+      dropSetAside();
       DurableFiles.move(copy, aside);
     }
     for (Path file : DurableFiles.list(forked)) {

@@ -274,6 +274,12 @@ public final class Erasures {
     List<String> ids = question.orders.stream().map(Erasure::id).toList();
     Map<String, String> reasons = shedding.held(ids);
     reasons.replaceAll((_, group) -> "its replica of " + group + " has yet to be rewritten");
+    for (Erasure order : question.orders) {
+      leftovers
+          .zones()
+          .awaitedBy(order)
+          .ifPresent(reason -> reasons.putIfAbsent(order.id(), reason));
+    }
     Optional<String> copy = leftovers.awaited(question.orders);
     if (copy.isPresent()) {
       return all(question, copy.get());
@@ -287,7 +293,7 @@ public final class Erasures {
     for (Holder holder : others) {
       holder.erase(question.orders);
     }
-    Optional<String> setAside = leftovers.sweep();
+    Optional<String> setAside = leftovers.sweep(question.orders);
     for (String id : ids) {
       setAside
           .or(() -> leftovers.archive().sweepFor(List.of(id)))

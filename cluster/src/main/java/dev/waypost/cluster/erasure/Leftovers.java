@@ -2,6 +2,7 @@ package dev.waypost.cluster.erasure;
 
 import dev.waypost.cluster.archive.BucketArchive;
 import dev.waypost.cluster.backup.Exports;
+import dev.waypost.cluster.catalog.ZoneErasure;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.identity.CheckedFile;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /// The copies of history that a node keeps outside its replicas. Nothing rewrites them, so an
 /// erasure is done only once they are gone.
@@ -30,7 +32,8 @@ public record Leftovers(
     Shards shards,
     Exports exports,
     Control control,
-    BucketArchive archive) {
+    BucketArchive archive,
+    ZoneErasure zones) {
 
   /// Says which copy has yet to go by itself, if any has. Such a copy keeps its objects in the
   /// archive, so no node may have one when that is swept.
@@ -49,9 +52,16 @@ public record Leftovers(
 
   /// Deletes what was set aside as damaged or stale, and says what is left, if anything is. Call it
   /// only while every replica in the cluster runs, so that no such copy can be needed.
-  Optional<String> sweep() throws IOException {
+  Optional<String> sweep(List<Erasure> orders) throws IOException {
+    boolean takesZones = orders.stream().anyMatch(order -> order.device() == null);
+    if (takesZones) {
+      zones.dropSetAside();
+    }
+    Predicate<String> holdsAny =
+        group ->
+            GroupPlacement.isShard(group) || (takesZones && group.equals(GroupPlacement.CATALOG));
     List<Path> unique = new ArrayList<>();
-    for (Map.Entry<Path, String> copy : raft.setAsideCopies(GroupPlacement::isShard).entrySet()) {
+    for (Map.Entry<Path, String> copy : raft.setAsideCopies(holdsAny).entrySet()) {
       discard(copy.getKey(), copy.getValue().equals(RaftHost.OVERRIDDEN), unique);
     }
     for (Path state : DataFolder.keptBeside(stateFolder)) {

@@ -12,6 +12,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.geo.EditRules;
+import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Horizon;
@@ -142,6 +143,11 @@ class CompactionLeadTest implements CompactionLead.Cluster {
   @Override
   public OptionalLong neededFromMillis() {
     return OptionalLong.of(neededFromMillis);
+  }
+
+  @Override
+  public List<Integer> erasedRevisions(ZoneCatalog zones) {
+    return List.of();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.waypost.geo.zone;
 
+import java.util.List;
+import java.util.Objects;
+
 /// Where one generation of a catalog begins. It answers every view from this version and time on as
 /// the generation before it would, though by other handles. A view of an earlier time, or a backlog
 /// from before it, meets what was in force here. No view may be of an earlier version.
@@ -9,17 +12,34 @@ package dev.waypost.geo.zone;
 ///   since, the deletion stays for its number: a backlog can raise alerts under a zone for as long
 ///   as its shapes are kept, so alerts name it for much longer
 /// @param traced whether it keeps [Traces] of what was dropped, which release 0.4.0 cannot read
+/// @param erased handles in the generation before. Each is an erased operator's last revision, up
+///   to which that operator's revisions become [Stubs]
 public record Horizon(
-    int generation, long version, long timeMillis, long forgottenMillis, boolean traced) {
+    int generation,
+    long version,
+    long timeMillis,
+    long forgottenMillis,
+    boolean traced,
+    List<Integer> erased) {
   /// Of a catalog that has all its history.
   public static final Horizon NONE = new Horizon(0, 0, Long.MIN_VALUE, Long.MIN_VALUE);
 
+  /// Release 0.4.0 sends no `erased`.
+  public Horizon {
+    erased = Objects.requireNonNullElse(erased, List.of());
+  }
+
   public Horizon(int generation, long version, long timeMillis, long forgottenMillis) {
-    this(generation, version, timeMillis, forgottenMillis, false);
+    this(generation, version, timeMillis, forgottenMillis, false, List.of());
   }
 
   public Horizon withTraces() {
-    return new Horizon(generation, version, timeMillis, forgottenMillis, true);
+    return new Horizon(generation, version, timeMillis, forgottenMillis, true, erased);
+  }
+
+  /// A next generation that differs from this only by [Stubs].
+  public Horizon erasing(List<Integer> lastRevisions) {
+    return new Horizon(generation + 1, version, timeMillis, forgottenMillis, true, lastRevisions);
   }
 
   /// The earliest view.
@@ -35,7 +55,7 @@ public record Horizon(
   /// Whether this may be the next generation after another.
   public boolean follows(Horizon earlier) {
     return generation == earlier.generation + 1
-        && version >= Math.max(1, earlier.version)
+        && version >= Math.max(erased.isEmpty() ? 1 : 0, earlier.version)
         && timeMillis >= earlier.timeMillis;
   }
 }

@@ -490,9 +490,9 @@ public final class Revisions {
   }
 
   /// Adds the next revision of a zone, and returns its handle.
-  public int revise(int zone, long record) {
+  public int revise(int zone, long record, int number) {
     int previous = latest(zone);
-    int revision = addRow(record, number(previous) + 1, zone, previous);
+    int revision = addRow(record, number, zone, previous);
     VarHandle.releaseFence();
     rows.memory().set(INT, (long) previous * ROW_BYTES + NEXT, revision);
     rows.memory().set(INT, (long) zone * ROW_BYTES + LATEST, revision);

@@ -2,6 +2,9 @@ package dev.waypost.geo.zone;
 
 import static dev.waypost.geo.zone.Revisions.NONE;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /// The revisions that the next generation of a catalog keeps, and their handles there, which are in
 /// the same order. Safe for any thread.
 ///
@@ -21,6 +24,9 @@ public final class Survivors {
 
   private final int[] keptBefore;
   private final int dropped;
+
+  /// By operator, the last revision that becomes one of the [Stubs].
+  private final Map<String, Integer> erasedThrough = new HashMap<>();
 
   /// Reads a row for each revision up to the horizon, whose version the catalog must have.
   public Survivors(Revisions revisions, Horizon horizon) {
@@ -43,6 +49,7 @@ public final class Survivors {
       count += Long.bitCount(kept[i]);
     }
     dropped = end - count;
+    horizon.erased().forEach(last -> erasedThrough.put(revisions.operator(last), last));
   }
 
   public Horizon horizon() {
@@ -51,6 +58,12 @@ public final class Survivors {
 
   public int dropped() {
     return dropped;
+  }
+
+  /// Whether only a stub is left of a revision that is kept.
+  public boolean erases(int revision) {
+    return !erasedThrough.isEmpty()
+        && revision <= erasedThrough.getOrDefault(revisions.operator(revision), NONE);
   }
 
   /// Also true of [Revisions#NONE].
@@ -76,7 +89,11 @@ public final class Survivors {
   /// another order than before. Release 0.4.0 left handles of earlier generations with retired
   /// devices, and those may name no revision.
   public int zone(int old) {
-    return (old >= 0 && old < revisions.count()) ? revision(first(old)) : NONE;
+    int first = (old >= 0 && old < revisions.count()) ? first(old) : NONE;
+    while (first != NONE && erases(first) && revisions.next(first) != NONE) {
+      first = revisions.next(first);
+    }
+    return revision(first != NONE && erases(first) ? first(old) : first);
   }
 
   /// The first revision of a zone that is kept. So are all after it.

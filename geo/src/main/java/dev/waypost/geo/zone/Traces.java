@@ -52,7 +52,8 @@ public final class Traces {
   }
 
   public static Traces of(Revisions revisions, int zone) {
-    boolean isWhole = revisions.number(zone) == 1;
+    int before = revisions.number(zone) - 1;
+    boolean isWhole = before == 0 || before == Stubs.lastNumber(revisions, revisions.record(zone));
     if (isWhole || !revisions.horizon().traced()) {
       return new Traces(revisions.records(), List.of(), isWhole);
     }

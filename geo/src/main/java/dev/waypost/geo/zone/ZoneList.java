@@ -30,6 +30,11 @@ public final class ZoneList {
     region.memory().set(INT, address(chunks.topInt(), size++), zone);
   }
 
+  /// [Revisions#NONE] if it is empty.
+  public synchronized int first() {
+    return size == 0 ? Revisions.NONE : region.memory().get(INT, address(chunks.getInt(0), 0));
+  }
+
   /// Those that were added before the call.
   public synchronized IntStream stream() {
     int[] own = chunks.toIntArray();

@@ -35,7 +35,8 @@ public record OperatorRows(Control control, Erasure order) {
       done =
           commit(
               control.view(),
-              new Change().put(ErasedZones.TABLE, order.operator(), new ErasedZones(version)));
+              new Change()
+                  .put(ErasedZones.TABLE, order.operator(), new ErasedZones(version, order.id())));
     }
   }
 
