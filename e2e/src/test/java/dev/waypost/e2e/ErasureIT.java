@@ -40,16 +40,15 @@ class ErasureIT {
   private static final JsonMapper JSON = new JsonMapper();
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Instant START = Instant.parse("2026-03-01T08:00:00Z");
-  private static final List<String> FLEET =
-      IntStream.range(10, 40).mapToObj(n -> "van-" + n).toList();
+  static final List<String> FLEET = IntStream.range(10, 40).mapToObj(n -> "van-" + n).toList();
 
   /// Each van is in the depot from position 5 to 9 of every ten, so it ends up inside.
   private static final int POSITIONS = 57;
 
   /// These lose everything, and [#SHARED] its positions 17 to 26, which two of its visits overlap.
-  private static final List<String> GONE = FLEET.subList(0, 5);
+  static final List<String> GONE = FLEET.subList(0, 5);
 
-  private static final String SHARED = "van-20";
+  static final String SHARED = "van-20";
 
   @TempDir Path folder;
 
@@ -220,7 +219,7 @@ class ErasureIT {
         .until(() -> !get(http, "erasures").findValuesAsText("state").contains("erasing"));
   }
 
-  private static void fill(HttpApi http, String operator) throws IOException {
+  static void fill(HttpApi http, String operator) throws IOException {
     http.post("/v1/operators", "{\"name\": \"%s\", \"strict\": true}".formatted(operator));
     post(http, "/v1/zones?operator=" + operator, "id,lat,lon,radius_m\ndepot,52,21,200\n");
     send(http, operator, FLEET, 1, POSITIONS);
@@ -346,11 +345,11 @@ class ErasureIT {
     Files.writeString(replica.resolve("checkpoint"), "rot", StandardOpenOption.APPEND);
   }
 
-  private static void assertHistoryIs(List<String> expected, HttpApi http) throws IOException {
+  static void assertHistoryIs(List<String> expected, HttpApi http) throws IOException {
     assertThat(history(http)).map(JsonNode::toString).containsExactlyInAnyOrderElementsOf(expected);
   }
 
-  private static List<JsonNode> history(HttpApi http) throws IOException {
+  static List<JsonNode> history(HttpApi http) throws IOException {
     return Stream.of(
             all(http, "positions?operator=vans&format=json&limit=5000", "positions"),
             all(http, "alerts?operator=vans", "alerts"),
@@ -372,31 +371,31 @@ class ErasureIT {
         .toList();
   }
 
-  private static boolean isErased(JsonNode item) {
+  static boolean isErased(JsonNode item) {
     String device = item.required("device").asText();
     String time = item.path(item.has("time") ? "time" : "entered_at").asText();
     long seq = Duration.between(START, Instant.parse(time)).toSeconds() / 10;
     return item.has("episode") ? isErased(device, seq, 15, 30) : isErased(device, seq, 17, 26);
   }
 
-  private static boolean isErased(Position position) {
+  static boolean isErased(Position position) {
     return position.lonE7() == 210_000_000 && isErased(position.device(), position.seq(), 17, 26);
   }
 
-  private static boolean isErased(Alert alert) {
+  static boolean isErased(Alert alert) {
     return isErased(alert.device(), alert.seq(), 15, 30);
   }
 
-  private static boolean isErased(String device, long seq, int firstShared, int lastShared) {
+  static boolean isErased(String device, long seq, int firstShared, int lastShared) {
     return GONE.contains(device)
         || (device.equals(SHARED) && seq >= firstShared && seq <= lastShared);
   }
 
-  private static Instant timeOf(int seq) {
+  static Instant timeOf(int seq) {
     return START.plusSeconds(10L * seq);
   }
 
-  private static void post(HttpApi http, String path, String csv) {
+  static void post(HttpApi http, String path, String csv) {
     http.send("POST", path, "text/csv", csv.getBytes(UTF_8));
   }
 
@@ -408,7 +407,7 @@ class ErasureIT {
     return page.required(member).valueStream().toList();
   }
 
-  private static JsonNode get(HttpApi http, String path) throws IOException {
+  static JsonNode get(HttpApi http, String path) throws IOException {
     return JSON.readTree(http.get("/v1/" + path));
   }
 }

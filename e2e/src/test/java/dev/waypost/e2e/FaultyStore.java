@@ -4,6 +4,8 @@ import com.sun.net.httpserver.HttpServer;
 import dev.waypost.chaos.FaultyNetwork;
 import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.testing.S3Server;
+import dev.waypost.testing.StoreProxy;
+import dev.waypost.testing.StoreProxy.Fault;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 
 /// An S3 server that nodes reach through a relay which fails on demand. This JVM reaches it
 /// directly.
@@ -21,12 +24,14 @@ final class FaultyStore implements AutoCloseable {
   private final HttpServer failing = HttpServer.create(loopback(0), 0);
   private final S3Server server;
   private final int port;
+  private final StoreProxy erratic;
   private volatile InetSocketAddress target = real;
 
   FaultyStore(Path folder) throws IOException {
     server = new S3Server(Files.createDirectories(folder), real.getPort());
     failing.createContext("/", exchange -> exchange.sendResponseHeaders(500, -1));
     failing.start();
+    erratic = server.newProxy();
     port = network.relay(0, 1, loopback(0), () -> Optional.of(target));
   }
 
@@ -46,6 +51,15 @@ final class FaultyStore implements AutoCloseable {
     leadTo(failing.getAddress());
   }
 
+  /// Has one request in three fail, stall or lose its answer.
+  void failAtRandom(Random random) {
+    List<Fault> faults =
+        List.of(Fault.IS_DOWN, Fault.LOSES_ANSWER, Fault.STOPS_READING, Fault.STOPS_ANSWERING);
+    erratic.setFaults(
+        _ -> random.nextInt(3) == 0 ? faults.get(random.nextInt(faults.size())) : Fault.NONE);
+    leadTo(loopback(erratic.port()));
+  }
+
   void heal() {
     leadTo(real);
   }
@@ -61,7 +75,8 @@ final class FaultyStore implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
+    erratic.close();
     network.close();
     failing.stop(0);
     server.close();

@@ -2,9 +2,11 @@ package dev.waypost.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.catalog.Generations;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.shard.Entry;
 import dev.waypost.engine.storage.Spill;
+import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
@@ -38,8 +40,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
-/// Decodes every file in the folder of a node that is not running, whether or not anything lists
-/// it.
+/// Decodes every file in the folder of a backup, or of a node that is not running, whether or not
+/// anything lists it.
 final class NodeFiles {
   final List<Position> positions = new ArrayList<>();
   final List<Alert> alerts = new ArrayList<>();
@@ -53,13 +55,12 @@ final class NodeFiles {
   NodeFiles(Path node, String operator, List<String> fleet, Path scratch) throws IOException {
     this.operator = operator;
     this.fleet = fleet;
-    try (Stream<Path> files = Files.walk(node);
-        ZoneStore zones = ZoneStore.open(node.resolve("state/catalog"))) {
+    try (Stream<Path> files = Files.walk(node)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         if (file.toString().endsWith(".segment")) {
           readSegment(file, Files.createTempDirectory(scratch, "segment"));
         } else if (file.endsWith("checkpoint") && file.toString().contains("/shard")) {
-          readEngine(file, zones);
+          readEngine(file, node.resolve("state/catalog"));
         } else if (file.toString().matches(".*/shard.*/log_[^/]*")) {
           readLog(file);
         }
@@ -113,12 +114,15 @@ final class NodeFiles {
     alerts.addAll(AlertCursor.over(groups.groups()).drain());
   }
 
-  private void readEngine(Path checkpoint, ZoneStore zones) throws IOException {
-    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(checkpoint)))) {
+  private void readEngine(Path checkpoint, Path catalog) throws IOException {
+    try (var zones =
+            Generations.open(catalog, ZoneStore.defaultMemoryBytes(), IndexOptions.DEFAULT);
+        var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(checkpoint)))) {
       in.skipNBytes(Integer.BYTES + 2 * Long.BYTES);
       in.skipNBytes(in.readInt()); // The voters.
       in.skipNBytes(in.readInt()); // The shard's preamble.
-      var engine = LegacyEngine.restoreAny(zones.catalog(), Spill.HEAP, in, SlotRange.ALL);
+      var engine =
+          LegacyEngine.restoreAny(zones.current().catalog(), Spill.HEAP, in, SlotRange.ALL);
       fleet.stream().filter(device -> engine.queries().has(operator, device)).forEach(devices::add);
     }
   }

@@ -37,9 +37,13 @@ public final class S3Server implements AutoCloseable {
         "aws.sharedCredentialsFile", folder + "/none");
   }
 
+  public StoreProxy newProxy() throws IOException {
+    return new StoreProxy(port);
+  }
+
   /// Has the clients that are made from now on go through a new proxy.
   public StoreProxy behindProxy() throws IOException {
-    var proxy = new StoreProxy(port);
+    StoreProxy proxy = newProxy();
     settingsVia(proxy.port()).forEach(System::setProperty);
     return proxy;
   }
