@@ -88,11 +88,16 @@ final class BackupRun {
       checkEarlierCatalog(earlier);
     }
     checkEarlierSegments();
-    List<Backup.ShardFiles> shards;
-    do {
-      shards = fetchShards();
-      heldCatalog = retried("the catalog", this::fetchCatalog);
-    } while (anyOutdated(shards));
+    List<Backup.ShardFiles> shards = fetchPass(() -> {});
+    while (anyOutdated(shards)) {
+      // The cluster keeps the catalog of any copy that is held, so this pass is not outdated too.
+      String held = pathOf(takeCopy(0));
+      try {
+        shards = fetchPass(() -> renew(held));
+      } finally {
+        unlessGone(() -> http.delete(held));
+      }
+    }
     var tables =
         JSON.readValue(
             http.get("/v1/backup/tables"),
@@ -214,7 +219,21 @@ final class BackupRun {
     return false;
   }
 
-  private List<Backup.ShardFiles> fetchShards() throws IOException {
+  private void renew(String copy) {
+    unlessGone(() -> http.get(copy + "/" + Exports.STATE + "/loss"));
+  }
+
+  /// A copy goes with its node, and the backup does not depend on this one.
+  private static void unlessGone(Runnable request) {
+    try {
+      request.run();
+    } catch (WaypostException e) {
+      System.err.println("The zone catalog may be compacted again: " + e.getMessage());
+    }
+  }
+
+  /// Every shard, and then the catalog.
+  private List<Backup.ShardFiles> fetchPass(Runnable afterEach) throws IOException {
     List<Backup.ShardFiles> shards = new ArrayList<>();
     lost.clear();
     for (int slot = 0; slot < SlotRange.SLOTS; slot = shards.getLast().slots().to()) {
@@ -222,7 +241,9 @@ final class BackupRun {
       System.err.printf(
           "%d%% of the shards, %d MiB fetched%n",
           100L * shards.getLast().slots().to() / SlotRange.SLOTS, fetchedBytes >> 20);
+      afterEach.run();
     }
+    heldCatalog = retried("the catalog", this::fetchCatalog);
     return shards;
   }
 
@@ -231,10 +252,17 @@ final class BackupRun {
     return retried("the shard of slot " + slot, () -> fetchNewCopy(slot));
   }
 
+  private Exports.Export takeCopy(int slot) throws IOException {
+    return JSON.readValue(http.post("/v1/backup/copies?slot=" + slot, "{}"), Exports.Export.class);
+  }
+
+  private static String pathOf(Exports.Export copy) {
+    return "/v1/backup/copies/" + copy.node() + "/" + copy.id();
+  }
+
   private Backup.ShardFiles fetchNewCopy(int slot) throws IOException {
-    Exports.Export copy =
-        JSON.readValue(http.post("/v1/backup/copies?slot=" + slot, "{}"), Exports.Export.class);
-    String path = "/v1/backup/copies/" + copy.node() + "/" + copy.id();
+    Exports.Export copy = takeCopy(slot);
+    String path = pathOf(copy);
     try (Closeable _ = () -> http.delete(path)) {
       List<String> segments = new ArrayList<>();
       for (String segment : copy.segments()) {

@@ -17,7 +17,9 @@ import dev.waypost.store.SegmentId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +84,32 @@ class BackupTest {
       assertThat(catalog).exists();
       assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
     }
+  }
+
+  /// Erasing an operator has the catalog compacted.
+  @Test
+  void compactionsOvertakeABackupOnlyOnce() throws Exception {
+    var passes = new AtomicInteger();
+    try (var nodes = new InProcessNodes(folder.resolve("nodes"), 1);
+        var proxy = new CuttingProxy(nodes.url(), "")) {
+      proxy.beforeEach(
+          path -> {
+            if (path.endsWith("/catalog") && passes.incrementAndGet() < 3) {
+              nodes.putZone("dock", "'tags': []");
+              nodes.client().http().delete("/v1/operators/acme");
+              await()
+                  .until(
+                      () -> nodes.first().catalog().zones().horizon().generation() == passes.get());
+              await()
+                  .during(Duration.ofSeconds(5L * (passes.get() - 1)))
+                  .until(() -> nodes.gauge("waypost.catalog.generation") > 0);
+            }
+          });
+
+      assertThat(nodes.runVia(proxy.url(), "backup", folder.resolve("saved").toString()).exitCode())
+          .isZero();
+    }
+    assertThat(passes).hasValue(2);
   }
 
   @Test

@@ -176,7 +176,9 @@ class BucketTest {
 
       assertThatThrownBy(() -> BackupRun.take(nodes.client().http(), full))
           .hasMessageContaining("over quota");
-      assertThat(nodes.first().exports().holdsAny()).isFalse();
+      assertThat(nodes.first().exports().oldestCatalogVersion())
+          .as("with no copy held")
+          .isEqualTo(Long.MAX_VALUE);
     }
   }
 

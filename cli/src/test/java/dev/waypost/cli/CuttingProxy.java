@@ -12,6 +12,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.assertj.core.api.ThrowingConsumer;
 
 /// Passes requests on to a node, and hangs up halfway through the first answer for one path.
 final class CuttingProxy implements AutoCloseable {
@@ -21,6 +23,7 @@ final class CuttingProxy implements AutoCloseable {
   private final HttpServer server;
   private final String node;
   private final String path;
+  private volatile Consumer<String> hook = _ -> {};
 
   CuttingProxy(String node, String path) throws IOException {
     this.node = node;
@@ -35,11 +38,17 @@ final class CuttingProxy implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
+  /// @param hook is given the path of each request before that is passed on
+  void beforeEach(ThrowingConsumer<String> hook) {
+    this.hook = hook;
+  }
+
   boolean hasCut() {
     return cut.get();
   }
 
   private void passOn(HttpExchange exchange) throws IOException {
+    hook.accept(exchange.getRequestURI().getPath());
     var body = BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes());
     var request =
         HttpRequest.newBuilder(URI.create(node + exchange.getRequestURI()))
@@ -50,6 +59,15 @@ final class CuttingProxy implements AutoCloseable {
         .forEach(key -> request.header("Authorization", key));
     var answer = client.sendAsync(request.build(), BodyHandlers.ofByteArray()).join();
     byte[] bytes = answer.body();
+    answer
+        .headers()
+        .map()
+        .forEach(
+            (name, values) -> {
+              if (name.startsWith("catalog-")) {
+                exchange.getResponseHeaders().put(name, values);
+              }
+            });
     exchange.sendResponseHeaders(answer.statusCode(), bytes.length == 0 ? -1 : bytes.length);
     if (answer.statusCode() == 200
         && exchange.getRequestURI().getPath().equals(path)

@@ -31,6 +31,34 @@ class ErasuresTest {
   }
 
   @Test
+  void aPositionThatIsErasedByItsReceivedAtLeavesNoAlertAndTheOthersStay() throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.putZone("clinic", "'tags': []");
+      for (int seq = 1; seq <= 4; seq++) {
+        nodes.call(
+            "POST",
+            "positions",
+            "{'device': 'van', 'seq': %d, 'received_at': '2026-03-01T0%1$d:00:00Z', 'lat': %s, 'lon': 21}"
+                .formatted(seq, seq % 2 == 1 ? "52" : "52.0" + seq));
+        int count = seq;
+        await().until(() -> nodes.get("alerts").get("alerts").size() == count);
+      }
+
+      nodes.call(
+          "POST",
+          "erasures",
+          "{'device': 'van', 'from': '2026-03-01T03:00:00Z', 'to': '2026-03-02'}");
+
+      assertThat(nodes.get("alerts").findValuesAsText("seq")).containsExactly("1", "2");
+      assertThat(nodes.get("visits").get("visits")).hasSize(1);
+      assertThat(nodes.get("devices").toString()).doesNotContain("52.04");
+      await().until(() -> ErasureOrders.open(nodes.first().control().refresh()).isEmpty());
+      assertThat(nodes.get("positions?format=json").findValuesAsText("seq"))
+          .containsExactly("1", "2");
+    }
+  }
+
+  @Test
   @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aRestoreWithThousandsOfErasuresServes() throws Exception {
     Path saved = folder.resolve("saved");

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -168,6 +169,43 @@ class FailingStoreTest {
           .asString()
           .startsWith("2025-06-18");
     }
+  }
+
+  @Test
+  @Timeout(180)
+  void aVanThatRepeatsArchivedPositionsHasItsLiveAlertsInAnOutage(@TempDir Path folder)
+      throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.putZone("dock", "'tags': []");
+      long start = System.currentTimeMillis() / 1000 - 600;
+      drive(nodes, start, 0, 600);
+      nodes.call("PUT", "retention", "{'archive': '%s', 'keep_local_s': 1}".formatted(url));
+      await().until(() -> nodes.gauge("waypost.archive.size") > 0);
+      nodes.call("PUT", "retention", "{'archive': '%s'}".formatted(url));
+      int now = (int) (System.currentTimeMillis() / 1000 - start) + 1;
+      drive(nodes, start, 600, now);
+      proxy.setFaults(_ -> Fault.IS_DOWN);
+
+      drive(nodes, start, 100, 106);
+      drive(nodes, start, now, 800);
+
+      await().until(() -> nodes.get("alerts").get("alerts").size() == 1);
+    }
+  }
+
+  /// It has no `seq`, and is at the middle of the zones after 800 s.
+  private static void drive(InProcessNodes nodes, long start, int fromS, int toS)
+      throws IOException {
+    nodes.call(
+        "POST",
+        "positions",
+        IntStream.range(fromS, toS)
+            .mapToObj(
+                s ->
+                    "{'device': 'van', 'time': %d, 'lat': %s, 'lon': 21}"
+                        .formatted(start + s, 51.92 + s * 1e-4))
+            .toList()
+            .toString());
   }
 
   private static List<SegmentId> objectsOf(InProcessNodes nodes) {

@@ -16,6 +16,8 @@ public record Erasure(
     long toMillis,
     long orderedMillis) {
 
+  private static final String ECHO = "~";
+
   /// Where the period ends for positions that come after the order. So no order drops the future,
   /// and yet it takes what a clock that ran ahead had dated in the future.
   public long endMillis() {
@@ -35,6 +37,28 @@ public record Erasure(
 
   public boolean hasDeviceIn(SlotRange slots) {
     return device == null || slots.contains(DeviceKey.slot(operator, device));
+  }
+
+  /// An echo of this, for the time at which the engine judged some of its positions, if their rows
+  /// have another. It takes the alerts, visits and places of that time, and no saved row.
+  public Erasure echoAt(long firstMillis, long lastMillis) {
+    return new Erasure(
+        id + ECHO + firstMillis,
+        operator,
+        device,
+        firstMillis,
+        lastMillis + 1,
+        Math.max(orderedMillis, lastMillis + 1));
+  }
+
+  /// False for an echo.
+  public boolean takesRows() {
+    return !id.contains(ECHO);
+  }
+
+  /// The id that was ordered, of which this may be an echo.
+  public String orderedId() {
+    return takesRows() ? id : id.substring(0, id.indexOf(ECHO));
   }
 
   public void writeTo(ByteWriter out) {

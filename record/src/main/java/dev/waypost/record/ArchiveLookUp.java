@@ -12,6 +12,11 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.store.PositionArchive;
 import dev.waypost.store.Selection;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /// Answers a [LookUp] from a shard's saved positions.
 public final class ArchiveLookUp {
@@ -26,6 +31,50 @@ public final class ArchiveLookUp {
   private ArchiveLookUp() {}
 
   public static Recall answer(LookUp lookUp, PositionArchive archive) throws IOException {
+    try {
+      return compare(lookUp, archive);
+    } catch (IOException e) {
+      if (lookUp.isOfEach() || !cannotBeLive(lookUp, archive)) {
+        throw e;
+      }
+      // They count as late, so a review takes any that prove to be new.
+      return new Recall(
+          lookUp.operator(),
+          lookUp.device(),
+          lookUp.sinceMillis(),
+          lookUp.run(),
+          lookUp.size(),
+          lookUp.held().getLast().timeMillis(),
+          false,
+          List.of());
+    }
+  }
+
+  /// Whether the device has gone on by its own clock, and cannot have been at any of those places
+  /// in between. This needs no archived object.
+  private static boolean cannotBeLive(LookUp lookUp, PositionArchive archive) throws IOException {
+    Selection later =
+        Selection.of(lookUp.operator())
+            .withDevice(lookUp.device())
+            .between(lookUp.toMillis(), Long.MAX_VALUE);
+    long stamp =
+        Math.max(archive.archivedThroughStamp() + 1, (lookUp.sinceMillis() - Limits.HOUR) * 1000);
+    NavigableMap<Long, List<Sighting>> byArrival = new TreeMap<>();
+    show(
+        archive.readSince(later, stamp, MOST_ROWS),
+        each -> byArrival.computeIfAbsent(each.arrivalMillis(), _ -> new ArrayList<>()).add(each));
+    return lookUp.held().stream()
+        .allMatch(
+            held -> {
+              var before = byArrival.lowerEntry(held.arrivalMillis());
+              var after = byArrival.higherEntry(held.arrivalMillis());
+              return before != null
+                  && after != null
+                  && held.isOutOfReach(before.getValue().getLast(), after.getValue().getFirst());
+            });
+  }
+
+  private static Recall compare(LookUp lookUp, PositionArchive archive) throws IOException {
     Selection period =
         Selection.of(lookUp.operator())
             .withDevice(lookUp.device())
@@ -35,7 +84,7 @@ public final class ArchiveLookUp {
     for (long leadMillis : LEADS_MILLIS) {
       long stamp = Math.max(0, earliestMillis - leadMillis) * 1000;
       comparison = new Comparison(lookUp);
-      show(archive.readSince(period, stamp, MOST_ROWS), comparison);
+      show(archive.readSince(period, stamp, MOST_ROWS), comparison::add);
       boolean mayHaveOtherClock = lookUp.isOfEach() && leadMillis < Limits.DAY;
       if (!(comparison.isEmpty() || mayHaveOtherClock) || stamp <= archive.oldestStamp()) {
         break;
@@ -44,11 +93,11 @@ public final class ArchiveLookUp {
     return comparison.answer();
   }
 
-  private static void show(PositionArchive.Page page, Comparison comparison) {
+  private static void show(PositionArchive.Page page, Consumer<Sighting> taker) {
     for (var row = PositionCursor.over(page.rows()); row.next(); ) {
       if (row.timeMillis() != ABSENT
           && Position.hasFix(row.latE7(), row.lonE7(), row.accuracyDm())) {
-        comparison.add(
+        taker.accept(
             new Sighting(row.timeMillis(), row.latE7(), row.lonE7(), SavedRow.arrivalOf(row)));
       }
     }

@@ -66,7 +66,11 @@ public final class AlertLog {
     }
 
     Wanted before(long stamp) {
-      return new Wanted(segments.and(id -> id.afterStamp() < stamp), list);
+      return among(id -> id.afterStamp() < stamp);
+    }
+
+    Wanted among(Predicate<SegmentId> some) {
+      return new Wanted(segments.and(some), list);
     }
 
     private boolean rehearse(Pack.Part part) throws IOException {
@@ -175,6 +179,28 @@ public final class AlertLog {
     AlertPlace end = AlertPlace.after(reach);
     AlertPlace next = scan.full || end.isBefore(start) ? scan.next : end;
     return new Page(items.groups(), scan.alerts, next, !scan.full && reach == through, false);
+  }
+
+  /// Where a page of visits must end, if all that it comes to first are objects of its period.
+  long reachOfVisits(Selection period, long fromStamp) {
+    SegmentSeries.View<AlertHead> view = series.view();
+    boolean isBroad =
+        segmentsFrom(view, fromStamp).stream()
+            .limit(MOST_OBJECTS)
+            .map(Segment::id)
+            .allMatch(
+                id ->
+                    id.isArchived()
+                        && (id.mayOverlap(period) || id.object().times().runs().isEmpty()));
+    return isBroad ? reachOf(view, fromStamp) : Long.MAX_VALUE;
+  }
+
+  List<Hours> timesOfObjects(long fromStamp, long throughStamp) {
+    return segmentsFrom(series.view(), fromStamp).stream()
+        .map(Segment::id)
+        .filter(id -> id.isArchived() && id.afterStamp() < throughStamp)
+        .map(id -> id.object().times())
+        .toList();
   }
 
   /// The last stamp that a page from this one may come to.

@@ -88,7 +88,7 @@ public final class Archiving {
       cleanThrough.clear();
       return false;
     }
-    long stamp = pending.all().stream().mapToLong(Erased.Logged::hiddenStamp).max().orElseThrow();
+    long stamp = pending.all().stream().mapToLong(Erased.Logged::dueStamp).max().orElseThrow();
     // Those that have waited longest go first, or a stream of erasures would keep it from the end.
     List<Segment<Head>> unknown =
         reads.current().get().stream()

@@ -48,6 +48,17 @@ public final class Erased {
       return hiddenStamp > 0;
     }
 
+    /// The last entry that hid anything more, or 0 until it [#isHidden]. A stay that reaches the
+    /// period later has the files purged again.
+    public long dueStamp() {
+      return isHidden() ? Math.max(hiddenStamp, reachStamp()) : 0;
+    }
+
+    /// No alert from this entry on is to leave the files.
+    public long reachStamp() {
+      return ended.values().stream().reduce(stamp, Math::max);
+    }
+
     private Logged decided() {
       return new Logged(order, stamp, hiddenStamp, episodes, ended, judgedMillis, Set.of());
     }
@@ -112,7 +123,7 @@ public final class Erased {
   /// Those that were hidden by an entry after this stamp, with only what is to leave the files.
   public Erased hiddenAfter(long stamp) {
     return new Erased(
-        all.stream().filter(each -> each.hiddenStamp > stamp).map(Logged::decided).toList());
+        all.stream().filter(each -> each.dueStamp() > stamp).map(Logged::decided).toList());
   }
 
   /// The one of a device's erasures that covers a saved row, if any does.
@@ -120,7 +131,7 @@ public final class Erased {
     for (int i = 0; i < own.size(); i++) {
       long millis = PositionArchive.takenAtMillis(row);
       long logged = row.loggedAtMillis() == Position.ABSENT ? 0 : row.loggedAtMillis();
-      if (own.get(i).covers(millis, millis, logged)) {
+      if (own.get(i).order.takesRows() && own.get(i).covers(millis, millis, logged)) {
         return own.get(i);
       }
     }

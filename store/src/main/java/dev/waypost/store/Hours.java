@@ -28,6 +28,14 @@ public record Hours(List<Run> runs) {
             run -> period.overlaps(run.first * HOUR_MILLIS, (run.last + 1) * HOUR_MILLIS - 1));
   }
 
+  boolean overlap(Hours other) {
+    return runs.stream()
+        .anyMatch(
+            run ->
+                other.runs.stream()
+                    .anyMatch(its -> run.first <= its.last && its.first <= run.last));
+  }
+
   /// The last time that it covers, leaving out those after a limit.
   OptionalLong lastMillisUpTo(long limitMillis) {
     return runs.stream()

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,26 @@ public final class PositionArchive {
       throws IOException {
     Selection track = Selection.of(operator).withDevice(device);
     return scan(new Scan(track, SlotRange.ALL, Place.START, taker), stamp, track, null) == null;
+  }
+
+  /// Gives a device's rows in every segment that may have any of a period, hidden ones too.
+  void forEachThoughErased(Selection period, Consumer<PositionCursor> action) throws IOException {
+    var all = new PositionArchive(series, reads);
+    Predicate<PositionCursor> taker =
+        row -> {
+          action.accept(row);
+          return true;
+        };
+    var _ = scan(all.new Scan(period, SlotRange.ALL, Place.START, taker), 0, period, null);
+  }
+
+  /// Every position after this stamp is on this replica's disk.
+  public long archivedThroughStamp() {
+    return series.view().segments().stream()
+        .map(Segment::id)
+        .filter(SegmentId::isArchived)
+        .mapToLong(SegmentId::lastStamp)
+        .reduce(0, Math::max);
   }
 
   /// Visits an operator's tracks in the first segment that ends after a stamp, and returns its last

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// The file form of positions: each operator's tracks by rank, in blocks, and then an index of
@@ -53,12 +52,7 @@ final class PositionSegment {
   }
 
   /// Writes a segment with what `rest` leaves of the tracks of these slots.
-  static void copy(
-      PageReader file,
-      SlotRange slots,
-      Function<CodedTrack, @Nullable CodedTrack> rest,
-      PageWriter out)
-      throws IOException {
+  static void copy(PageReader file, SlotRange slots, Rest rest, PageWriter out) throws IOException {
     var copy = new Writer(out);
     for (String operator : SegmentDirectory.readAll(file).keySet()) {
       forEach(
@@ -72,6 +66,12 @@ final class PositionSegment {
           });
     }
     copy.finish();
+  }
+
+  /// What is left of a track, or null for nothing.
+  @FunctionalInterface
+  interface Rest {
+    @Nullable CodedTrack apply(CodedTrack track) throws IOException;
   }
 
   private static boolean visitBlock(byte[] block, byte[] operator, CodedTrack.Visitor visitor)

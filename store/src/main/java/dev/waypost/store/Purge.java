@@ -48,9 +48,9 @@ public final class Purge {
       pending =
           new Erased(
               erased.hiddenAfter(before.throughStamp).all().stream()
-                  .filter(each -> each.hiddenStamp() <= manifest.stamp())
+                  .filter(each -> each.dueStamp() <= manifest.stamp())
                   .toList());
-      passStamp = pending.all().stream().mapToLong(Erased.Logged::hiddenStamp).max().orElse(0);
+      passStamp = pending.all().stream().mapToLong(Erased.Logged::dueStamp).max().orElse(0);
       clean.clear();
     }
     if (pending.all().isEmpty()) {

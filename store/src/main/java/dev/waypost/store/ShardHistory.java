@@ -193,7 +193,7 @@ public final class ShardHistory {
 
   /// Whether the checkpoint on disk lists no file that holds anything of an erasure.
   public boolean hasPurged(Erased.Logged erasure) {
-    return erasure.isHidden() && erasure.hiddenStamp() <= saved.purged().throughStamp();
+    return erasure.isHidden() && erasure.dueStamp() <= saved.purged().throughStamp();
   }
 
   /// Whether the folder has no such file either, nor any that it does not list and that may be one.

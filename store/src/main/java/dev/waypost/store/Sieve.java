@@ -39,7 +39,7 @@ final class Sieve {
   boolean isClean(SegmentId.Kind kind, Pack.Part part) throws IOException {
     Set<String> operators = new HashSet<>();
     for (Erased.Logged each : pending.all()) {
-      if (part.afterStamp() >= each.stamp()) {
+      if (part.afterStamp() >= (kind == SegmentId.Kind.ALERTS ? each.reachStamp() : each.stamp())) {
         continue;
       }
       String operator = each.order().operator();

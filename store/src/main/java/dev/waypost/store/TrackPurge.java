@@ -9,14 +9,15 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Takes erased positions out of one part of a segment.
 ///
-/// A reader's place counts rows within a track. So an erased row that comes before a kept one
-/// leaves a blank, which has no place, and a time that the same erasure hides.
+/// A reader's place counts rows within the tracks of one rank. So an erased row that comes before a
+/// kept one leaves a blank, which has no place, and a time that the same erasure hides.
 final class TrackPurge {
   private final Pack.Part part;
   private final Erased erased;
@@ -50,7 +51,7 @@ final class TrackPurge {
     PositionSegment.copy(part.pages(), slots, this::restOf, out);
   }
 
-  private @Nullable CodedTrack restOf(CodedTrack track) {
+  private @Nullable CodedTrack restOf(CodedTrack track) throws IOException {
     List<Erased.Logged> own = erased.of(track.key(), 0);
     if (own.isEmpty()) {
       return track;
@@ -58,7 +59,23 @@ final class TrackPurge {
     var rest = new Rest(track.key(), own);
     writing.begin();
     forEachRow(track, rest::take);
+    if (own.stream().allMatch(each -> each.order().device() != null) && sharesRankWithKept(track)) {
+      rest.addBlanks();
+    }
     return rest.isEmpty ? null : writing.finish(track.rank(), track.key());
+  }
+
+  private boolean sharesRankWithKept(CodedTrack track) throws IOException {
+    return !PositionSegment.forEach(
+        part.pages(),
+        DeviceKey.operator(track.key(), 0),
+        track.rank(),
+        track.rank() + 1,
+        other -> {
+          List<Erased.Logged> own = erased.of(other.key(), 0);
+          return Arrays.equals(other.key(), track.key())
+              || forEachRow(other, row -> Erased.covering(own, row) != null);
+        });
   }
 
   private boolean forEachRow(CodedTrack track, Predicate<PositionCursor> taker) {
@@ -86,7 +103,14 @@ final class TrackPurge {
     Rest(byte[] key, List<Erased.Logged> own) {
       this.own = own;
       var row = new PositionWriter();
-      long millis = own.getFirst().order().endMillis() - 1;
+      long millis =
+          own.stream()
+                  .map(Erased.Logged::order)
+                  .filter(Erasure::takesRows)
+                  .findFirst()
+                  .orElse(own.getFirst().order())
+                  .endMillis()
+              - 1;
       row.add(key, 0, ABSENT, ABSENT, millis, 0, 0, UNKNOWN, UNKNOWN, ABSENT, millis);
       blank = row.cursor();
       blank.next();
@@ -97,12 +121,17 @@ final class TrackPurge {
         blanksOwed++;
         return true;
       }
-      for (; blanksOwed > 0; blanksOwed--) {
-        writing.add(blank);
-      }
+      addBlanks();
       writing.add(row);
       isEmpty = false;
       return true;
+    }
+
+    void addBlanks() {
+      for (; blanksOwed > 0; blanksOwed--) {
+        writing.add(blank);
+        isEmpty = false;
+      }
     }
   }
 }

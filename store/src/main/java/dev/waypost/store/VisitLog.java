@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,11 +123,7 @@ public final class VisitLog {
     List<Visit> visits = new ArrayList<>();
     List<AlertPlace> next = new ArrayList<>(1);
     int[] passed = {0};
-    scan(
-        selection,
-        slots,
-        from,
-        throughStamp,
+    VisitScan.Taker taker =
         (newest, place) -> {
           boolean wanted =
               newest.kind() == Correction.Kind.STANDS
@@ -138,8 +135,34 @@ public final class VisitLog {
             visits.add(newest.visit());
           }
           return next.isEmpty();
-        });
+        };
+    long reach = log.reachOfVisits(selection, from.stamp());
+    if (reach < throughStamp) {
+      scanObjects(selection, slots, from, reach, taker);
+      next.add(AlertPlace.after(reach));
+    } else {
+      scan(selection, slots, from, throughStamp, taker);
+    }
     return new Page(visits, next.isEmpty() ? null : next.getFirst());
+  }
+
+  /// For archived segments alone. A correction covers the times of all its visit's versions, so
+  /// only an object that shares an hour with these can correct their visits.
+  private void scanObjects(
+      Selection selection,
+      SlotRange slots,
+      AlertPlace from,
+      long throughStamp,
+      VisitScan.Taker taker)
+      throws IOException {
+    List<Hours> times = log.timesOfObjects(from.stamp(), throughStamp);
+    Overlay overlay =
+        overlay(
+            selection,
+            from.stamp(),
+            Long.MAX_VALUE,
+            id -> !id.isArchived() || times.stream().anyMatch(id.object().times()::overlap));
+    scan(selection, slots, from, throughStamp, overlay, taker);
   }
 
   /// The newest versions, which may be removals, of up to `limit` visits that were first closed
@@ -198,7 +221,7 @@ public final class VisitLog {
     var scan = new VisitScan(logged, slots, from, throughStamp, overlay, taker);
     log.forEachPart(
         from.stamp(),
-        Wanted.visits(logged, selection.operator()),
+        Wanted.visits(logged, selection.operator()).before(throughStamp),
         records -> records.forEach(records.list(selection.operator(), logged), from, scan));
   }
 
@@ -227,6 +250,12 @@ public final class VisitLog {
   /// The selection's amendments, and its corrections between two stamps.
   private Overlay overlay(Selection selection, long fromStamp, long throughStamp)
       throws IOException {
+    return overlay(selection, fromStamp, throughStamp, _ -> true);
+  }
+
+  private Overlay overlay(
+      Selection selection, long fromStamp, long throughStamp, Predicate<SegmentId> segments)
+      throws IOException {
     var overlay = new Overlay(amendments(selection));
     Selection period = overlay.widen(selection);
     String list = AlertRecords.correctionsOf(selection.operator());
@@ -240,7 +269,7 @@ public final class VisitLog {
         };
     log.forEachPart(
         fromStamp,
-        Wanted.visits(period, list).before(throughStamp),
+        Wanted.visits(period, list).before(throughStamp).among(segments),
         records ->
             records.afterStamp() < throughStamp
                 && records.forEach(

@@ -389,12 +389,20 @@ class ArchivingTest {
   }
 
   @Test
-  @KnownBug("archive-is-read-whole")
-  void aPageOfVisitsLooksIntoFewObjects() throws IOException {
+  void aPageOfVisitsLooksIntoFewObjectsAndThePagesAddUp() throws IOException {
     addManySegments();
+    List<Visit> visits = visitsOf(owner, ACME);
     archive();
-    var _ = owner.visits().read(ACME, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 1);
+
+    var page = owner.visits().read(ACME, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 1);
+
     assertThat(bucket.touched).hasSizeLessThanOrEqualTo(AlertLog.MOST_OBJECTS);
+    List<Visit> all = new ArrayList<>(page.visits());
+    for (AlertPlace next = page.next(); next != null; next = page.next()) {
+      page = owner.visits().read(ACME, SlotRange.ALL, next, Long.MAX_VALUE, 100_000);
+      all.addAll(page.visits());
+    }
+    assertThat(all).isEqualTo(visits);
   }
 
   /// The last try of a look-up reads like this. Other devices' wrong clocks have those times too.
@@ -410,6 +418,7 @@ class ArchivingTest {
   private void addManySegments() throws IOException {
     owner.setPacking(new Packing(1, Long.MAX_VALUE));
     for (int i = 0; i < 3 * AlertLog.MOST_OBJECTS; i++) {
+      traffic.pause(2 * HOUR);
       traffic.entries(20).forEach(entry -> entry.appendTo(owner));
       owner.cut();
     }

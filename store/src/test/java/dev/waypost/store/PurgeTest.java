@@ -17,7 +17,6 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -195,7 +194,6 @@ class PurgeTest {
   }
 
   @Test
-  @KnownBug("cursor-skips-rows-of-shared-rank")
   void aPlaceMeansTheSameAfterADeviceOfItsRankIsErased() throws IOException {
     Map<Long, String> byRank = new HashMap<>();
     List<String> pair = List.of();

@@ -46,6 +46,10 @@ final class Traffic {
     this.slots = slots;
   }
 
+  void pause(long millis) {
+    stamp += 1000 * millis;
+  }
+
   List<Entry> entries(int count) {
     List<Entry> entries = new ArrayList<>();
     for (int i = 0; i < count; i++) {

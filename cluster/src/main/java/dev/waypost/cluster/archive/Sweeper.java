@@ -55,6 +55,7 @@ final class Sweeper {
   private long lastNanos;
   private @Nullable Long goneSinceNanos;
   private @Nullable Long aloneSinceNanos;
+  private @Nullable Long strangerSinceNanos;
 
   /// @param neededOn gives the names of a day's objects that any node needs
   /// @param orphansAmong see [Orphans]
@@ -167,11 +168,17 @@ final class Sweeper {
 
   private void requireAlone() throws IOException {
     Set<String> marks = store.list(Marks.FOLDER).keySet();
-    if (!ownMarks.get().containsAll(marks)) {
-      throw new IOException(
-          "another cluster with this one's id may need the old objects. If none does, delete the marks in "
-              + (store + "/" + Marks.FOLDER));
+    if (ownMarks.get().containsAll(marks)) {
+      strangerSinceNanos = null;
+      return;
     }
+    long nowNanos = steadyNanos.getAsLong();
+    strangerSinceNanos = strangerSinceNanos == null ? nowNanos : strangerSinceNanos;
+    throw new IOException(
+        nowNanos - strangerSinceNanos < Marks.BETWEEN_DELETIONS.toNanos()
+            ? "it is finding out whether a mark is an old one of its own, or another cluster's"
+            : "another cluster with this one's id may need the old objects. If none does, delete the marks in "
+                + (store + "/" + Marks.FOLDER));
   }
 
   private void deleteFound() throws IOException {

@@ -13,8 +13,10 @@ import dev.waypost.cluster.shard.ShardCopy;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
+import dev.waypost.store.Erased;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.SegmentId;
@@ -59,7 +61,22 @@ public final class Exports implements AutoCloseable {
   record CopyFile(String id, String name) {}
 
   /// @param archived the copy's archived segments, by the names that their files had
-  private record Held(Shard shard, Map<String, SegmentId> archived, long untilNanos) {}
+  /// @param purgedStamp it holds nothing of the erasures that were hidden by then
+  private record Held(
+      Shard shard,
+      Map<String, SegmentId> archived,
+      long purgedStamp,
+      long catalogVersion,
+      long untilNanos) {
+    Held renewed() {
+      return new Held(shard, archived, purgedStamp, catalogVersion, after(ABANDONED));
+    }
+
+    boolean mayHold(Erasure order) {
+      Erased.Logged logged = shard.history().erased().withId(order.id());
+      return logged == null || !logged.isHidden() || logged.dueStamp() > purgedStamp;
+    }
+  }
 
   private final Path folder;
   private final Peers peers;
@@ -84,9 +101,14 @@ public final class Exports implements AutoCloseable {
     sweeper = new Chore("sweep exports", Duration.ofSeconds(10), this::sweep);
   }
 
-  /// Whether this node holds any copy.
-  public boolean holdsAny() {
-    return !held.isEmpty();
+  /// Whether a copy on this node was taken before an erasure had left its shard.
+  public boolean mayHold(Erasure order) {
+    return held.values().stream().anyMatch(copy -> copy.mayHold(order));
+  }
+
+  /// The least catalog version that a copy on this node needs.
+  public long oldestCatalogVersion() {
+    return held.values().stream().mapToLong(Held::catalogVersion).reduce(Long.MAX_VALUE, Math::min);
   }
 
   /// The archived segments of those copies.
@@ -120,7 +142,7 @@ public final class Exports implements AutoCloseable {
   }
 
   private Loss lossHere(CopyFile file) throws IOException {
-    Held copy = held.get(file.id);
+    Held copy = held.computeIfPresent(file.id, (_, was) -> was.renewed());
     SegmentId object = copy == null ? null : copy.archived().get(file.name);
     try {
       if (copy != null && object != null) {
@@ -144,7 +166,7 @@ public final class Exports implements AutoCloseable {
   private Export takeHere(Shard shard) throws IOException {
     shard.history().requireFiles();
     String id = UUID.randomUUID().toString();
-    held.put(id, new Held(shard, Map.of(), after(ABANDONED)));
+    held.put(id, new Held(shard, Map.of(), 0, 0, after(ABANDONED)));
     ShardCopy copy;
     try {
       copy = shard.export(folder.resolve(id));
@@ -158,6 +180,8 @@ public final class Exports implements AutoCloseable {
         new Held(
             shard,
             manifest.archived().stream().collect(toMap(SegmentId::fileName, each -> each)),
+            manifest.purged().throughStamp(),
+            copy.catalogVersion(),
             after(UNREAD)));
     return new Export(
         peers.self().id().text(),
@@ -170,9 +194,7 @@ public final class Exports implements AutoCloseable {
     String id = request.text();
     String name = request.text();
     long offset = request.varint();
-    Held copy =
-        held.computeIfPresent(
-            id, (_, was) -> new Held(was.shard(), was.archived(), after(ABANDONED)));
+    Held copy = held.computeIfPresent(id, (_, was) -> was.renewed());
     if (copy == null || !name.matches("\\w[\\w.-]*")) {
       throw new IllegalArgumentException("this node has no such copy of a shard");
     }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,20 +45,24 @@ public final class Compactor implements AutoCloseable {
   private final NeededZones needed;
   private final HeldIds held;
   private final ZoneErasure erasure;
+  private final LongSupplier backedUpVersion;
   private final List<Chore> chores;
   private long weighedNanos = System.nanoTime();
   private int collectionsOwed;
   private volatile @Nullable Horizon copied;
   private volatile boolean closed;
 
+  /// @param backedUpVersion the least version that a backup needs for what it reads here
   public Compactor(
       Catalog catalog,
       Shards shards,
       ZoneErasure erasure,
+      LongSupplier backedUpVersion,
       Peers peers,
       Control control,
       MeterRegistry registry) {
     this.erasure = erasure;
+    this.backedUpVersion = backedUpVersion;
     this.catalog = catalog;
     this.shards = shards;
     this.peers = peers;
@@ -93,7 +98,8 @@ public final class Compactor implements AutoCloseable {
   }
 
   private long oldestVersion() throws IOException {
-    return Math.min(catalog.version(), shards.oldestCatalogVersion());
+    long inUse = Math.min(shards.oldestCatalogVersion(), backedUpVersion.getAsLong());
+    return Math.min(catalog.version(), inUse);
   }
 
   private void follow() throws IOException, InterruptedException {

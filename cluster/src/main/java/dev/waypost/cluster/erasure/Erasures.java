@@ -210,7 +210,7 @@ public final class Erasures {
     }
     try {
       for (Erased.Logged erasure : shard.history().erased().hiddenAfter(0).all()) {
-        if (!isDone(erasure.order().id())) {
+        if (!isDone(erasure.order().orderedId())) {
           shard.putNotes(KeptAmendments.erasedBy(shard, erasure));
         } else if (shard.history().hasPurged(erasure)) {
           shard.putNotes(ErasureNotes.leftovers(shard, erasure.order().id()));
@@ -275,10 +275,7 @@ public final class Erasures {
     Map<String, String> reasons = shedding.held(ids);
     reasons.replaceAll((_, group) -> "its replica of " + group + " has yet to be rewritten");
     for (Erasure order : question.orders) {
-      leftovers
-          .zones()
-          .awaitedBy(order)
-          .ifPresent(reason -> reasons.putIfAbsent(order.id(), reason));
+      leftovers.awaitedBy(order).ifPresent(reason -> reasons.putIfAbsent(order.id(), reason));
     }
     Optional<String> copy = leftovers.awaited(question.orders);
     if (copy.isPresent()) {

@@ -16,6 +16,7 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Provision;
 import dev.waypost.store.AlertPlace;
+import dev.waypost.store.Echoes;
 import dev.waypost.store.Erased;
 import dev.waypost.store.ErasedVisits;
 import java.io.IOException;
@@ -110,6 +111,7 @@ final class Hiding {
       if (order.hasDeviceIn(shard.slots())) {
         untold.add(List.of(shard.group(), next.order().id()));
       }
+      hideEchoes(shard, next);
       List<Command> commands = announcementsOf(shard, next);
       if (commands.size() == 1) {
         return shard.log(commands.getFirst());
@@ -118,6 +120,30 @@ final class Hiding {
       return CompletableFuture.completedFuture(null);
     } finally {
       turn.unlock();
+    }
+  }
+
+  /// They are hidden first, so they have left the files by the time that their erasure has.
+  private void hideEchoes(Shard shard, Erased.Logged erasure) throws IOException {
+    String id = erasure.order().id();
+    if (!Level.rules(control.view()).has(Provision.EXACT_ERASURE)
+        || !ErasureNotes.unannounced(shard.notes(), id).equals(AlertPlace.START)) {
+      return;
+    }
+    List<Erasure> echoes =
+        erasure.order().hasDeviceIn(shard.slots())
+            ? Echoes.of(erasure, shard.history().positions())
+            : List.of();
+    for (Erasure echo : echoes) {
+      if (shard.history().erased().withId(echo.id()) == null) {
+        Peers.await(shard.log(new Command.Erase(echo)));
+      }
+    }
+    for (Erased.Logged each : shard.history().erased().all()) {
+      Erasure echo = each.order();
+      while (!echo.takesRows() && echo.orderedId().equals(id) && !isOver(shard, echo)) {
+        announcementsOf(shard, each).forEach(command -> Peers.await(shard.log(command)));
+      }
     }
   }
 

@@ -47,7 +47,13 @@ public record Leftovers(
     if (!shards.missedHalves().isEmpty()) {
       return Optional.of("it keeps a copy of a shard whose split it missed");
     }
-    return exports.holdsAny() ? Optional.of("a backup is reading from it") : Optional.empty();
+    return Optional.empty();
+  }
+
+  /// The same, for what holds up only some erasures.
+  Optional<String> awaitedBy(Erasure order) throws IOException {
+    Optional<String> catalog = zones.awaitedBy(order);
+    return exports.mayHold(order) ? Optional.of("a backup is reading from it") : catalog;
   }
 
   /// Deletes what was set aside as damaged or stale, and says what is left, if anything is. Call it

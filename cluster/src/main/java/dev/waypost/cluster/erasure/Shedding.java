@@ -4,9 +4,11 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.store.Erased;
+import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +62,11 @@ final class Shedding {
       if (wanted.remove(shard.group()) && shard.history().damaged().isEmpty()) {
         var _ = shard.checkpoint();
       }
+      if (shard.isOwner()
+          && round % ROUNDS_BETWEEN_ASKS == 0
+          && hasEndedStaysSince(shard.history())) {
+        var _ = shard.log(new Command.Checkpoint(true, false));
+      }
       if (!heldBy(shard.group(), open).isEmpty() && isTimeToAsk(shard)) {
         var _ = shards.ask(shard.slots().from(), ASK, new byte[0], TIMEOUT);
       }
@@ -73,6 +80,14 @@ final class Shedding {
       heldBy(group, ids).forEach(id -> groups.putIfAbsent(id, group));
     }
     return groups;
+  }
+
+  /// Their enters may lie in a head, which must be cut, and their erasure may be done already.
+  private static boolean hasEndedStaysSince(ShardHistory history) {
+    return history.erased().all().stream()
+        .anyMatch(
+            each ->
+                each.isHidden() && each.reachStamp() > each.stamp() && !history.hasPurged(each));
   }
 
   private boolean isTimeToAsk(Shard shard) {

@@ -96,6 +96,7 @@ public final class ErasedArrivals {
         && millis < endMillis
         && erased.of(row.array(), row.offset()).stream()
             .map(Erased.Logged::order)
+            .filter(Erasure::takesRows)
             .anyMatch(order -> millis >= order.fromMillis() && millis < order.endMillis());
   }
 }

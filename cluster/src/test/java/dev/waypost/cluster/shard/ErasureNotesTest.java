@@ -21,7 +21,9 @@ import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Correction;
 import dev.waypost.store.ErasedVisits;
+import dev.waypost.store.Manifest;
 import dev.waypost.store.Selection;
+import dev.waypost.store.ShardHistory;
 import dev.waypost.store.Visit;
 import dev.waypost.testing.KnownBug;
 import java.io.IOException;
@@ -290,29 +292,6 @@ class ErasureNotesTest {
   }
 
   @Test
-  @KnownBug("erased-place-stays-under-other-time")
-  void aPositionThatIsErasedByItsReceivedAtLeavesNoAlert() throws IOException {
-    shard.send(
-        List.of(
-            new Position(
-                OPERATOR,
-                "van",
-                Position.ABSENT,
-                1,
-                Position.ABSENT,
-                520_000_000,
-                210_000_000,
-                Position.UNKNOWN,
-                Position.UNKNOWN,
-                Position.ABSENT,
-                timeOf(1))));
-
-    erase(order(0, 2));
-
-    assertThat(shard.alerts()).isEmpty();
-  }
-
-  @Test
   @KnownBug("removal-tells-erased-zone")
   void aRemovalDoesNotTellItsZone() throws IOException {
     send(1, 12);
@@ -374,17 +353,32 @@ class ErasureNotesTest {
   }
 
   @Test
-  @KnownBug("later-ended-enter-stays-in-files")
-  void theEnterOfAStayThatReachesThePeriodLaterIsToLeaveTheFiles() throws IOException {
-    send(1, 16);
+  void theEnterOfAStayThatReachesThePeriodLaterLeavesTheFiles() throws IOException {
+    send(1, 12);
     Erasure order = order(17, 18);
     erase(order);
-    long purgedThrough = shard.logged(order).hiddenStamp();
+    send(13, 16);
+    assertThat(purgedAlertSeqs()).containsExactly(5L, 10L, 15L);
 
     send(18, 19);
     shard.settle();
 
-    assertThat(shard.history().erased().hiddenAfter(purgedThrough).all()).isNotEmpty();
+    assertThat(purgedAlertSeqs()).containsExactly(5L, 10L, 18L);
+    assertThat(shard.history().hasPurged(shard.logged(order))).isTrue();
+  }
+
+  /// What the files hold after a checkpoint, whether or not it is hidden.
+  private List<Long> purgedAlertSeqs() throws IOException {
+    ShardHistory history = shard.history();
+    history.cut();
+    Manifest saved = history.repack(history.checkpoint().join());
+    history.adopt(saved);
+    history.keepOnly(saved);
+    var page =
+        ShardHistory.open(history.folder(), SlotRange.ALL, saved, Runnable::run)
+            .alerts()
+            .read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 99);
+    return AlertCursor.over(page.groups()).drain().stream().map(Alert::seq).toList();
   }
 
   private Erasure order(int fromSeq, int toSeq) {
