@@ -58,6 +58,22 @@ class ErasuresTest {
     }
   }
 
+  /// An owner gets no later checkpoint that would overwrite it.
+  @Test
+  void aCheckpointThatNeverArrivedWholeGoesToo() throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.park("van");
+      Path replica =
+          nodes.first().stateFolder().resolve("raft/groups/" + nodes.ownerOf("van").group());
+      Path incoming = Files.writeString(replica.resolve("checkpoint.incoming"), "van");
+
+      assertThat(nodes.run("erasures", "add", "van", "--operator", "acme", "--wait").exitCode())
+          .isZero();
+
+      assertThat(incoming).doesNotExist();
+    }
+  }
+
   @Test
   @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aRestoreWithThousandsOfErasuresServes() throws Exception {

@@ -88,7 +88,15 @@ public final class Node implements AutoCloseable {
     exports = parts.add(new Exports(stateFolder().resolve("exports"), peers(), shards));
     Rescue rescue = new Rescue(shards, imports, raft(), control(), registry());
     var erasedZones = new ZoneErasure(catalog, shards, raft(), control());
-    parts.add(new Compactor(catalog, shards, erasedZones, peers(), control(), registry()));
+    parts.add(
+        new Compactor(
+            catalog,
+            shards,
+            erasedZones,
+            exports::oldestCatalogVersion,
+            peers(),
+            control(),
+            registry()));
     String clusterId = Founding.of(control().view()).clusterId();
     archive =
         parts

@@ -290,6 +290,10 @@ public final class Erasures {
     for (Holder holder : others) {
       holder.erase(question.orders);
     }
+    // A compaction needs every node, so it is named only once none is awaited for more.
+    for (Erasure order : question.orders) {
+      leftovers.zones().awaitedBy(order).ifPresent(reason -> reasons.put(order.id(), reason));
+    }
     Optional<String> setAside = leftovers.sweep(question.orders);
     for (String id : ids) {
       setAside

@@ -51,9 +51,8 @@ public record Leftovers(
   }
 
   /// The same, for what holds up only some erasures.
-  Optional<String> awaitedBy(Erasure order) throws IOException {
-    Optional<String> catalog = zones.awaitedBy(order);
-    return exports.mayHold(order) ? Optional.of("a backup is reading from it") : catalog;
+  Optional<String> awaitedBy(Erasure order) {
+    return exports.mayHold(order) ? Optional.of("a backup is reading from it") : Optional.empty();
   }
 
   /// Deletes what was set aside as damaged or stale, and says what is left, if anything is. Call it

@@ -41,6 +41,9 @@ final class Inbox implements AutoCloseable {
 
   private static final int QUEUE_LENGTH = 32;
 
+  /// A checkpoint of which no part has come for so long is not on its way any more.
+  private static final long ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   @FunctionalInterface
   private interface Step {
     CompletableFuture<byte[]> run() throws IOException;
@@ -55,6 +58,7 @@ final class Inbox implements AutoCloseable {
   private final ReentrantLock turn = new ReentrantLock();
 
   private long transfer;
+  private long lastPartNanos = System.nanoTime();
   private CompletableFuture<byte[]> installing = completedFuture(new byte[0]);
 
   Inbox(RaftGroup group) {
@@ -299,6 +303,19 @@ final class Inbox implements AutoCloseable {
     return ok(replica.server().startLeaderElection(request));
   }
 
+  /// Deletes, in the background, what a sender has left of a checkpoint.
+  void dropIfAbandoned(Path incoming) {
+    var _ =
+        on(
+            checkpointThread,
+            () -> {
+              if (installing.isDone() && System.nanoTime() - lastPartNanos > ABANDONED_NANOS) {
+                Files.deleteIfExists(incoming);
+              }
+              return status(Status.OK);
+            });
+  }
+
   private CompletableFuture<byte[]> receiveCheckpoint(Replica replica, Kind kind, ByteReader in)
       throws IOException {
     NodeId sender = replica.standing().leader();
@@ -308,6 +325,7 @@ final class Inbox implements AutoCloseable {
     if (!installing.isDone()) {
       throw new IOException("an earlier checkpoint is still being installed");
     }
+    lastPartNanos = System.nanoTime();
     Path file = replica.folder().incomingCheckpoint();
     long id = in.i64();
     long offset = in.varint();

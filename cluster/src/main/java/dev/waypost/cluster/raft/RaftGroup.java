@@ -231,6 +231,10 @@ public final class RaftGroup {
     if (replica != null && LogInspector.beginsBy(folder.log(), index, true)) {
       LogRoll.atNextEntry(replica.division().getRaftLog());
     }
+    if (Files.exists(folder.incomingCheckpoint())) {
+      inbox.dropIfAbandoned(folder.incomingCheckpoint());
+      return false;
+    }
     boolean isShed = !LogInspector.beginsBy(folder.log(), index, false);
     DurableFiles.sync(folder.log());
     return isShed;
