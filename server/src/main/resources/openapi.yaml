@@ -1834,7 +1834,7 @@ components:
         set: { type: boolean, description: An administrator has set it. }
     LimitChanges:
       type: object
-      propertyNames: { type: string, enum: [devices, open_pairs, held_positions, open_gaps, zones, zone_bytes, zone_dates, readers] }
+      propertyNames: { type: string, enum: [devices, open_pairs, held_positions, open_gaps, late_positions, zones, zone_bytes, zone_dates, readers] }
       additionalProperties: { type: [integer, "null"], format: int64, minimum: 0 }
     AdminKey:
       type: object

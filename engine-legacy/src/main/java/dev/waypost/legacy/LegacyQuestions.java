@@ -172,6 +172,11 @@ final class LegacyQuestions implements EngineQuestions {
 
   private static Usage usageOf(dev.waypost.legacy.frozen.state.Usage from) {
     return new Usage(
-        from.devices(), from.openPairs(), from.heldPositions(), from.openGaps(), from.heapBytes());
+        from.devices(),
+        from.openPairs(),
+        from.heldPositions(),
+        from.openGaps(),
+        0,
+        from.heapBytes());
   }
 }

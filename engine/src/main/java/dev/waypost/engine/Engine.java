@@ -145,6 +145,15 @@ public final class Engine implements ShardEngine {
     applyUndigested(tick, batch, out);
   }
 
+  /// Notes whose positions were refused up to the end of a tick, before that is applied.
+  public void noteRefusals(Set<String> operators, Tick next) {
+    for (String name : operators) {
+      for (Operator operator : world.operators.select(name.equals(Tick.EVERYONE) ? null : name)) {
+        operator.refusedAt = world.now(operator) + Math.max(0, next.elapsedMillis());
+      }
+    }
+  }
+
   public Recalls recalls() {
     return recalls;
   }

@@ -63,7 +63,7 @@ public final class Snapshot implements ShardEngine.Saved {
     shared.bytes.varint(size).varint(world.clock).signed(world.wallMillis).varint(world.version);
     shared.bytes.i64(pipeline.digest.value).varint(pipeline.digest.cursor);
     shared.bytes.varint(pipeline.sweep.cursor);
-    world.operators.writeTo(shared);
+    world.operators.writeTo(shared, rules);
     pipeline.sweep.writeTo(shared);
     pipeline.jobSweep.writeTo(shared);
     pipeline.rollCall.writeTo(shared.bytes);
@@ -179,7 +179,7 @@ public final class Snapshot implements ShardEngine.Saved {
     int digestCursor = head.count();
     int sweepCursor = head.count();
     world.operators.configure(world.version);
-    world.operators.readFrom(shared);
+    world.operators.readFrom(shared, world.rules);
     pipeline.sweep.readFrom(shared);
     pipeline.jobSweep.readFrom(shared);
     pipeline.rollCall.readFrom(head);

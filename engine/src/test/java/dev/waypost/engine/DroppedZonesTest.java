@@ -13,10 +13,10 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Notice;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /// Alerts that name a revision after a compaction has dropped it.
@@ -56,13 +56,28 @@ class DroppedZonesTest {
   }
 
   @Test
-  @KnownBug("long-stay-loses-its-first-tags")
   void soDoesTheExitOfAStayThatBeganUnderADroppedRevision() throws IOException {
     trip.edit(depot("A", ZoneRules.DEFAULT));
     trip.stay(IN, 5).edit(Trip.zone("A", A));
     trip.stay(IN, 5).compact(trip.wallMillis);
 
-    trip.stay(Trip.OUT, 3).expect("enter A 1 first_seen", "exit A 11 r2");
+    trip.stay(Trip.OUT, 6).expect("enter A 1 first_seen", "exit A 11 r2");
+
+    assertThat(carried("A", 1)).isEqualTo(DEPOT);
+  }
+
+  @Test
+  void aStayKeepsThemThroughFurtherCompactionsAndARestart() throws IOException {
+    trip.edit(depot("A", ZoneRules.DEFAULT));
+    trip.stay(IN, 5).edit(depot("A", ZoneRules.DEFAULT.withOnlyDevices(List.of(Trip.TRUCK))));
+    trip.stay(IN, 5).compact(trip.wallMillis);
+    trip.stay(IN, 5).edit(Trip.zone("A", A));
+    trip.stay(IN, 5).compact(trip.wallMillis);
+    trip.stay(IN, 5).edit(new Zone(OPERATOR, "A", A, ZoneRules.DEFAULT, null, "{\"a\":1}"));
+    trip.stay(IN, 5).compact(trip.wallMillis);
+    trip.restart();
+
+    trip.stay(Trip.OUT, 6).expect("enter A 1 first_seen", "exit A 31 r4");
 
     assertThat(carried("A", 1)).isEqualTo(DEPOT);
   }

@@ -14,7 +14,6 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -115,15 +114,17 @@ class JobLoadTest {
   }
 
   @Test
-  @KnownBug("job-zones-of-unheard-devices")
-  void theJobsOfTrucksThatAreYetToBeHeardAreCountedToo() {
+  void aFewNewTrucksWithManyJobsAreCountedAtOnce() {
     save(500, i -> job("job-" + i, ELSEWHERE, TRUCKS).withEffectiveUntil(hour(1) + 1_000L * i));
     trip.send(Position.of(OPERATOR, "van", 1, START_MILLIS, 40, 5)).seconds(20);
-    long counted = heapBytes();
+    assertThat(trip.engine.queries().usageOfLarge(Set.of())).doesNotContainKey(OPERATOR);
 
     hearAllTrucks();
 
-    assertThat(heapBytes()).isLessThan(2 * counted + 1_000L * TRUCKS.size());
+    assertThat(trip.engine.queries().usageOfLarge(Set.of())).containsKey(OPERATOR);
+    assertThat(heapBytes())
+        .as("what an owner reserves for them")
+        .isLessThan(40L * 500 * TRUCKS.size());
   }
 
   private void hearAllTrucks() {

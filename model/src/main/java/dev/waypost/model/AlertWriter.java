@@ -3,6 +3,7 @@ package dev.waypost.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -205,6 +206,15 @@ public final class AlertWriter {
   /// Gives the open group its [ZoneTrace#dropped].
   public void setDroppedZones(Map<Notice.OpenZone, byte[]> zones) {
     droppedZones = zones;
+  }
+
+  /// Adds to the open group's [ZoneTrace#dropped], if there is room.
+  public void addDroppedZone(Notice.OpenZone zone, byte[] state) {
+    int bytes = droppedZones.values().stream().mapToInt(each -> each.length).sum();
+    if (bytes + state.length <= ZoneTrace.MOST_DROPPED_BYTES) {
+      droppedZones = new LinkedHashMap<>(droppedZones);
+      droppedZones.put(zone, state);
+    }
   }
 
   /// Closes the group. One with no items leaves no trace.

@@ -85,6 +85,10 @@ public enum Provision {
   /// A `silent` names its zones' revisions that are in force, not those that its device last met.
   SILENCE_NAMES_PRESENT_REVISIONS(Rules.V5),
 
+  /// The log names the operators whose positions are being refused, and none of their devices falls
+  /// silent meanwhile.
+  REFUSAL_IS_NO_SILENCE(Rules.V5),
+
   // Backups and the archive.
 
   /// Before a sweep, the shards are asked which objects hold entries that they never had.

@@ -10,6 +10,9 @@ import java.util.Map;
 /// @param dropped for revisions that it names and that a compaction has dropped, the state of the
 ///   zone that describes each, as the catalog encodes it
 public record ZoneTrace(int openingRevision, Map<Notice.OpenZone, byte[]> dropped) {
+  /// For one silence, or one position's alerts. A state that does not fit is left out.
+  public static final int MOST_DROPPED_BYTES = 32 << 10;
+
   /// The revisions whose tags an alert has.
   public static List<Notice.OpenZone> namedBy(Alert alert) {
     if (alert.notice() instanceof Notice.Silence silence) {

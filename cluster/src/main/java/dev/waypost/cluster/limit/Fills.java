@@ -20,10 +20,16 @@ public final class Fills {
   public static Map<Limit, Long> counted(Usage usage) {
     return new EnumMap<>(
         Map.of(
-            Limit.DEVICES, usage.devices(),
-            Limit.OPEN_PAIRS, usage.openPairs(),
-            Limit.HELD_POSITIONS, usage.heldPositions(),
-            Limit.OPEN_GAPS, usage.openGaps()));
+            Limit.DEVICES,
+            usage.devices(),
+            Limit.OPEN_PAIRS,
+            usage.openPairs(),
+            Limit.HELD_POSITIONS,
+            usage.heldPositions(),
+            Limit.OPEN_GAPS,
+            usage.openGaps(),
+            Limit.LATE_POSITIONS,
+            usage.latePositions()));
   }
 
   public static LimitVerdict ofLimits(String operator, Usage usage, OperatorLimits limits) {

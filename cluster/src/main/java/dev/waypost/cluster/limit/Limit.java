@@ -11,6 +11,7 @@ public enum Limit {
   OPEN_PAIRS(100_000_000, "open episodes"),
   HELD_POSITIONS(200_000_000, "positions that are yet to be judged"),
   OPEN_GAPS(5_000_000, "open gaps"),
+  LATE_POSITIONS(1_000_000_000, "positions of late backlogs that are still incomplete"),
   ZONES(25_000_000, "zones"),
   ZONE_BYTES(16L << 30, "bytes of zone revisions"),
   ZONE_DATES(100_000, "different seconds at which zone revisions are yet to take effect"),

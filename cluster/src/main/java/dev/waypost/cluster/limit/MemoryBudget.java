@@ -39,7 +39,9 @@ public final class MemoryBudget {
     /// What the catalog keeps on the heap.
     ZONES(true),
     /// Devices, with their episodes, gaps and held positions.
-    DEVICES(true);
+    DEVICES(true),
+    /// What [JobMemory] reserves until it is counted among [#DEVICES].
+    NEW_DEVICES(true);
 
     private final boolean stays;
 

@@ -15,6 +15,7 @@ public record Shares(
     var limits = new OperatorLimits(control);
     var memory = new MemoryBudget(runtime.maxMemory());
     var turns = new ReadTurns(runtime.availableProcessors());
-    return new Shares(limits, memory, new Verdicts(), turns, new Readers(limits, memory, turns));
+    return new Shares(
+        limits, memory, new Verdicts(memory), turns, new Readers(limits, memory, turns));
   }
 }

@@ -8,30 +8,55 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// A node's present [LimitVerdict] on each operator. Safe for any thread. It never waits, and costs
 /// nothing while no operator is at a limit.
 public final class Verdicts {
+  private final JobMemory jobs;
   private volatile Map<String, LimitVerdict> byOperator = Map.of();
   private volatile int sharePercent = 100;
+
+  public Verdicts(MemoryBudget memory) {
+    jobs =
+        new JobMemory(
+            memory,
+            CompletableFuture.delayedExecutor(
+                JobMemory.COUNTED_WITHIN.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  public JobMemory jobs() {
+    return jobs;
+  }
 
   /// Replaces the verdicts. Operators that are left out go on.
   public void set(Map<String, LimitVerdict> verdicts) {
     byOperator = Map.copyOf(verdicts);
   }
 
+  /// A new set of the operators that are refused all positions.
+  public Set<String> barred() {
+    return barredBy(_ -> true);
+  }
+
   /// The operators that are refused positions for what opening episodes adds to.
   public Set<String> overfull() {
-    Set<String> overfull = new HashSet<>();
+    return barredBy(List.of(Limit.OPEN_PAIRS.key(), MemoryBudget.KEY)::contains);
+  }
+
+  private Set<String> barredBy(Predicate<String> limits) {
+    Set<String> barred = new HashSet<>();
     byOperator.forEach(
         (operator, verdict) -> {
           if (verdict.action() == LimitVerdict.Action.REFUSE_POSITIONS
-              && List.of(Limit.OPEN_PAIRS.key(), MemoryBudget.KEY).contains(verdict.limit())) {
-            overfull.add(operator);
+              && limits.test(verdict.limit())) {
+            barred.add(operator);
           }
         });
-    return overfull;
+    return barred;
   }
 
   /// Sets how much of its usual share the node has for work that yields, up to 1.

@@ -8,6 +8,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.delay.Senders;
 import dev.waypost.cluster.limit.Allowances;
+import dev.waypost.cluster.limit.JobMemory;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.owner.BatchQueue.Batch;
 import dev.waypost.cluster.raft.NotLeaderException;
@@ -26,6 +27,7 @@ import dev.waypost.cluster.shard.Surroundings;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -75,6 +78,8 @@ public final class Owner implements Ownership {
   private final Scheduler scheduler;
   private final Allowances allowances;
   private final Queue<Order> orders = new ArrayBlockingQueue<>(16_384);
+  private final Refusals refusals = new Refusals();
+  private final MoveTurn moveTurn = new MoveTurn();
   private final Thread thread;
   private volatile boolean stopped;
 
@@ -144,18 +149,41 @@ public final class Owner implements Ownership {
       }
       requireWanted(range, rows);
       FlowKey key = FlowKey.of(rows, origin);
-      Batch queued = queue.offer(range, stream, batch, origin, key, rows, System.nanoTime());
+      CompletableFuture<Void> saved =
+          owners
+              .verdicts()
+              .jobs()
+              .admit(
+                  rows,
+                  shard.engine(),
+                  shard.zones().jobs(),
+                  () ->
+                      queue.offer(range, stream, batch, origin, key, rows, System.nanoTime())
+                          .saved);
       owners.gossip().stir();
       if (scheduler.isWorthWaking()) {
         wake();
       }
-      return queued.saved;
+      return saved;
+    } catch (JobMemory.NoRoomException e) {
+      return refused(RefusedException.limited(e.refusal()), rows);
     } catch (RefusedException e) {
-      owners.refused(e.reason());
-      return CompletableFuture.failedFuture(e);
+      return refused(e, rows);
     } catch (NotLeaderException _) {
       return CompletableFuture.failedFuture(RefusedException.notOwner(range));
     }
+  }
+
+  private CompletableFuture<Void> refused(RefusedException refusal, byte[] rows) {
+    owners.refused(refusal.reason());
+    if (!refusal.rows().isEmpty()) {
+      try {
+        refusals.onRefused(rows, shard.engine());
+      } catch (NotLeaderException _) {
+        // The change of owner counts as an outage.
+      }
+    }
+    return CompletableFuture.failedFuture(refusal);
   }
 
   @Override
@@ -176,7 +204,7 @@ public final class Owner implements Ownership {
       throw RefusedException.notOwner(range);
     }
     if (refusal != null) {
-      throw RefusedException.limited(refusal.verdict()).concerning(refusal.rows());
+      throw RefusedException.limited(refusal);
     }
     RefusedException.requireNoneBlocked(rows, blocked);
   }
@@ -251,13 +279,21 @@ public final class Owner implements Ownership {
       return CLOCK_POLL.toNanos();
     }
 
-    long held = node.catalog().version();
+    boolean refusalEnded = refusals.look(barred());
+    long held =
+        moveTurn.mostVersion(
+            node.catalog().version(),
+            shard.zones(),
+            node.catalog().zones(),
+            slots,
+            shard.devices(),
+            now);
     long version = Math.max(catalogVersion, Math.min(held, crew.catalogVersionOfMajority(held)));
     ShardMachine.Progress progress = machine.progress();
     long untilPaying = nanosUntilPaying(progress.debt(), now);
     var conditions =
         new Scheduler.Conditions(
-            !orders.isEmpty() || version > catalogVersion || untilPaying == 0,
+            !orders.isEmpty() || refusalEnded || version > catalogVersion || untilPaying == 0,
             progress.dueMillis(),
             progress.nanosPerByte(),
             owners.coresEach(),
@@ -287,6 +323,12 @@ public final class Owner implements Ownership {
             : Math.min(most, polls ? CATALOG_POLL.toNanos() : most);
       }
     };
+  }
+
+  private Set<String> barred() {
+    Set<String> barred = owners.verdicts().barred();
+    barred.addAll(blocked.keySet());
+    return barred;
   }
 
   /// How long until the engine's debt wants an entry. One in flight may have paid it.
@@ -337,6 +379,10 @@ public final class Owner implements Ownership {
     // This thread may have been starved since `now`, and batches may have come meanwhile.
     LogClock.Date date = clock.date(System.nanoTime());
     List<Command> commands = new ArrayList<>(List.of(meter(batches, now)));
+    Set<String> refused = refusals.take();
+    if (!refused.isEmpty() && rules.has(Provision.REFUSAL_IS_NO_SILENCE)) {
+      commands.add(new Command.Refused(refused));
+    }
     date.notes().forEach((key, value) -> commands.add(new Command.Note(key, value)));
     taken.forEach(order -> commands.add(order.command()));
     Entry entry =

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.owner;
 
 import dev.waypost.cluster.limit.LimitVerdict;
+import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.PositionCursor;
@@ -50,8 +51,9 @@ public final class RefusedException extends RuntimeException {
     return new RefusedException(Reason.NOT_OWNER, "shard " + shard + " is changing its owner");
   }
 
-  static RefusedException limited(LimitVerdict verdict) {
-    return new RefusedException(Reason.LIMITED, verdict.reason(), verdict.limit(), new BitSet(0));
+  static RefusedException limited(Verdicts.Refusal refusal) {
+    LimitVerdict verdict = refusal.verdict();
+    return new RefusedException(Reason.LIMITED, verdict.reason(), verdict.limit(), refusal.rows());
   }
 
   /// Refuses the rows of the first operator in a batch that has a reason to be blocked.

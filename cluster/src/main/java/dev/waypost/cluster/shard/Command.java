@@ -14,6 +14,7 @@ import dev.waypost.record.ReviewVerdict;
 import dev.waypost.store.ErasedVisits;
 import dev.waypost.store.Retention;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public sealed interface Command {
 
   /// Bounds the judging of its own entry, which without it has no bound.
   record Meter(Allowance allowance) implements Command {}
+
+  /// Positions of these operators have been refused since the last entry, or would have been.
+  record Refused(Set<String> operators) implements Command {}
 
   /// Rows of history, which are saved and not judged. Only rules 4 and later have it.
   record Import(byte[] rows) implements Command {}
@@ -80,7 +84,7 @@ public sealed interface Command {
     return switch (this) {
       case Import _, Erase _, EraseVisits _, RemoveVisits _, Piece _, Split _ -> false;
       case Nothing _, Note _, Reclassify _, Retire _, Correct _, Answer _, RuleOut _ -> true;
-      case Meter _, Recompute _, Apply _, Retain _, Checkpoint _ -> true;
+      case Meter _, Refused _, Recompute _, Apply _, Retain _, Checkpoint _ -> true;
     };
   }
 
@@ -111,6 +115,10 @@ public sealed interface Command {
       }
       case RemoveVisits remove -> remove.page.writeTo(out.u8(32).text(remove.id));
       case Meter meter -> meter.allowance.writeTo(out.u8(8));
+      case Refused refused -> {
+        out.u8(70).varint(refused.operators.size());
+        refused.operators.forEach(out::text);
+      }
       case Correct correct -> {
         out.u8(9).varint(correct.verdicts.size());
         correct.verdicts.forEach(verdict -> verdict.writeTo(out));
@@ -155,6 +163,7 @@ public sealed interface Command {
       case 50 -> new Import(in.blob());
       case 51 -> new Recompute(new Claims.Offer(in.i64(), ReviewVerdict.readFrom(in)));
       case 52 -> new Apply(Recomputed.Note.fromBytes(in.blob()));
+      case 70 -> new Refused(Set.copyOf(Stream.generate(in::text).limit(in.count()).toList()));
       default -> throw new MalformedException("a shard's log holds a command of a later release");
     };
   }

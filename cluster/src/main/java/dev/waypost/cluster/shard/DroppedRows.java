@@ -241,7 +241,11 @@ public final class DroppedRows {
             Command.Retain _,
             Command.Split _ -> {}
         case Command.Correct _, Command.Answer _, Command.RuleOut _, Command.Recompute _ -> {}
-        case Command.Note _, Command.Piece _, Command.Meter _, Command.Checkpoint _ -> {}
+        case Command.Note _,
+            Command.Piece _,
+            Command.Meter _,
+            Command.Refused _,
+            Command.Checkpoint _ -> {}
         case Command.Nothing _ -> {}
       }
     }

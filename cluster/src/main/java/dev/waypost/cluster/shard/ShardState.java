@@ -188,6 +188,9 @@ public final class ShardState {
       if (command instanceof Command.Correct correct) {
         verdicts.addAll(correct.verdicts());
       }
+      if (command instanceof Command.Refused refused && engine instanceof Engine current) {
+        current.noteRefusals(refused.operators(), tick);
+      }
       tick = command instanceof Command.Meter meter ? tick.within(meter.allowance()) : tick;
     }
     Map<String, Hindrance> hindered =

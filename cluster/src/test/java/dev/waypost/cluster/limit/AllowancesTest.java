@@ -12,7 +12,10 @@ class AllowancesTest {
   private static final long WORK_PER_MILLI = 2_500;
 
   private final Allowances allowances =
-      new Allowances(CatalogWriter.inMemory(IndexOptions.DEFAULT).catalog(), new Verdicts(), 0);
+      new Allowances(
+          CatalogWriter.inMemory(IndexOptions.DEFAULT).catalog(),
+          new Verdicts(new MemoryBudget(1L << 30)),
+          0);
 
   private long millisGivenAt(long millis) {
     return allowances.next(List.of(), 1, millis * 1_000_000).work() / WORK_PER_MILLI;

@@ -67,10 +67,12 @@ class SharesTest {
   @Test
   void aLimitIsSetForOneOperatorAndTakenBack() {
     limits.change("acme", Map.of("devices", 10L, "open_pairs", 100L));
-    assertThat(on(new Usage(9, 99, 0, 0, 0))).isEqualTo(LimitVerdict.GO_ON);
-    assertThat(on(new Usage(10, 0, 0, 0, 0)).reason()).contains("limit 'devices' of 10");
-    assertThat(on(new Usage(9, 100, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_NEW_DEVICES);
-    assertThat(on(new Usage(9, 200, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_POSITIONS);
+    assertThat(on(new Usage(9, 99, 0, 0, 0, 0))).isEqualTo(LimitVerdict.GO_ON);
+    assertThat(on(new Usage(10, 0, 0, 0, 0, 0)).reason()).contains("limit 'devices' of 10");
+    assertThat(on(new Usage(9, 100, 0, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_NEW_DEVICES);
+    assertThat(on(new Usage(9, 0, 0, 0, 1_000_000_000, 0)).reason())
+        .contains("limit 'late_positions'", "its positions are refused");
+    assertThat(on(new Usage(9, 200, 0, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_POSITIONS);
     assertThat(limits.of("other", Limit.DEVICES)).isEqualTo(Limit.DEVICES.standard());
 
     limits.change("acme", Collections.singletonMap("devices", null));
@@ -89,7 +91,7 @@ class SharesTest {
     byte[] known = rows("acme/old");
     engine.apply(Tick.of(0, 0, 0), known, 0, known.length, new AlertWriter());
     limits.change("acme", Map.of("devices", 1L));
-    var verdicts = new Verdicts();
+    var verdicts = new Verdicts(new MemoryBudget(1L << 30));
     verdicts.set(Map.of("acme", on(engine.queries().usage("acme").get("acme"))));
     assertThat(verdicts.refusal(rows("other/new", "acme/old", "other/newer"), engine)).isNull();
     assertThat(verdicts.refusal(rows("other/new", "acme/old", "acme/new"), engine)).isNotNull();

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.limit.Fills;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
@@ -38,9 +39,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -439,13 +440,6 @@ class ShardsTest {
   void noDeviceFallsSilentWhileFullDisksRefuseIt() {
     NodeId owner = cluster.owner(FIRST);
     Shard shard = requireNonNull(cluster.nodes.get(owner).shards().local(FIRST));
-    Callable<Integer> alerts =
-        () ->
-            shard
-                .history()
-                .alerts()
-                .read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100_000)
-                .alerts();
     drive(1);
     long drivenNanos = System.nanoTime();
     cluster.fullDisks.addAll(IDS.stream().filter(id -> !id.equals(owner)).toList());
@@ -456,7 +450,40 @@ class ShardsTest {
     long limitMillis = Duration.ofNanos(System.nanoTime() - drivenNanos).plusSeconds(3).toMillis();
     IDS.forEach(id -> cluster.zones(id).setSilentAfter(limitMillis));
 
-    await().during(Duration.ofSeconds(6)).until(alerts, count -> count == rounds * TRUCKS);
+    await()
+        .during(Duration.ofSeconds(6))
+        .until(() -> alertsIn(shard), count -> count == rounds * TRUCKS);
+  }
+
+  @Test
+  void noDeviceFallsSilentWhileALimitRefusesIt() {
+    Shard shard = cluster.replica(cluster.owner(FIRST), FIRST);
+    drive(1);
+    cluster.verdicts.set(Map.of(OPERATOR, Fills.ofMemory(OPERATOR, 10)));
+    IDS.forEach(id -> cluster.zones(id).setSilentAfter(1_000));
+
+    await().during(Duration.ofSeconds(4)).until(() -> alertsIn(shard) == rounds * TRUCKS);
+
+    cluster.verdicts.set(Map.of());
+    await().atMost(Duration.ofMinutes(2)).until(() -> alertsIn(shard) == (rounds + 1) * TRUCKS);
+  }
+
+  @Test
+  void noDeviceFallsSilentWhileItsSinksAreTooFarBehind() {
+    Shard shard = cluster.replica(cluster.owner(FIRST), FIRST);
+    drive(1);
+    shard.refuse(Map.of(OPERATOR, "its spool is full"));
+    IDS.forEach(id -> cluster.zones(id).setSilentAfter(1_000));
+
+    await().during(Duration.ofSeconds(4)).until(() -> alertsIn(shard) == rounds * TRUCKS);
+  }
+
+  private static int alertsIn(Shard shard) throws IOException {
+    return shard
+        .history()
+        .alerts()
+        .read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100_000)
+        .alerts();
   }
 
   private boolean hasSkipped(NodeId id) {

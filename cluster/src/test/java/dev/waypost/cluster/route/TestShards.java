@@ -6,6 +6,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -121,7 +122,7 @@ final class TestShards implements AutoCloseable {
   final Map<NodeId, Node> nodes = new ConcurrentHashMap<>();
   final Set<NodeId> fullDisks = ConcurrentHashMap.newKeySet();
   final Set<NodeId> doubted = ConcurrentHashMap.newKeySet();
-  final Verdicts verdicts = new Verdicts();
+  final Verdicts verdicts = new Verdicts(new MemoryBudget(1L << 30));
   private final Path directory;
   private final Rest rest;
   private final TestPeers network = new TestPeers();

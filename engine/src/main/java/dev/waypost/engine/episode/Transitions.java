@@ -236,11 +236,22 @@ public final class Transitions {
     long lastInside = Math.min(timeMillis, Math.max(insideMillis, episodes.enteredAtMillis(pair)));
     stay(Alert.Type.EXIT, device, episodes, pair, revision, moreFlags, lastInside);
     world.zonesLeft.addExit(device, label); // The label is still that of the exit.
+    if (!device.operator().openings.isEmpty()) {
+      carryOpening(
+          device, new Notice.OpenZone(revisions.id(revision), episodes.openingNumber(pair)));
+    }
     if (device.has(Device.OUTAGES)) {
       tellOutages(device, episodes.zone(pair));
     }
     episodes.close(pair);
     world.meter.pairsOpened--;
+  }
+
+  private void carryOpening(Device device, Notice.OpenZone opening) {
+    byte[] state = device.operator().openings.stateOf(opening);
+    if (state != null) {
+      world.alerts.addDroppedZone(opening, state);
+    }
   }
 
   public void linger(Device device, Episodes episodes, int pair, long lastInsideMillis) {

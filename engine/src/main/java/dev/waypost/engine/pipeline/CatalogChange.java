@@ -42,6 +42,8 @@ public final class CatalogChange {
       var dropped = new DroppedZones(pipeline.world, survivors);
       pipeline.world.alerts.setDroppedZonesFrom(alertsOffset, dropped::namedBy);
       forEachDevice(pipeline, dropped::keepFor);
+      forEachDevice(pipeline, dropped::noteOpenings);
+      pipeline.world.operators.select(null).forEach(dropped::keepOpenings);
     }
   }
 

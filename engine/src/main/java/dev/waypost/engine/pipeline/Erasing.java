@@ -11,6 +11,7 @@ import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -93,6 +94,7 @@ public final class Erasing {
   /// A shard that hears of the order late may have devices of the next operator of that name.
   private void eraseAll(Operator operator, ErasedPeriod period) {
     operator.retired.forget(_ -> true);
+    operator.openings.replace(Map.of());
     for (int index = 0; index < pipeline.table.size(); index++) {
       if (!device.moveTo(index).has(Device.VACANT) && device.operatorIndex() == operator.index) {
         eraseDevice(period, Set.of());

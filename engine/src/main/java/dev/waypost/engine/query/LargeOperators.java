@@ -18,7 +18,7 @@ final class LargeOperators {
   /// limit.
   private static final int SMALL = 64 << 10;
 
-  /// In devices and held positions.
+  /// In devices, their job zones and held positions.
   private static final int GROWTH = 10_000;
 
   private static final int CALLS_BETWEEN_LOOKS = 30;
@@ -36,7 +36,10 @@ final class LargeOperators {
   /// What the operators have that are named, have much, or are behind. The memory of the rest is
   /// summed under [Tick#EVERYONE].
   Map<String, Usage> usage(Set<String> named) {
-    long size = world.counts[Counter.DEVICES.ordinal()] + world.counts[Counter.HELD.ordinal()];
+    long size =
+        world.counts[Counter.DEVICES.ordinal()]
+            + world.counts[Counter.HELD.ordinal()]
+            + world.jobs.fetched;
     if (--callsUntilLook < 0 || size > sizeAtLook + GROWTH) {
       lookAtAll();
       sizeAtLook = size;
@@ -47,7 +50,7 @@ final class LargeOperators {
     named.forEach(name -> shown.addAll(world.operators.select(name)));
     Map<String, Usage> usage = new HashMap<>();
     shown.forEach(each -> usage.put(each.name, each.tally.usage(each)));
-    usage.put(Tick.EVERYONE, new Usage(0, 0, 0, 0, smallBytes));
+    usage.put(Tick.EVERYONE, new Usage(0, 0, 0, 0, 0, smallBytes));
     return usage;
   }
 

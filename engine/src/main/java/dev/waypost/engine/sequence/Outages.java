@@ -325,6 +325,15 @@ public final class Outages {
         .forEach(notes -> notes.renumber(zones, spill));
   }
 
+  /// The positions of all its late backlogs, read or not.
+  public int latePositions() {
+    int kept = 0;
+    for (Outage outage : active) {
+      kept += outage.late.positions();
+    }
+    return kept;
+  }
+
   /// Those of backlogs that are yet to be read. The others are kept only in case more comes.
   public int heldPositions() {
     int held = 0;

@@ -52,6 +52,7 @@ public final class JobSweep {
     if (device.operator().zones.hasJobs()) {
       int[] named = world.catalog.jobs().between(device.key(), 0, world.version);
       if (named.length > 0) {
+        world.jobs.fetched += named.length;
         world.jobs.noteNamed(device);
         new JobEdits(world, table, dates).noteEarlier(keyOf(device), named);
       }

@@ -207,9 +207,11 @@ public final class Vigil {
     return pulse;
   }
 
-  /// While we keep backlog waiting, a live position may be behind it.
+  /// While we keep backlog waiting, a live position may be behind it. While we refuse positions,
+  /// none can show that the device is alive.
   private static long dueAt(Device device, Pulse pulse, long limit) {
-    long sureAt = device.operator().backlogRefusedAt + reprieveMillis(device, limit);
+    long refusedAt = Math.max(device.operator().backlogRefusedAt, device.operator().refusedAt);
+    long sureAt = refusedAt + reprieveMillis(device, limit);
     return Math.max(pulse.aliveAt + limit, Math.max(pulse.reprieveEndsAt, sureAt));
   }
 

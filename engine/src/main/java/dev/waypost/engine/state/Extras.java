@@ -50,6 +50,7 @@ public final class Extras {
   int countedHeld;
 
   int countedGaps;
+  int countedLate;
   long countedBytes;
 
   int heldPositions() {

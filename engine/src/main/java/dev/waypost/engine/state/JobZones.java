@@ -39,6 +39,9 @@ public final class JobZones {
   /// How many of those are over for the device.
   private int overNear;
 
+  /// How many revisions have been fetched for devices so far. It is no state.
+  public long fetched;
+
   JobZones(World world) {
     this.world = world;
     revisions = world.revisions;
@@ -259,6 +262,7 @@ public final class JobZones {
   /// Returns the list with all that is new, and keeps what the device still needs of that.
   private JobList update(Device device, JobList list) {
     int[] newer = world.catalog.jobs().between(device.key(), list.version, world.version);
+    fetched += newer.length;
     JobList whole = list.with(newer, world.version, revisions);
     keep(device, whole, newer.length + 1);
     return whole;

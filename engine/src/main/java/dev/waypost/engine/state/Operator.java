@@ -8,6 +8,8 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 import java.util.TreeMap;
 
 /// What one shard keeps about an operator.
@@ -50,6 +52,9 @@ public final class Operator {
   /// When we last refused its backlog, by its clock.
   public long backlogRefusedAt = Limits.LONG_AGO;
 
+  /// When we last refused its positions for a limit or for its sinks, by its clock.
+  public long refusedAt = Limits.LONG_AGO;
+
   /// When the `Sweep` last looked at its long-silent devices, by the engine's clock.
   public long sweptDeepAt = Limits.LONG_AGO;
 
@@ -74,6 +79,7 @@ public final class Operator {
   public final Arrears arrears = new Arrears();
   public final Tally tally = new Tally();
   public final Retired retired = new Retired();
+  public final Openings openings = new Openings();
 
   /// For each recent edit, the devices that it has brought an alert.
   public final TreeMap<Long, Long> reclassified = new TreeMap<>();
@@ -126,16 +132,22 @@ public final class Operator {
     }
   }
 
-  void writeTo(StateWriter out) {
+  void writeTo(StateWriter out, Rules rules) {
     out.bytes.varint(pausedMillis).varint(lastUndatedVersion).varint(lastDatedVersion);
     out.bytes.signed(latestEffectiveMillis).signed(backlogRefusedAt).signed(sweptDeepAt);
     out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
     arrears.writeTo(out);
     retired.writeTo(out);
     out.bytes.varint(gracedVersion).signed(gracedMillis).bool(watched).bool(awaitsRollCall);
+    if (rules.has(Provision.REFUSAL_IS_NO_SILENCE)) {
+      out.bytes.signed(refusedAt);
+    }
+    if (rules.has(Provision.ALERTS_CARRY_DROPPED_ZONES)) {
+      openings.writeTo(out.bytes);
+    }
   }
 
-  void readFrom(StateReader in) {
+  void readFrom(StateReader in, Rules rules) {
     ByteReader bytes = in.bytes();
     pausedMillis = bytes.varint();
     lastUndatedVersion = bytes.varint();
@@ -150,5 +162,11 @@ public final class Operator {
     gracedMillis = bytes.signed();
     watched = bytes.bool();
     awaitsRollCall = bytes.bool();
+    if (rules.has(Provision.REFUSAL_IS_NO_SILENCE)) {
+      refusedAt = bytes.signed();
+    }
+    if (rules.has(Provision.ALERTS_CARRY_DROPPED_ZONES)) {
+      openings.readFrom(bytes);
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.waypost.engine.state;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.Rules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -72,17 +73,17 @@ public final class Operators {
     return anyWatched;
   }
 
-  public void writeTo(StateWriter out) {
+  public void writeTo(StateWriter out, Rules rules) {
     out.each(
         all,
         operator -> {
           out.bytes.text(operator.name);
-          operator.writeTo(out);
+          operator.writeTo(out, rules);
         });
   }
 
-  public void readFrom(StateReader in) {
-    in.each(() -> named(in.bytes().text()).readFrom(in));
+  public void readFrom(StateReader in, Rules rules) {
+    in.each(() -> named(in.bytes().text()).readFrom(in, rules));
     anyWatched = all.stream().anyMatch(operator -> operator.watched);
   }
 }

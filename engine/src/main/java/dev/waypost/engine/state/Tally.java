@@ -22,6 +22,7 @@ public final class Tally {
 
   private long heldPositions;
   private long openGaps;
+  private long latePositions;
   private long extraBytes;
 
   /// Counts a device in, or out with a `sign` of -1.
@@ -55,6 +56,7 @@ public final class Tally {
     forget(extras);
     extras.countedHeld = extras.heldPositions();
     extras.countedGaps = extras.ledger == null ? 0 : extras.ledger.held.count();
+    extras.countedLate = extras.outages == null ? 0 : extras.outages.latePositions();
     extras.countedBytes = extras.heapBytes();
     add(extras, 1);
   }
@@ -66,6 +68,7 @@ public final class Tally {
   private void add(Extras extras, long sign) {
     heldPositions += sign * extras.countedHeld;
     openGaps += sign * extras.countedGaps;
+    latePositions += sign * extras.countedLate;
     extraBytes += sign * extras.countedBytes;
   }
 
@@ -77,8 +80,14 @@ public final class Tally {
                 * PAIR_BYTES
             + extraBytes
             + operator.arrears.rowBytes()
+            + operator.openings.heapBytes()
             + operator.retired.heapBytes();
     return new Usage(
-        devices, openPairs, heldPositions + operator.arrears.positions(), openGaps, heapBytes);
+        devices,
+        openPairs,
+        heldPositions + operator.arrears.positions(),
+        openGaps,
+        latePositions,
+        heapBytes);
   }
 }

@@ -3,10 +3,16 @@ package dev.waypost.engine.state;
 /// What an operator has in one engine, or in several together.
 ///
 /// @param heldPositions those that are saved and yet to be judged
+/// @param latePositions those of late backlogs, which are kept in case more comes
 /// @param heapBytes an estimate
 public record Usage(
-    long devices, long openPairs, long heldPositions, long openGaps, long heapBytes) {
-  public static final Usage NONE = new Usage(0, 0, 0, 0, 0);
+    long devices,
+    long openPairs,
+    long heldPositions,
+    long openGaps,
+    long latePositions,
+    long heapBytes) {
+  public static final Usage NONE = new Usage(0, 0, 0, 0, 0, 0);
 
   public Usage plus(Usage other) {
     return new Usage(
@@ -14,6 +20,7 @@ public record Usage(
         openPairs + other.openPairs,
         heldPositions + other.heldPositions,
         openGaps + other.openGaps,
+        latePositions + other.latePositions,
         heapBytes + other.heapBytes);
   }
 }

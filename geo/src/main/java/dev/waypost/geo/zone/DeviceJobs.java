@@ -46,6 +46,20 @@ public final class DeviceJobs {
     }
   }
 
+  /// How often all revisions together name a device.
+  public long names() {
+    return links.usedBytes() / LINK_BYTES;
+  }
+
+  /// How many revisions name this one.
+  public int names(byte[] key) {
+    int count = 0;
+    for (int link = newest(key); link != HashSlots.ABSENT; link = field(link, Integer.BYTES)) {
+      count++;
+    }
+    return count;
+  }
+
   /// Those that were made after one version and up to another, oldest first.
   public int[] between(byte[] key, long afterVersion, long throughVersion) {
     int first = revisions.endOf(afterVersion);

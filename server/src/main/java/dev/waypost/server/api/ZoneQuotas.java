@@ -61,14 +61,23 @@ final class ZoneQuotas {
     requireRoom(zones, Map.of());
   }
 
-  /// Throws [LimitException] if some of the `staged` zones name devices of an operator that has its
+  /// Throws [LimitException] if the `staged` zones name more devices than fit in their operator's
   /// share of a node's memory, since each device keeps its own job zones there.
-  static void requireMemory(Verdicts verdicts, List<Zone> some, StagedZones staged) {
+  ///
+  /// @param some those that have just been staged
+  /// @param names how often each operator's earlier ones name a device, which this adds to
+  static void requireMemory(
+      Verdicts verdicts, List<Zone> some, StagedZones staged, Map<String, Long> names) {
     for (Zone zone : some) {
+      List<String> devices = zone.rules().onlyDevices();
+      if (devices == null
+          || Objects.requireNonNull(staged.growth().get(zone.operator())).bytes() <= 0) {
+        continue;
+      }
+      long total = names.merge(zone.operator(), (long) devices.size(), Long::sum);
       LimitVerdict verdict = verdicts.all().getOrDefault(zone.operator(), LimitVerdict.GO_ON);
-      if (zone.rules().onlyDevices() != null
-          && verdict.limit().equals(MemoryBudget.KEY)
-          && Objects.requireNonNull(staged.growth().get(zone.operator())).bytes() > 0) {
+      if (verdict.limit().equals(MemoryBudget.KEY)
+          || !verdicts.jobs().hasRoomFor(zone.operator(), total)) {
         String reason = MemoryBudget.refusal(zone.operator(), MemoryBudget.Use.DEVICES);
         throw new LimitException(MemoryBudget.KEY, reason + ", so job zones are refused", false);
       }

@@ -21,6 +21,7 @@ import dev.waypost.server.problem.Problem;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,6 +86,7 @@ public final class ZoneUploads implements AutoCloseable {
     @Nullable Zone first;
     private final String payer;
     private final boolean counted;
+    private final Map<String, Long> deviceNames = new HashMap<>();
     private long heldBytes;
     private long warned;
 
@@ -156,7 +158,7 @@ public final class ZoneUploads implements AutoCloseable {
       }
       if (counted) {
         quotas.requireRoom(zones);
-        ZoneQuotas.requireMemory(verdicts, batch, zones);
+        ZoneQuotas.requireMemory(verdicts, batch, zones, deviceNames);
       }
     }
 

@@ -5,18 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.limit.Fills;
+import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ZoneQuotasTest {
   private final CatalogWriter saved = CatalogWriter.inMemory();
-  private final Verdicts verdicts = new Verdicts();
+  private final MemoryBudget memory = new MemoryBudget(1L << 30);
+  private final Verdicts verdicts = new Verdicts(memory);
 
   @Test
   void anOperatorAtItsShareOfMemoryIsRefusedOnlyNewJobZones() {
@@ -34,9 +37,20 @@ class ZoneQuotasTest {
         .doesNotThrowAnyException();
   }
 
-  private void stage(Zone zone) {
-    List<Zone> zones = List.of(zone);
-    ZoneQuotas.requireMemory(verdicts, zones, new StagedZones(saved.catalog(), 1).addAll(zones));
+  @Test
+  void oneImportCannotNameMoreDevicesThanThereIsRoomFor() {
+    memory.charge(
+        "rival", MemoryBudget.Use.DEVICES, memory.spareBytes(MemoryBudget.Use.DEVICES) - 70);
+
+    assertThatCode(() -> stage(job("acme", "a"))).doesNotThrowAnyException();
+    assertThatThrownBy(() -> stage(job("acme", "a"), job("acme", "b")))
+        .hasMessageContaining("limit 'memory'");
+  }
+
+  private void stage(Zone... some) {
+    List<Zone> zones = List.of(some);
+    ZoneQuotas.requireMemory(
+        verdicts, zones, new StagedZones(saved.catalog(), 1).addAll(zones), new HashMap<>());
   }
 
   private static Zone job(String operator, String id) {

@@ -1,0 +1,45 @@
+package dev.waypost.cluster.owner;
+
+import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.model.PositionCursor;
+import java.util.HashSet;
+import java.util.Set;
+
+/// The operators whose devices may have tried in vain to reach a shard since its last entry,
+/// because of a limit or of sinks that are too far behind. Thread-safe.
+///
+/// Their waits cannot simply stand, as they do in an outage, since only the end of a wait frees
+/// what some limits count.
+final class Refusals {
+  private final Set<String> unlogged = new HashSet<>();
+
+  /// A batch was refused whole, with the rows of devices that are not its cause.
+  void onRefused(byte[] rows, ShardEngine engine) {
+    Set<String> operators = new HashSet<>();
+    for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
+      if (engine.knows(rows, row.offset())) {
+        operators.add(row.operator());
+      }
+    }
+    synchronized (this) {
+      unlogged.addAll(operators);
+    }
+  }
+
+  /// Notes whose positions would all be refused now. Returns whether some refusal is over, which an
+  /// entry should say at once, since devices get their time to report from then.
+  synchronized boolean look(Set<String> barred) {
+    unlogged.addAll(barred);
+    return unlogged.size() > barred.size();
+  }
+
+  /// For the next entry.
+  synchronized Set<String> take() {
+    Set<String> taken =
+        unlogged.size() > Holdup.MOST_NAMED ? Set.of(Tick.EVERYONE) : Set.copyOf(unlogged);
+    unlogged.clear();
+    return taken;
+  }
+}
