@@ -75,6 +75,7 @@ public final class Main {
     var root = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(String.class, new TextConverter())
         .registerConverter(Path.class, new PathConverter())
         .registerConverter(ObjectStore.class, new StoreConverter())
         .registerConverter(ZoneId.class, TimeFlags::zone)

@@ -5,16 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.client.HttpApi;
 import dev.waypost.cluster.objects.BucketStore;
 import dev.waypost.cluster.objects.FolderStore;
 import dev.waypost.cluster.objects.ObjectStore;
+import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.fleet.local.FreePorts;
+import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.store.SegmentId;
 import dev.waypost.testing.S3Server;
 import dev.waypost.testing.StoreProxy;
 import dev.waypost.testing.StoreProxy.Fault;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -206,6 +212,34 @@ class FailingStoreTest {
                         .formatted(start + s, 51.92 + s * 1e-4))
             .toList()
             .toString());
+  }
+
+  @Test
+  @Timeout(180)
+  void rowsThatAQuotaKeepsFromBeingSavedAgainHoldUpNoSweep(@TempDir Path folder) throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      archiveAPosition(nodes);
+      HttpApi http = nodes.client().http();
+      http.post(
+          "/v1/positions?operator=small",
+          "{\"device\": \"a\", \"seq\": 1, \"lat\": 52, \"lon\": 21}");
+      http.send(
+          "PATCH",
+          "/v1/operators/small/limits",
+          "application/json",
+          "{\"devices\": 1}".getBytes(UTF_8));
+      var rows = new PositionWriter();
+      rows.add(Position.of("small", "b", 1, 1_750_000_000_000L, 52, 21));
+      rows.markLogged(System.currentTimeMillis(), 0, ClusterEvent.NONE);
+      Path dropped = Files.createDirectories(nodes.first().raft().directory().resolve("dropped"));
+      DroppedRows.write(dropped.resolve("1.rows"), new DroppedRows.Lot(0, rows.toByteArray()));
+
+      String erasure =
+          "erasures/" + nodes.call("POST", "erasures", "{'device': 'van'}").get("id").asText();
+
+      await().until(() -> nodes.get(erasure).get("state").asText().equals("done"));
+      assertThat(dropped).isNotEmptyDirectory();
+    }
   }
 
   private static List<SegmentId> objectsOf(InProcessNodes nodes) {

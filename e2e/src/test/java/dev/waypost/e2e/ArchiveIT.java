@@ -88,8 +88,11 @@ class ArchiveIT {
     shell.write(
         "run",
         "release/waypost replay --zones zones.csv --linger 15m --positions trip.csv --device Żuk");
-    assertThat(shell.lines("LC_ALL=C sh run").getLast())
-        .contains("linger", "Żuk", "\"dwell_s\":1200");
+    for (String locale : List.of("LC_ALL=C", "LANG=xx_XX.UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX")) {
+      assertThat(shell.lines("env -u LC_ALL -u LC_CTYPE " + locale + " sh run").getLast())
+          .contains("linger", "Żuk", "\"dwell_s\":1200");
+    }
+    assertThat(shell.run("release/waypost erasures add $'L\\xd6-1'").err()).contains("encoding");
   }
 
   @Test

@@ -73,9 +73,10 @@ final class NeededObjects {
       }
       needed.addAll(shard.history().neededObjects());
     }
-    if (!shards.missedHalves().isEmpty() || !new DroppedRows(raft).files().isEmpty()) {
+    if (!shards.missedHalves().isEmpty()) {
       throw new IOException("a node still keeps history outside its replicas");
     }
+    needed.addAll(new DroppedRows(raft).neededObjects());
     needed.addAll(exports.neededObjects());
     return new Names(
         needed.stream()

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.archive;
 
+import dev.waypost.cluster.objects.MissingBucket;
 import dev.waypost.cluster.objects.NoSuchStoreException;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Peers;
@@ -29,9 +30,6 @@ final class Sweeper {
   /// Long enough for a live node to put back a mark that this cluster has deleted.
   static final Duration WATCH = Marks.PAUSE.multipliedBy(4);
 
-  /// A store that is starting may not know its buckets yet.
-  static final Duration GONE = Duration.ofMinutes(1);
-
   private static final Pattern DAY = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern OBJECT = Pattern.compile(".*\\.segment\\.[0-9a-f]+");
 
@@ -42,6 +40,7 @@ final class Sweeper {
   private final UnaryOperator<List<String>> orphansAmong;
   private final Supplier<Set<String>> ownMarks;
   private final LongSupplier steadyNanos;
+  private final MissingBucket missing;
 
   /// The erasures that await a sweep, that the one under way is for, and that the last were for.
   private final Set<String> waiting = ConcurrentHashMap.newKeySet();
@@ -53,7 +52,6 @@ final class Sweeper {
   private volatile String failure = "";
   private String orphaned = "";
   private long lastNanos;
-  private @Nullable Long goneSinceNanos;
   private @Nullable Long aloneSinceNanos;
   private @Nullable Long strangerSinceNanos;
 
@@ -70,6 +68,7 @@ final class Sweeper {
     this.neededOn = neededOn;
     this.orphansAmong = orphansAmong;
     this.steadyNanos = steadyNanos;
+    missing = new MissingBucket(steadyNanos);
     lastNanos = steadyNanos.getAsLong();
   }
 
@@ -106,11 +105,9 @@ final class Sweeper {
       if (!found.isEmpty() && hasLongBeenAlone()) {
         deleteFound();
       }
-      goneSinceNanos = null;
+      missing.found();
     } catch (NoSuchStoreException e) {
-      long nowNanos = steadyNanos.getAsLong();
-      goneSinceNanos = goneSinceNanos == null ? nowNanos : goneSinceNanos;
-      if (nowNanos - goneSinceNanos < GONE.toNanos() || !isAbandoned.getAsBoolean()) {
+      if (!missing.staysMissing() || !isAbandoned.getAsBoolean()) {
         failure = ": " + e.getMessage();
         throw e;
       }

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// A node's clients for the places of its archive. Once a read has failed, others fail at once
@@ -28,24 +29,35 @@ public final class NodeBuckets implements Buckets {
   private static final class Place {
     final ObjectStore store;
     final AtomicBoolean trying = new AtomicBoolean();
+    final MissingBucket missing;
     volatile @Nullable IOException failure;
 
-    Place(ObjectStore store) {
+    Place(ObjectStore store, MissingBucket missing) {
       this.store = store;
+      this.missing = missing;
     }
 
     byte[] read(String name, long offset, int length) throws IOException {
       try {
         byte[] bytes = store.read(name, offset, length);
-        failure = null;
+        answered();
         return bytes;
       } catch (NoSuchFileException e) {
-        failure = null;
+        answered();
         throw e;
       } catch (IOException e) {
+        if (e instanceof NoSuchStoreException && missing.staysMissing()) {
+          failure = null;
+          throw new NoSuchFileException(e.getMessage());
+        }
         failure = e;
         throw new StoreDownException(e);
       }
+    }
+
+    private void answered() {
+      failure = null;
+      missing.found();
     }
 
     void tryAgain(String name, long offset) {
@@ -61,15 +73,18 @@ public final class NodeBuckets implements Buckets {
 
   private final Function<String, ObjectStore> stores;
   private final Executor background;
+  private final LongSupplier steadyNanos;
   private final Map<String, Place> places = new ConcurrentHashMap<>();
 
   public NodeBuckets() {
     this(
         url -> new BucketStore(url, READ_PATIENCE, BucketStore.WRITE_PATIENCE),
-        Thread::startVirtualThread);
+        Thread::startVirtualThread,
+        System::nanoTime);
   }
 
-  NodeBuckets(Function<String, ObjectStore> stores, Executor background) {
+  NodeBuckets(Function<String, ObjectStore> stores, Executor background, LongSupplier steadyNanos) {
+    this.steadyNanos = steadyNanos;
     this.stores = stores;
     this.background = background;
   }
@@ -113,6 +128,7 @@ public final class NodeBuckets implements Buckets {
   }
 
   private Place placeOf(String url) {
-    return places.computeIfAbsent(url, _ -> new Place(stores.apply(url)));
+    return places.computeIfAbsent(
+        url, _ -> new Place(stores.apply(url), new MissingBucket(steadyNanos)));
   }
 }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /// The segments of a checkpoint that a replica gave up although its shard may lack some of their
 /// positions. They are linked, not copied, beside the [DroppedRows].
@@ -50,6 +51,10 @@ public final class DroppedHistory {
 
   public SlotRange slots() {
     return preamble.ledger().slots();
+  }
+
+  List<SegmentId> archived() {
+    return preamble.manifest().archived();
   }
 
   /// Takes one page of rows.

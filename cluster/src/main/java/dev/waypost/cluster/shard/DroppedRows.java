@@ -16,6 +16,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.UnknownFormatException;
+import dev.waypost.store.SegmentId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -24,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -124,6 +126,17 @@ public final class DroppedRows {
         .filter(
             file -> Stream.of(SUFFIX, DroppedHistory.SUFFIX).anyMatch(file.toString()::endsWith))
         .toList();
+  }
+
+  /// The objects of the archive that a [DroppedHistory] may still read.
+  public List<SegmentId> neededObjects() throws IOException {
+    List<SegmentId> needed = new ArrayList<>();
+    for (Path file : files()) {
+      if (file.toString().endsWith(DroppedHistory.SUFFIX)) {
+        needed.addAll(DroppedHistory.read(file).archived());
+      }
+    }
+    return needed;
   }
 
   /// A crash leaves all of it among the [#files], or none.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.objects.FolderStore;
+import dev.waypost.cluster.objects.MissingBucket;
 import dev.waypost.cluster.objects.NoSuchStoreException;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.testing.KnownBug;
@@ -227,7 +228,7 @@ class SweeperTest implements Marks.Doubt {
     assertThat(former.awaitedBy(ERASURE)).isPresent();
 
     assertThatThrownBy(() -> former.round(Duration.ZERO, () -> true)).hasMessage("no such bucket");
-    nanos += Sweeper.GONE.toNanos();
+    nanos += MissingBucket.GONE.toNanos();
     assertThatThrownBy(() -> former.round(Duration.ZERO, () -> false)).hasMessage("no such bucket");
     assertThat(former.awaitedBy(ERASURE)).isPresent();
 
