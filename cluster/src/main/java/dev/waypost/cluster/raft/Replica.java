@@ -253,7 +253,14 @@ final class Replica {
 
   /// Throws unless votes may pass between this replica and that one.
   void requireElector(Voter other) throws IOException {
-    wire.requireElector(other, Voter.allOf(division.getRaftConf().getAllPeers()));
+    wire.requireElector(other);
+    if (abstains()) {
+      throw new IOException("only a voter that is away can vouch for this node's disk");
+    }
+  }
+
+  private boolean abstains() {
+    return Voter.allOf(division.getRaftConf().getAllPeers()).stream().anyMatch(wire::isAwaited);
   }
 
   NotLeaderException notLeader() {
@@ -282,7 +289,11 @@ final class Replica {
         division.getInfo().isLeader()
             || heardLeaderSince(System.nanoTime() - timeouts.most().toNanos());
     return new ReplicaStanding(
-        self.incarnation(), term, leader == null ? null : Voter.of(leader).node(), led);
+        self.incarnation(),
+        term,
+        leader == null ? null : Voter.of(leader).node(),
+        led,
+        !led && abstains());
   }
 
   boolean keepsUp() {

@@ -61,7 +61,7 @@ final class StallWatch {
                   standing -> {
                     if (standing.led()) {
                       stall.end();
-                    } else {
+                    } else if (!standing.abstains()) {
                       answers.incrementAndGet();
                     }
                   });

@@ -11,7 +11,6 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -86,14 +85,15 @@ final class Wire {
   }
 
   /// Throws unless votes may pass between this replica and that one.
-  void requireElector(Voter other, List<Voter> voters) throws IOException {
+  void requireElector(Voter other) throws IOException {
     requireUnbarred(other);
     if (isDoubted(other)) {
       throw new IOException(other.node() + " has yet to vouch for this node's disk");
     }
-    if (voters.stream().map(Voter::node).anyMatch(shunned.awaited())) {
-      throw new IOException("only a voter that is away can vouch for this node's disk");
-    }
+  }
+
+  boolean isAwaited(Voter other) {
+    return shunned.awaited().test(other.node());
   }
 
   boolean isDoubted(Voter other) {

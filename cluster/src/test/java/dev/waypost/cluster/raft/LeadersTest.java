@@ -57,22 +57,22 @@ class LeadersTest {
   @Test
   void aDeadLeaderNamedWithItsSuccessorsTermIsNotBelievedForEver() {
     replica.register("ask", _ -> completedFuture(ANSWER_OF_SEVEN));
-    standing = new ReplicaStanding(0, 2, A, true);
+    standing = new ReplicaStanding(0, 2, A, true, false);
     CompletableFuture<byte[]> call = ask();
     await().until(() -> new Leaders.Hint(A, 2).equals(leaders.hint("list")));
 
-    standing = new ReplicaStanding(0, 2, B, true);
+    standing = new ReplicaStanding(0, 2, B, true, false);
     assertThat(call.join()).containsExactly(7);
   }
 
   @Test
   void anUnansweredCallIsRepeatedWhenTheSameNodeLeadsALaterTerm() {
-    standing = new ReplicaStanding(0, 2, B, true);
+    standing = new ReplicaStanding(0, 2, B, true, false);
     replica.register(
         "ask",
         _ -> {
           boolean lost = standing.term() == 2;
-          standing = new ReplicaStanding(0, 3, B, true);
+          standing = new ReplicaStanding(0, 3, B, true, false);
           return lost ? new CompletableFuture<>() : completedFuture(ANSWER_OF_SEVEN);
         });
     assertThat(ask().join()).containsExactly(7);
@@ -80,7 +80,7 @@ class LeadersTest {
 
   @Test
   void aSearchThatFindsNobodySlowsDownAndKeepsOffTheThreadOfHeartbeats() {
-    standing = new ReplicaStanding(0, 2, null, false);
+    standing = new ReplicaStanding(0, 2, null, false, false);
 
     var call = leaders.call("list", List.of(B), "ask", new byte[0], Duration.ofSeconds(6));
 

@@ -15,6 +15,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.testing.KnownBug;
 import dev.waypost.testing.Seeds;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -512,6 +513,38 @@ class RaftGroupTest {
 
     group.write(1, 1);
     group.assertComplete(B, C);
+  }
+
+  @Test
+  void aVoterThatAwaitsAnAbsentOneRestartsNobody() {
+    group.makeLeader(A);
+    group.assertComplete(A, B, C);
+    group.awaits.add(List.of(C, A));
+    group.stop(A);
+    List<Replica> waiting =
+        List.of(group.node(B).group().running(), group.node(C).group().running());
+
+    await()
+        .during(Duration.ofSeconds(22))
+        .atMost(Duration.ofSeconds(40))
+        .until(() -> waiting.stream().allMatch(each -> each.failure() == null));
+    group.awaits.clear();
+    group.write(1, 1);
+  }
+
+  /// C and D share a rack, and A and B must remain a majority.
+  @Test
+  @KnownBug("move-within-rack-depends-on-it")
+  void aMoveWithinARackNeverDependsOnThatRack() throws IOException {
+    group.start(D);
+    RaftLog log = group.makeLeader(A).running().division().getRaftLog();
+    long first = log.getNextIndex();
+    group.setVoters(A, B, D);
+    group.assertComplete(A);
+
+    for (long index = first; index < log.getNextIndex(); index++) {
+      assertThat(log.get(index).getConfigurationEntry().getPeersCount()).isLessThan(4);
+    }
   }
 
   @Test

@@ -124,6 +124,9 @@ final class TestGroup implements AutoCloseable {
   /// Each is a node, and one that it bars.
   final Set<List<NodeId>> bars = ConcurrentHashMap.newKeySet();
 
+  /// Each is a node, and one whose word it awaits.
+  final Set<List<NodeId>> awaits = ConcurrentHashMap.newKeySet();
+
   /// Of the machines that start from now on.
   Machine.Pace pace = Machine.Pace.IN_STEP;
 
@@ -153,7 +156,10 @@ final class TestGroup implements AutoCloseable {
         new RaftHost(
             directory.resolve(id.text()),
             peers,
-            new Shunned(_ -> false, other -> bars.contains(List.of(id, other)), _ -> false));
+            new Shunned(
+                _ -> false,
+                other -> bars.contains(List.of(id, other)),
+                other -> awaits.contains(List.of(id, other))));
     Lines machine = new Lines();
     machine.pace = pace;
     Node node = new Node(peers, host, host.open(NAME, founders, machine), machine);
@@ -164,7 +170,9 @@ final class TestGroup implements AutoCloseable {
   /// A node that says that it has a blank replica, and then never answers again.
   void startAndFallSilent(NodeId id) throws IOException {
     byte[] standing =
-        new ReplicaStanding(7, 0, null, false).writeTo(Wire.reply(Wire.Status.OK)).toByteArray();
+        new ReplicaStanding(7, 0, null, false, false)
+            .writeTo(Wire.reply(Wire.Status.OK))
+            .toByteArray();
     AtomicBoolean asked = new AtomicBoolean();
     Peers peers = network.start(id);
     peers.register(Wire.METHOD, _ -> new CompletableFuture<>());

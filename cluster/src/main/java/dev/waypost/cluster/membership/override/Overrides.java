@@ -40,8 +40,7 @@ import java.util.function.Supplier;
 public final class Overrides {
   private static final Method<Order, Boolean> OBEY =
       new Method<>("group.override", Order.class, Boolean.class);
-  private static final Method<Boolean, Boolean> STOP_WAITING =
-      new Method<>("node.stopWaiting/1", Boolean.class, Boolean.class);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /// How long it waits for the shards to have owners, which shows that no split is left.
@@ -73,6 +72,7 @@ public final class Overrides {
   private final LocalReplicas keeper;
   private final Reports reports;
   private final SetAsideCopies copies;
+  private final WitnessWaits waits;
 
   public Overrides(
       Peers peers,
@@ -90,53 +90,25 @@ public final class Overrides {
     this.reports = reports;
     copies = new SetAsideCopies(peers, raft, keeper);
     peers.register(OBEY, this::obey);
-    peers.register(
-        STOP_WAITING,
-        _ -> {
-          witnesses.stopWaiting();
-          return true;
-        });
+    waits = new WitnessWaits(peers, witnesses);
   }
 
   /// Returns one sentence for each group without a quorum, and acts only if `confirmed`.
   ///
   /// @throws IllegalStateException if it cannot tell what is left of such a group
   public synchronized List<String> run(Supplier<Survey> surveyor, boolean confirmed) {
-    Survey survey = confirmed ? surveyWithCare(surveyor) : surveyor.get();
-    if (confirmed && copies.bringBack(survey, stuck(survey))) {
+    Survey first = surveyor.get();
+    List<String> steps = new ArrayList<>(WitnessWaits.describe(first));
+    if (!confirmed) {
+      steps.addAll(run(surveyor, first, false));
+      return steps;
+    }
+    waits.end(first, surveyor);
+    Survey survey = surveyWithCare(surveyor);
+    if (copies.bringBack(survey, stuck(survey))) {
       survey = surveyWithCare(surveyor);
     }
-    List<String> steps = run(surveyor, survey, confirmed);
-    steps.addAll(endWaits(survey, confirmed));
-    return steps;
-  }
-
-  /// These groups have their majority, so nobody is barred, and an absent node that returns saves
-  /// what only it has.
-  private List<String> endWaits(Survey survey, boolean confirmed) {
-    List<String> steps = new ArrayList<>();
-    Set<NodeId> waiting = new TreeSet<>();
-    for (GroupPlacement group : survey.view().placements()) {
-      if (survey.awaitsWitness(group)) {
-        List<NodeId> absent = survey.remainsOf(group).missing();
-        survey
-            .reports()
-            .forEach(
-                (node, report) -> {
-                  if (absent.stream().anyMatch(report.awaited()::contains)) {
-                    waiting.add(node);
-                  }
-                });
-        steps.add(
-            "%s stops waiting for %s; if a disk was rolled back, data is missing until that node returns"
-                .formatted(
-                    group.group(),
-                    String.join(" or ", absent.stream().map(survey::name).toList())));
-      }
-    }
-    if (confirmed) {
-      waiting.forEach(node -> Peers.await(peers.call(node, STOP_WAITING, true, TIMEOUT)));
-    }
+    steps.addAll(run(surveyor, survey, true));
     return steps;
   }
 
