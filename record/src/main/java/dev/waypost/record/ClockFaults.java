@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +33,10 @@ final class ClockFaults {
   private final List<SavedRow> rows = new ArrayList<>();
   private final Predicate<SavedRow> isInside;
   private final long usualMillis;
+
+  /// By how much the counter rises as a rule, since some skip by habit.
+  private final long usualRise;
+
   private final List<Fault> faults = new ArrayList<>();
 
   /// By the index of a row, a few of the other places with which its time has come again.
@@ -43,8 +48,15 @@ final class ClockFaults {
   private ClockFaults(List<SavedRow> sorted, Predicate<SavedRow> isInside) {
     this.isInside = isInside;
     sorted.stream().filter(SavedRow::hasFix).forEach(this::add);
-    long[] steps = IntStream.range(1, rows.size()).mapToLong(this::stepMillis).sorted().toArray();
-    usualMillis = steps.length == 0 ? 0 : steps[(steps.length - 1) / 2];
+    usualMillis = medianOfSteps(this::stepMillis);
+    usualRise =
+        Math.clamp(
+            medianOfSteps(i -> rows.get(i).seq() - rows.get(i - 1).seq()), 1, Integer.MAX_VALUE);
+  }
+
+  private long medianOfSteps(IntToLongFunction step) {
+    long[] steps = IntStream.range(1, rows.size()).mapToLong(step).sorted().toArray();
+    return steps.length == 0 ? 0 : steps[(steps.length - 1) / 2];
   }
 
   /// Those that touch a period, in no order.
@@ -153,7 +165,9 @@ final class ClockFaults {
       }
     }
     for (SavedRow start : starts) {
-      ends.subMap(start.seq() - SavedRow.STEP, start.seq()).forEach((_, end) -> found(end, start));
+      ends.subMap(start.seq() - Math.max(SavedRow.STEP, usualRise), start.seq()).values().stream()
+          .filter(end -> end.position().epoch() == start.position().epoch())
+          .forEach(end -> found(end, start));
     }
     // What leads up to the first may lie before the period, so it takes more to suspect that one.
     SavedRow end = inside.isEmpty() ? null : ends.get(inside.getFirst().seq() - 1);
@@ -167,7 +181,8 @@ final class ClockFaults {
   }
 
   private boolean hasTimeToCount(double positions, SavedRow from, SavedRow to) {
-    return (positions - SavedRow.STEP) * usualMillis / 2 <= to.timeMillis() - from.timeMillis();
+    return (positions / usualRise - SavedRow.STEP) * usualMillis / 2
+        <= to.timeMillis() - from.timeMillis();
   }
 
   /// Looks for a position that came as the next after another, though by their times nothing

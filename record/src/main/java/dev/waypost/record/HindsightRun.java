@@ -37,7 +37,7 @@ final class HindsightRun {
 
   private boolean hasFault;
   private boolean hasImports;
-  private boolean hasOlderRules;
+  private Rules oldestRules = Rules.CURRENT;
   private long positions;
 
   /// How many of them lie before the job's period.
@@ -65,13 +65,19 @@ final class HindsightRun {
   }
 
   /// @param nowMillis the track has the rows that were saved by then
-  /// @param isAllKept whether retention has dropped nothing
-  TrueVisits judge(int rowsAtOnce, long nowMillis, boolean isAllKept)
+  /// @param keptFromMillis retention may have dropped what is older
+  TrueVisits judge(int rowsAtOnce, long nowMillis, long keptFromMillis)
       throws IOException, UnreviewableException {
+    boolean isAllKept = keptFromMillis == Long.MIN_VALUE;
     List<Selection> parts = parts(rowsAtOnce);
     Window whole = null;
+    if (Present.judgedMillis(present.status()) < keptFromMillis) {
+      List<SavedRow> sleeping = UnsavedRows.lastPlace(archive, present);
+      timekeeping.see(sleeping);
+      play(SavedTrack.whole(sleeping, List.of()));
+    }
     for (Selection period : parts) {
-      var window = new Window(period, 0, true, TrackReader.read(track, period, archive));
+      var window = new Window(period, 0, true, rowsOf(period));
       timekeeping.see(window.rows());
       whole = parts.size() == 1 ? window : null;
       long faultMillis = Long.MIN_VALUE;
@@ -94,6 +100,13 @@ final class HindsightRun {
         whole == null ? null : witness(whole, nowMillis));
   }
 
+  private List<SavedRow> rowsOf(Selection period) throws IOException {
+    List<SavedRow> rows = TrackReader.read(track, period, archive);
+    return oldestRules.isBeforeV4()
+        ? UnsavedRows.withRetirements(rows, job, period, archive, present)
+        : rows;
+  }
+
   /// See [Control#hear]. Imported positions have no arrival by which they could be played.
   private @Nullable List<Visit> witness(Window window, long nowMillis)
       throws UnreviewableException {
@@ -114,10 +127,11 @@ final class HindsightRun {
         isToEnd ? Ending.SILENCE : Ending.CUT, nowMillis, Math.max(version, job.catalogVersion()));
   }
 
-  /// The [Control] of a run that has judged. A sound track that older rules judged has none, since
-  /// today's rules are new to all of it.
+  /// The [Control] of a run that has judged. A track that older rules judged has none if all is
+  /// known of it, since today's rules are new to it.
   @Nullable HindsightRun control() {
-    return hasOlderRules && !hasFault ? null : new HindsightRun(job, track, archive, present, true);
+    boolean hasNewRules = oldestRules != Rules.CURRENT;
+    return hasNewRules && knowsAll() ? null : new HindsightRun(job, track, archive, present, true);
   }
 
   /// Cuts the track's period into parts of about `rows` positions.
@@ -126,8 +140,13 @@ final class HindsightRun {
     var times = new LongArrayList();
     track.forEach(
         row -> {
-          hasOlderRules |=
-              row.event() == ClusterEvent.NONE && !row.isImported() && row.rules() != Rules.CURRENT;
+          Rules rules = row.rules();
+          if (rules != null
+              && rules.compareTo(oldestRules) < 0
+              && row.event() == ClusterEvent.NONE
+              && !row.isImported()) {
+            oldestRules = rules;
+          }
           long millis =
               row.timeMillis() == Position.ABSENT ? SavedRow.arrivalOf(row) : row.timeMillis();
           if (millis > period.fromMillis() && millis < period.toMillis()) {
@@ -203,6 +222,8 @@ final class HindsightRun {
   /// Whether it has had all that the live engine went by, so that its control should agree with it.
   boolean knowsAll() {
     return !hasFault
+        && !oldestRules.isBeforeV4()
+        && erased.holes().isEmpty()
         && (!isCold()
             || stretches.stream().allMatch(each -> each.start() == TrueVisits.Edge.WHOLE));
   }

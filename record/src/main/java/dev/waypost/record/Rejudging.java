@@ -4,6 +4,7 @@ import dev.waypost.engine.query.DeviceScan;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.shape.Bounds;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.GatheredTracks;
 import dev.waypost.store.Selection;
@@ -179,11 +180,11 @@ public final class Rejudging implements AutoCloseable {
   /// Queues the devices that have no row in this pass's period, and returns whether there are any.
   /// They may have slept through it.
   private boolean awaitSleepers() {
+    boolean mayHaveOlder = tracks.skipsSegments() || keptFromMillis != Long.MIN_VALUE;
     Stream<String> devices =
         wanted != null
             ? wanted.stream()
-            : Stream.concat(
-                tracks.heardOutside(), tracks.skipsSegments() ? placedDevices() : Stream.empty());
+            : Stream.concat(tracks.heardOutside(), mayHaveOlder ? placedDevices() : Stream.empty());
     devices.filter(job::hasDevice).filter(met::add).map(tracks::emptyTrackOf).forEach(waiting::add);
     return !waiting.isEmpty();
   }
@@ -247,9 +248,14 @@ public final class Rejudging implements AutoCloseable {
               device);
         }
       }
+      if (comparison.beforeTrack != null && keptFromMillis != Long.MIN_VALUE) {
+        comparison.unjudged.add(comparison.beforeTrack);
+      }
       List<Difference> differences = comparison.findings.differences();
       if (!differences.isEmpty()) {
-        proposals.add(slot, new Proposals.Proposal(truth, differences));
+        proposals.add(
+            DeviceKey.slot(job.operator(), track.device()),
+            new Proposals.Proposal(truth, differences));
       }
       count(
           run.positions(),
@@ -264,7 +270,7 @@ public final class Rejudging implements AutoCloseable {
   }
 
   private TrueVisits visitsOf(HindsightRun run) throws IOException, UnreviewableException {
-    return run.judge(room.rows, lateMillis, keptFromMillis == Long.MIN_VALUE);
+    return run.judge(room.rows, lateMillis, keptFromMillis);
   }
 
   /// Of how many sound tracks the [Control] has differed from what the live engine decided.

@@ -58,6 +58,12 @@ record SavedTrack(
     return false;
   }
 
+  /// Whether two positions have one time and number. Which of those the engine judges depends on
+  /// all that the device has sent.
+  boolean hasTies() {
+    return IntStream.range(1, rows.size()).anyMatch(i -> rows.get(i).isCopyOf(rows.get(i - 1)));
+  }
+
   /// Whether all came at the pace at which they were taken, so that the engine has seen them just
   /// as a [TimelyRun] would.
   boolean isLive() {

@@ -4,6 +4,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import dev.waypost.record.ClockFaults.Fault;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,20 @@ final class SoundStretches {
   private static List<SavedRow> sorted(List<SavedRow> rows) {
     List<SavedRow> sorted = new ArrayList<>(rows);
     sorted.sort(AS_TAKEN);
+    for (int first = 0, end = 1; end <= sorted.size(); end++) {
+      if (end == sorted.size() || sorted.get(end).timeMillis() > sorted.get(first).timeMillis()) {
+        if (first > 0 && sorted.get(first).seq() < sorted.get(first - 1).seq()) {
+          putOldCountFirst(sorted.get(first - 1), sorted.subList(first, end));
+        }
+        first = end;
+      }
+    }
     return sorted;
+  }
+
+  /// For positions that share a time, within which their counter has restarted.
+  private static void putOldCountFirst(SavedRow last, List<SavedRow> rows) {
+    Collections.rotate(rows, (int) rows.stream().filter(row -> row.seq() > last.seq()).count());
   }
 
   /// It reaches to the latest time of those that had come by then.
@@ -76,13 +90,23 @@ final class SoundStretches {
     return new Fault(doubt.fromMillis(), Math.min(lastMillis, doubt.toMillis()));
   }
 
+  /// Other places that come straight after a position, with its time and number, are kept. The
+  /// engine tells whether they are copies, or a device's that reports faster than its clock ticks.
   private static List<SavedRow> eachOnce(List<SavedRow> sorted) {
     List<SavedRow> rows = new ArrayList<>();
+    int nextNumber = 0;
     for (SavedRow row : sorted) {
       SavedRow last = rows.isEmpty() ? null : rows.getLast();
-      if ((last == null || !row.isCopyOf(last))
-          && (row.hasFix() || (last != null && fits(last, row)))) {
+      if (last != null && row.isCopyOf(last)) {
+        if (row.number() == nextNumber) {
+          nextNumber++;
+          if (row.hasFix() && !row.hasPlaceOf(last)) {
+            rows.add(row);
+          }
+        }
+      } else if (row.hasFix() || (last != null && fits(last, row))) {
         rows.add(row);
+        nextNumber = row.number() + 1;
       }
     }
     return rows;

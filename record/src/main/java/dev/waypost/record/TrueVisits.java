@@ -114,6 +114,9 @@ record TrueVisits(
 
     boolean needsLater;
 
+    /// The part of the period before the first position, if a whole visit lies in it.
+    @Nullable Unjudged beforeTrack;
+
     private Comparison(Findings findings) {
       this.findings = findings;
     }
@@ -164,6 +167,17 @@ record TrueVisits(
 
     Map<String, List<Visit>> mended = new TreeMap<>(published);
     mended.keySet().removeIf(zone -> !job.hasZone(zone));
+    Stretch first = stretches.getFirst();
+    if (first.start != Edge.FAULT
+        && standing.stream()
+            .anyMatch(
+                visit ->
+                    job.hasZone(visit.zone())
+                        && visit.endMillis() < first.firstMillis
+                        && visit.enteredAtMillis() < job.toMillis())) {
+      outcome.beforeTrack =
+          job.unjudged(device, job.fromMillis(), first.firstMillis, Unjudged.Cause.NOT_KEPT);
+    }
     var unobserved = new UnobservedTime(archive, present);
     List<Visit> sifted =
         sifted(

@@ -292,6 +292,35 @@ class RecomputingAsLiveTest extends WithVan {
   }
 
   @Test
+  void aDeviceThatSleepsForLongerThanItsTrackIsKeptIsJudgedWhereItStands() throws IOException {
+    sleepThroughAWrongJob();
+    Jobs.apply(shard, Jobs.begin(shard, minute(200), minute(400)));
+    assertThat(van.visits()).isEmpty();
+  }
+
+  @Test
+  void onceItHasMovedOnItsSleepIsNamed() throws IOException {
+    sleepThroughAWrongJob();
+    van.drive(trip(420).subList(410, 420));
+    assertThat(Jobs.preview(shard, Jobs.begin(shard, minute(200), minute(500))).unjudged())
+        .map(Unjudged::cause)
+        .containsExactly(Unjudged.Cause.NOT_KEPT);
+  }
+
+  private void sleepThroughAWrongJob() throws IOException {
+    van.drive(trip(10, 0));
+    shard.passUntil(minute(100));
+    shard.dropPositions(minute(90));
+    shard.edit(DOCK.withEffectiveAt(minute(210)).withEffectiveUntil(minute(330)));
+    shard.passUntil(minute(400));
+    assertThat(van.visits()).containsExactly("210 to 330");
+    shard.edit(
+        Zone.of(OPERATOR, "dock", Town.box(0, 5_000, 100, 5_100))
+            .withEffectiveAt(minute(210))
+            .withEffectiveUntil(minute(330)));
+  }
+
+  @Test
   void noZoneReachesADeviceAtItsLastPlaceBeforeAnErasedPeriod() throws IOException {
     List<Position> rows = Van.asleep(trip(200, 0, 12), 30, 180);
     van.drive(rows.subList(0, 30));

@@ -17,6 +17,7 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -222,6 +223,51 @@ class ReviewsKeepRightVisitsTest extends WithVan {
     assertThat(van.visits()).containsExactly("5 to 1210", "1300 to 2610");
     assertThat(Unjudged.since(shard.record.notes, OPERATOR, 0)).isEmpty();
     assertThat(Jobs.preview(shard, van.job()).differences()).isEmpty();
+  }
+
+  @Test
+  void positionsThatShareATimeAreJudgedAsTheyWereLive() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = new ArrayList<>();
+    for (int i = 0; i < 80; i++) {
+      long millis = minute(i < 30 ? i : 30 + (i - 30) / 4);
+      rows.add(
+          Position.of(
+              OPERATOR,
+              Story.DEVICE,
+              Position.ABSENT,
+              millis,
+              Town.lat(0),
+              Town.lon(150.0 * (i - 60))));
+    }
+    van.upload(without(rows, 20, 26));
+    List<Visit> live = shard.visits();
+    van.upload(rows.subList(20, 26));
+    assertThat(shard.visits()).isEqualTo(live).hasSize(1);
+    assertThat(Jobs.preview(shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
+  }
+
+  @Test
+  void aCounterThatSkipsAndRestartsIsNoFaultOfTheClock() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(160, 20, 75, 85, 140);
+    rows.replaceAll(
+        row ->
+            Story.copy(row, (row.seq() - 1) % 55 * 10 + (row.seq() > 55 ? 1 : 10), row.timeMillis())
+                .withEpoch((row.seq() - 1) / 55));
+    van.upload(without(rows, 70, 90));
+    van.upload(rows.subList(70, 90));
+    assertThat(van.visits()).containsExactly("20 to 75", "85 to 140");
+    assertThat(Jobs.preview(shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
+  }
+
+  @Test
+  void norIsOneThatRestartsWithinARoundedTime() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(160, 20, 140);
+    rows.replaceAll(row -> Story.copy(row, (row.seq() - 1) % 82 + 1, minute((row.seq() - 1) / 4)));
+    van.upload(rows);
+    assertThat(Jobs.preview(shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
   }
 
   @Test

@@ -99,6 +99,7 @@ class TwinsTest {
     }
     LoneShard shard =
         Story.shardWith(folder, List.of()).deliver(timely).settle().send(late).settle();
+    shard.isSound = false;
     LoneShard twin = Story.shardWith(folder, List.of()).deliver(all);
     return Unjudged.since(shard.record.notes, null, 0).isEmpty()
         ? butForClocks(differences(shard, twin))
@@ -116,6 +117,7 @@ class TwinsTest {
 
   private List<String> foundAfter(Story story, List<Delivery> deliveries) throws IOException {
     LoneShard shard = Story.shardWith(folder, story.dated).deliver(deliveries).settle();
+    shard.isSound = false;
     return found(shard, START_MILLIS - DAY, shard.nowMillis() + DAY);
   }
 
@@ -274,7 +276,9 @@ class TwinsTest {
                 if (!wrong.isEmpty()) {
                   broken.put(seed, wrong + " in " + story);
                 }
-              } catch (IOException | RuntimeException | AssertionError e) {
+              } catch (AssertionError e) {
+                broken.put(seed, e.getMessage() + " in " + story);
+              } catch (IOException | RuntimeException e) {
                 throw new AssertionError("story " + seed + " fails", e);
               }
             });
