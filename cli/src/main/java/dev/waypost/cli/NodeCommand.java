@@ -1,6 +1,8 @@
 package dev.waypost.cli;
 
 import dev.waypost.cluster.Node;
+import dev.waypost.cluster.chore.CarrierWatch;
+import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.joining.NodeConfig;
 import dev.waypost.server.Porch;
@@ -52,7 +54,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (DataFolder folder = DataFolder.lock(data)) {
+    try (Chore _ = CarrierWatch.start();
+        DataFolder folder = DataFolder.lock(data)) {
       NodeConfig config = flags.config(folder);
       folder.keep(config.secret());
       Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
