@@ -138,6 +138,18 @@ public record Manifest(
         lengths);
   }
 
+  /// Whether a file may be a [Pack] that was cut short, with no length here to show it.
+  public boolean lacksLengthOf(String fileName) {
+    long madeStamp = SegmentId.madeStampOf(fileName);
+    return !lengths.containsKey(fileName)
+        && local().stream()
+            .anyMatch(
+                id ->
+                    id.madeStamp() == madeStamp
+                        && id.isRepacked()
+                        && id.fileName().equals(fileName));
+  }
+
   public List<SegmentId> archived() {
     return segments().stream().filter(SegmentId::isArchived).toList();
   }

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -215,17 +216,28 @@ public final class Exports implements AutoCloseable {
 
   /// If a copy's segment is damaged, so is the shard's file. That is repaired, and linked anew.
   private void mend(Shard shard, Manifest listing, Path link) throws Exception {
-    String name = String.valueOf(link.getFileName());
     try {
       SegmentFolder.verify(link, listing);
     } catch (DamagedSegmentException e) {
-      Path sound =
-          scatter
-              .outlastingDamage((_, _) -> shard.history().requireSound(name), shard, name)
-              .orElseThrow(() -> e);
-      Files.deleteIfExists(link);
-      Files.createLink(link, sound);
+      if (!relink(shard, link)) {
+        throw e;
+      }
     }
+    if (listing.lacksLengthOf(String.valueOf(link.getFileName()))) {
+      var _ = relink(shard, link);
+    }
+  }
+
+  /// Returns false if the shard no longer has that segment.
+  private boolean relink(Shard shard, Path link) throws Exception {
+    String name = String.valueOf(link.getFileName());
+    Optional<Path> sound =
+        scatter.outlastingDamage((_, _) -> shard.history().requireSound(name), shard, name);
+    if (sound.isPresent()) {
+      Files.deleteIfExists(link);
+      Files.createLink(link, sound.get());
+    }
+    return sound.isPresent();
   }
 
   private boolean releaseHere(String id) throws IOException {

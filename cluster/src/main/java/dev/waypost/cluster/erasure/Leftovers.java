@@ -10,6 +10,7 @@ import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.membership.joining.NeighbourCalls;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.raft.SoundCopy;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.cluster.shard.ErasedRows;
@@ -41,7 +42,8 @@ public record Leftovers(
     if (archive.isSendingStale()) {
       return Optional.of("it is still sending an old segment to the archive");
     }
-    if (new ErasedRows(orders).mayBeIn(new DroppedRows(raft))) {
+    if (new ErasedRows(orders).mayBeIn(new DroppedRows(raft))
+        || !SoundCopy.unsearchedIn(raft, GroupPlacement::isShard).isEmpty()) {
       return Optional.of("it has yet to save positions that it dropped from a log");
     }
     if (!shards.missedHalves().isEmpty()) {

@@ -97,18 +97,16 @@ public final class Overrides {
   ///
   /// @throws IllegalStateException if it cannot tell what is left of such a group
   public synchronized List<String> run(Supplier<Survey> surveyor, boolean confirmed) {
-    Survey first = surveyor.get();
-    List<String> steps = new ArrayList<>(WitnessWaits.describe(first));
-    if (!confirmed) {
-      steps.addAll(run(surveyor, first, false));
-      return steps;
-    }
-    waits.end(first, surveyor);
-    Survey survey = surveyWithCare(surveyor);
-    if (copies.bringBack(survey, stuck(survey))) {
+    Survey survey = confirmed ? surveyWithCare(surveyor) : surveyor.get();
+    List<String> steps = new ArrayList<>(WitnessWaits.describe(survey));
+    if (confirmed && !steps.isEmpty()) {
+      waits.end(survey, surveyor);
       survey = surveyWithCare(surveyor);
     }
-    steps.addAll(run(surveyor, survey, true));
+    if (confirmed && copies.bringBack(survey, stuck(survey))) {
+      survey = surveyWithCare(surveyor);
+    }
+    steps.addAll(run(surveyor, survey, confirmed));
     return steps;
   }
 
