@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.waypost.cluster.catalog.ErasedZones;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.objects.FolderStore;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Erasure;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +74,34 @@ class ErasuresTest {
           .isZero();
 
       assertThat(incoming).doesNotExist();
+    }
+  }
+
+  /// The tables tell of an erasure that the backup's catalog has missed.
+  @Test
+  void aRestoreEndsAnErasedOperatorsZonesAsOfTheErasure() throws Exception {
+    Path saved = folder.resolve("saved");
+    long millis;
+    try (var nodes = new InProcessNodes(folder.resolve("old"), 1)) {
+      nodes.putZone("clinic", "'tags': []");
+      millis = System.currentTimeMillis();
+      nodes
+          .first()
+          .control()
+          .commit(
+              new Change()
+                  .put(
+                      ErasureOrders.ALL,
+                      "1",
+                      new Erasure("1", "acme", null, Long.MIN_VALUE, Long.MAX_VALUE, millis))
+                  .put(ErasedZones.TABLE, "acme", new ErasedZones(1_000, "1")));
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+    }
+
+    try (var nodes = new InProcessNodes(folder.resolve("new"), 1, new FolderStore(saved))) {
+      ZoneCatalog zones = nodes.first().catalog().zones();
+      var backlog = new ZoneView().set(zones.version(), zones.versionAt(millis), millis + 1);
+      assertThat(zones.revisions().deleted(zones.revisions().governing(0, backlog))).isTrue();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.Alert;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 /// open, the device's next position began a new one.
 record ErasedStretches(List<Hole> holes) {
   private static final long UNKNOWN = Long.MAX_VALUE;
+  private static final long GLITCH_MILLIS = 20 * Limits.SECOND;
 
   /// @param loggedMillis when the shard carried out the erasure
   /// @param judgedMillis see [Erased.Logged#judgedMillis]
@@ -81,12 +83,20 @@ record ErasedStretches(List<Hole> holes) {
                   && editMillis.applyAsLong(visit) >= fromMillis));
     }
 
+    /// Whether the erased positions may have shown its exit to be a glitch.
+    private boolean endsAtTheEdge(Visit visit) {
+      return (visit.flags() & (Alert.RETIRED | Alert.ZONE_EDIT)) == 0
+          && visit.endMillis() < fromMillis
+          && visit.endMillis() >= Math.max(lastMillis - GLITCH_MILLIS, fromMillis - Limits.MINUTE);
+    }
+
     /// When a true visit begins, given the erasure. If it lies next to the hole, only the record
     /// shows whether it reached into it.
-    private long startOf(Visit visit, List<Visit> published, ToLongFunction<Visit> editMillis) {
+    private long startOf(
+        Visit visit, List<Visit> published, boolean strict, ToLongFunction<Visit> editMillis) {
       long entered = visit.enteredAtMillis();
       Stream<Visit> others = published.stream().filter(other -> other.zone().equals(visit.zone()));
-      if (mayHaveGoneOn(visit, editMillis)) {
+      if (mayHaveGoneOn(visit, editMillis) || (!strict && endsAtTheEdge(visit))) {
         return others.anyMatch(
                 other ->
                     other.enteredAtMillis() <= visit.endMillis() && other.endMillis() >= entered)
@@ -145,11 +155,15 @@ record ErasedStretches(List<Hole> holes) {
   List<Visit> restOf(List<Visit> truth, List<Visit> published, Archive archive, Present present)
       throws IOException, UnreviewableException {
     var unobserved = new UnobservedTime(archive, present);
+    ZoneCatalog zones = archive.edits().catalog();
+    boolean strict =
+        zones.operator(present.dossier().operator()).settings(zones.version()).strict();
     List<Visit> left = truth;
     for (Hole hole : holes) {
       List<Visit> rest = new ArrayList<>();
       for (Visit visit : left) {
-        long start = hole.startOf(visit, published, ended -> editMillis(ended, archive, present));
+        long start =
+            hole.startOf(visit, published, strict, ended -> editMillis(ended, archive, present));
         if (start == visit.enteredAtMillis()) {
           rest.add(visit);
         } else if (start < visit.endMillis()) {

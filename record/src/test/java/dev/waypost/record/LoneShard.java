@@ -139,13 +139,7 @@ final class LoneShard implements Reviewer.Host {
     Dossiers.Ended ended = dossiers().erase(stamp, order, engine);
     var logged =
         new Erased.Logged(
-            order,
-            stamp,
-            stamp,
-            Set.copyOf(ended.visits()),
-            Map.of(),
-            ended.judgedMillis(),
-            Set.of());
+            order, stamp, stamp, Set.copyOf(ended.visits()), Map.of(), ended.judgedMillis());
     history().setErased(new Erased(List.of(logged)));
   }
 

@@ -280,6 +280,18 @@ class RecomputingTest {
     assertThat(docks(shard)).containsExactly(rightShuttle().getFirst(), rightShuttle().getLast());
   }
 
+  @Test
+  void norIfTheLastPositionThatIsLeftIsAGlitch(@TempDir Path other) throws IOException {
+    var van = new Van(other);
+    van.shard.edit(Van.DOCK);
+    van.upload(Van.trip(90, 5, 49, 50, 60));
+    assertThat(van.visits()).containsExactly("5 to 60");
+
+    van.shard.erase(Story.DEVICE, Van.minute(50), Van.minute(70));
+
+    assertThat(Jobs.preview(van.shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
+  }
+
   private List<String> rightShuttle() throws IOException {
     return docks(shard(RIGHT_DOCK).deliver(Delivery.timely(shuttle())).settle());
   }

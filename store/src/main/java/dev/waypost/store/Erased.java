@@ -29,19 +29,16 @@ public final class Erased {
   ///   by episode, the entry that ended each. Their earlier alerts are hidden, and nothing else is
   /// @param judgedMillis the time of the last position that the device had been judged by when its
   ///   open stays were ended, or absent. Its next position inside such a zone began a new stay
-  /// @param undecided the episodes of open stays that were last seen before the period. Their
-  ///   alerts are hidden, but kept in case a backlog shows that they ended before it
   public record Logged(
       Erasure order,
       long stamp,
       long hiddenStamp,
       Set<String> episodes,
       Map<String, Long> ended,
-      long judgedMillis,
-      Set<String> undecided) {
+      long judgedMillis) {
     /// For one that has ended no stay.
     public Logged(Erasure order, long stamp, long hiddenStamp, Set<String> episodes) {
-      this(order, stamp, hiddenStamp, episodes, Map.of(), Position.ABSENT, Set.of());
+      this(order, stamp, hiddenStamp, episodes, Map.of(), Position.ABSENT);
     }
 
     public boolean isHidden() {
@@ -59,13 +56,9 @@ public final class Erased {
       return ended.values().stream().reduce(stamp, Math::max);
     }
 
-    private Logged decided() {
-      return new Logged(order, stamp, hiddenStamp, episodes, ended, judgedMillis, Set.of());
-    }
-
     /// Whether it hides the alert of a stay that had no exit, which the entry with a stamp logged.
     boolean hidesOpen(String episode, long alertStamp) {
-      return alertStamp < ended.getOrDefault(episode, 0L) || undecided.contains(episode);
+      return alertStamp < ended.getOrDefault(episode, 0L);
     }
 
     public ErasedPeriod period() {
@@ -120,10 +113,9 @@ public final class Erased {
             .toList();
   }
 
-  /// Those that were hidden by an entry after this stamp, with only what is to leave the files.
+  /// Those that were hidden by an entry after this stamp.
   public Erased hiddenAfter(long stamp) {
-    return new Erased(
-        all.stream().filter(each -> each.dueStamp() > stamp).map(Logged::decided).toList());
+    return new Erased(all.stream().filter(each -> each.dueStamp() > stamp).toList());
   }
 
   /// The one of a device's erasures that covers a saved row, if any does.

@@ -8,7 +8,6 @@ import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Erased;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 ///                        | optionally: signed judged time | the place up to which visits are announced
 /// erased-visits/ID/...   text episode*, until they have left the files
 /// erased-stays/ID/STAMP  text episode*, of the stays that the entry with that stamp ended
-/// erasure-ahead/ID       text episode*, of those that are undecided. It is there while the device
-///                        has an open stay that may yet reach the period
+/// erasure-ahead/ID       empty, while the device has an open stay that may yet reach the period
 /// ```
 final class ErasureBook {
   private static final String ERASURES = "erasure/";
@@ -129,28 +127,12 @@ final class ErasureBook {
     return idsUnder(AHEAD);
   }
 
-  void addAhead(String id, Collection<String> undecided) {
-    notes.putIfAbsent(AHEAD + id, new byte[0]);
-    add(id, AHEAD + id, undecided);
-  }
-
-  /// Notes which of the stays that were undecided still are, given all that may reach the period.
-  void keepAhead(String id, List<String> open) {
-    List<String> undecided = undecidedOf(id);
-    if (undecided.retainAll(Set.copyOf(open))) {
-      changed.add(id);
-      notes.remove(AHEAD + id);
-      addAhead(id, undecided);
-    }
-    if (open.isEmpty()) {
+  void setAhead(String id, boolean isAhead) {
+    if (isAhead) {
+      notes.putIfAbsent(AHEAD + id, new byte[0]);
+    } else {
       notes.remove(AHEAD + id);
     }
-  }
-
-  private List<String> undecidedOf(String id) {
-    List<String> episodes = new ArrayList<>();
-    forEachText(notes.getOrDefault(AHEAD + id, new byte[0]), episodes::add);
-    return episodes;
   }
 
   boolean hasChanged() {
@@ -179,13 +161,7 @@ final class ErasureBook {
                     note,
                     episode -> ended.put(episode, Long.valueOf(key.substring(stays.length())))));
     return new Erased.Logged(
-        step.order,
-        step.stamp,
-        step.hiddenStamp,
-        episodes,
-        ended,
-        step.judgedMillis,
-        Set.copyOf(undecidedOf(id)));
+        step.order, step.stamp, step.hiddenStamp, episodes, ended, step.judgedMillis);
   }
 
   private static void forEachText(byte[] note, Consumer<String> action) {

@@ -113,7 +113,7 @@ public final class ErasureNotes {
       }
       crossings = null;
     }
-    decided.approached().forEach(id -> book.addAhead(id, List.of()));
+    decided.approached().forEach(id -> book.setAhead(id, true));
     for (String id : book.ahead()) {
       Step step = requireNonNull(book.get(id));
       Erasing erasing = ((Engine) engine).erasing();
@@ -122,7 +122,7 @@ public final class ErasureNotes {
         decided.end(id, outcome.ended());
         book.put(step.judgedUpTo(outcome.judgedMillis()));
       }
-      book.keepAhead(id, erasing.staysBeforeEndOf(step.order()));
+      book.setAhead(id, erasing.hasStayBeforeEndOf(step.order()));
     }
     decided.takeOut().forEach((id, episodes) -> book.addStays(id, stamp, episodes));
     publishChanges();
@@ -140,7 +140,7 @@ public final class ErasureNotes {
     book.addVisits(order.id(), "open", ended.visits());
     book.addStays(order.id(), step.stamp(), ended.closedInRecord());
     if (order.device() != null) {
-      book.addAhead(order.id(), engine.erasing().staysBeforeEndOf(order));
+      book.setAhead(order.id(), engine.erasing().hasStayBeforeEndOf(order));
     }
     book.put(step.judgedUpTo(ended.judgedMillis()));
   }

@@ -292,6 +292,51 @@ class ErasureNotesTest {
   }
 
   @Test
+  void aSilenceWhoseEndIsErasedIsNotRaisedAgain(@TempDir Path other) throws IOException {
+    shard = new VanShard(other, new OperatorSettings(OPERATOR, true, 0, 5_000, 60_000), List.of());
+    shard.nowMillis = timeOf(1);
+    send(1, 1);
+    shard.nowMillis = timeOf(9);
+    shard.log(List.of(), IntStream.empty());
+    send(9, 9);
+
+    erase(order(9, 10));
+    shard.settle();
+
+    assertThat(shard.alerts()).map(Alert::type).containsExactly(Alert.Type.SILENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aDeviceThatIsErasedWholeUsesNoIdAgain(int firstSeq) throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (int driver = 0; driver < 3; driver++) {
+      shard.send(List.of(Position.of(OPERATOR, "van", firstSeq, shard.nowMillis, 52, 21)));
+      shard.settle();
+      shard.alerts().forEach(alert -> ids.add(alert.id()));
+      erase(
+          new Erasure(
+              "e" + driver, OPERATOR, "van", Long.MIN_VALUE, Long.MAX_VALUE, shard.nowMillis));
+      shard.reopen();
+    }
+
+    assertThat(ids).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aStayThatItsZonesEndClosedBeforeThePeriodIsKept(@TempDir Path other) throws IOException {
+    Zone job = Zone.of(OPERATOR, "job", Shape.circle(21, 52, 200)).withEffectiveUntil(timeOf(8));
+    shard = new VanShard(other, true, List.of(job));
+    send(1, 6);
+
+    erase(order(20, 30));
+    shard.send(List.of(Position.of(OPERATOR, "van", 7, timeOf(40), 52, 21)));
+    shard.settle();
+
+    assertThat(shard.alerts()).map(Alert::timeMillis).containsExactly(timeOf(5), timeOf(8));
+  }
+
+  @Test
   @KnownBug("removal-tells-erased-zone")
   void aRemovalDoesNotTellItsZone() throws IOException {
     send(1, 12);
@@ -308,12 +353,12 @@ class ErasureNotesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aStayLastSeenBeforeThePeriodIsHiddenUnlessItProvesToHaveEnded(boolean hasBacklog)
+  void aStayLastSeenBeforeThePeriodGoesOnlyIfItProvesToReachIt(boolean hasBacklog)
       throws IOException {
     send(1, 16);
 
     erase(order(22, 27));
-    assertThat(alertSeqs()).containsExactly(5L, 10L);
+    assertThat(alertSeqs()).containsExactly(5L, 10L, 15L);
     shard.reopen();
     send(hasBacklog ? 17 : 30, 32);
     shard.settle();

@@ -349,7 +349,7 @@ public final class Edits {
     return world.jobs.appliesTo(device, revision) && probe.contains(revision, lonE7, latE7);
   }
 
-  boolean keeps(Device device, int revision, int latE7, int lonE7, float noiseMeters) {
+  public boolean keeps(Device device, int revision, int latE7, int lonE7, float noiseMeters) {
     return device.operator().strict
         ? holds(device, revision, latE7, lonE7)
         : world.jobs.appliesTo(device, revision)

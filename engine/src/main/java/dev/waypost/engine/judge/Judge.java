@@ -97,7 +97,9 @@ public final class Judge {
   /// Judges a position, which `decidedSeq` settled.
   public void believe(Device device, Fix fix, Place place, long decidedSeq, int flags) {
     if (world.erasedSteps != null) {
-      world.erasedSteps.endStays(device, fix.timeMillis);
+      setView(device, fix);
+      world.erasedSteps.endStays(
+          device, fix.timeMillis, revision -> isEndedByEdit(device, revision));
     }
     int latE7 = place.latE7;
     int lonE7 = place.lonE7;
@@ -137,6 +139,11 @@ public final class Judge {
       }
     }
     remember(device, fix, place);
+  }
+
+  private boolean isEndedByEdit(Device device, int revision) {
+    int now = world.revisions.governing(world.revisions.zone(revision), view);
+    return now > revision && !edits.keeps(device, now, device.placeLatE7(), device.placeLonE7(), 0);
   }
 
   /// For a device some of whose operator's zones have changed, perhaps elsewhere.

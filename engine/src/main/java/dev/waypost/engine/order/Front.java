@@ -100,7 +100,7 @@ final class Front {
   void take(Device device, Ledger ledger, Fix fix, Run position, boolean within) {
     Run front = ledger.front();
     if (front == null) {
-      fix.epoch = fix.epoch == ABSENT ? 0 : fix.epoch;
+      fix.epoch = fix.epoch == ABSENT ? device.epoch() : fix.epoch;
       position.judgedEpoch = fix.epoch;
       ledger.judged.add(position);
       device.set(Device.BY_TIME, fix.byTime);

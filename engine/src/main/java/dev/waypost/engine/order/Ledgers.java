@@ -128,7 +128,7 @@ public final class Ledgers {
   /// Writes a device's first position into its row, if that can hold it. Returns whether it can.
   static boolean beginInRow(Device device, Run position) {
     long seconds = Math.floorDiv(position.fromMillis, Limits.SECOND);
-    position.judgedEpoch = position.epoch == ABSENT ? 0 : position.epoch;
+    position.judgedEpoch = position.epoch == ABSENT ? device.epoch() : position.epoch;
     if (Trait.FIRST_SECONDS.fit(seconds) != seconds || position.judgedEpoch > Integer.MAX_VALUE) {
       return false;
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// The [ErasedSteps] of a shard's erasures, and the stays that they have ended.
@@ -32,11 +33,12 @@ public final class ErasedCrossings implements ErasedSteps {
   }
 
   @Override
-  public void endStays(Device device, long nextMillis) {
+  public void endStays(Device device, long nextMillis, IntPredicate isEndedByEdit) {
     Erasure order = crossed(device, nextMillis);
     if (order != null) {
       List<String> ended =
-          new ErasedStays(pipeline, device).close(millis -> millis < order.endMillis(), Set.of());
+          new ErasedStays(pipeline, device)
+              .close(millis -> millis < order.endMillis(), Set.of(), isEndedByEdit);
       crossings.add(new Crossing(order, ended, device.believedTimeMillis()));
     }
   }

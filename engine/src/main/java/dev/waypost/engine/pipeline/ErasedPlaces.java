@@ -32,6 +32,8 @@ final class ErasedPlaces {
   /// No transition stays tentative, and no average of a standstill reaches back, for longer.
   private static final long MEMORY_MILLIS = 20 * Limits.MINUTE;
 
+  private static final String NO_EPISODE = "0".repeat(16);
+
   private final World world;
   private final Device device;
   private final ErasedPeriod period;
@@ -254,11 +256,24 @@ final class ErasedPlaces {
     if (covers(pulse.timeMillis)) {
       pulse.latE7 = 0;
       pulse.lonE7 = 0;
-      if (!pulse.ownTime
-          || !device.has(Device.PLACED)
-          || device.believedTimeMillis() <= pulse.timeMillis) {
+      if (!device.has(Device.PLACED)) {
         world.watches.pulses.set(device.index(), null);
+      } else if (!pulse.ownTime || device.believedTimeMillis() <= pulse.timeMillis) {
+        takeBack(pulse);
       }
+    }
+  }
+
+  /// The believed position becomes the last sign of life. If it has raised a `silent` already, that
+  /// silence goes on. It overlaps the period, so nobody hears of its end.
+  private void takeBack(Pulse pulse) {
+    pulse.seq = device.believedSeq();
+    pulse.timeMillis = device.believedTimeMillis();
+    pulse.latE7 = device.latE7();
+    pulse.lonE7 = device.lonE7();
+    if (pulse.alarm == null && pulse.hasNamedSilenceAfter(pulse.seq)) {
+      var bare = new Notice.Silence(false, pulse.timeMillis, false, List.of());
+      pulse.alarm = new Pulse.Alarm(NO_EPISODE, pulse.timeMillis, bare);
     }
   }
 }

@@ -9,27 +9,23 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 
 /// Ends some of a device's open stays with no alert. Its next position inside such a zone begins a
 /// new one.
 record ErasedStays(Pipeline pipeline, Device device) {
-  List<String> begunBefore(long millis) {
+  boolean anyBeganBefore(long millis) {
     Episodes open = device.episodes();
-    return open == null
-        ? List.of()
-        : Arrays.stream(open.zones())
-            .map(open::find)
-            .filter(pair -> open.enteredAtMillis(pair) < millis)
-            .mapToObj(pair -> pipeline.transitions.episode(device, open, pair))
-            .sorted()
-            .toList();
+    return open != null
+        && Arrays.stream(open.zones())
+            .anyMatch(zone -> open.enteredAtMillis(open.find(zone)) < millis);
   }
 
   /// Ends those that began at certain times and those that are named, and returns their episodes.
   List<String> end(LongPredicate began, Set<String> named) {
     redateEnters(began);
-    List<String> ended = close(began, named);
+    List<String> ended = close(began, named, _ -> false);
     device.rows.episodes.settle(device.index());
     pipeline.waits.countWaiting(device);
     pipeline.world.meter.charge(device, 0);
@@ -37,7 +33,9 @@ record ErasedStays(Pipeline pipeline, Device device) {
   }
 
   /// The part of that which may be done while a position is being judged.
-  List<String> close(LongPredicate began, Set<String> named) {
+  ///
+  /// @param spared by their revisions
+  List<String> close(LongPredicate began, Set<String> named, IntPredicate spared) {
     if (device.episodeCount() == 0) {
       return List.of();
     }
@@ -46,7 +44,8 @@ record ErasedStays(Pipeline pipeline, Device device) {
     for (int zone : open.zones()) {
       int pair = open.find(zone);
       String episode = pipeline.transitions.episode(device, open, pair);
-      if (began.test(open.enteredAtMillis(pair)) || named.contains(episode)) {
+      if ((began.test(open.enteredAtMillis(pair)) || named.contains(episode))
+          && !spared.test(open.revision(pair))) {
         ended.add(episode);
         closePair(open, pair);
       }

@@ -80,11 +80,9 @@ public final class Erasing {
     return crossings;
   }
 
-  /// The episodes of the device's open stays that [#endStays] may yet end.
-  public List<String> staysBeforeEndOf(Erasure order) {
-    return pipeline.table.find(keyOf(order), device)
-        ? stays.begunBefore(order.endMillis())
-        : List.of();
+  /// Whether the device has an open stay that [#endStays] may yet end.
+  public boolean hasStayBeforeEndOf(Erasure order) {
+    return pipeline.table.find(keyOf(order), device) && stays.anyBeganBefore(order.endMillis());
   }
 
   private static byte[] keyOf(Erasure order) {
@@ -112,6 +110,10 @@ public final class Erasing {
             millis -> losesPlace || places.covers(millis, Math.max(millis, judgedMillis)),
             overlapping);
     if (places.coversAll()) {
+      // The zones of an erased operator's successor have other revisions, and times do not repeat.
+      if (period.order().device() != null && !device.has(Device.BY_TIME)) {
+        device.operator().retired.addErased(device);
+      }
       Forgetting.remove(pipeline, device);
       return new Outcome(ended, judgedMillis, true);
     }

@@ -78,6 +78,10 @@ public final class Pulse {
   private long namedSeq;
   private int ties;
 
+  public boolean hasNamedSilenceAfter(long lastSeq) {
+    return namedEra != Long.MIN_VALUE && namedSeq == lastSeq;
+  }
+
   /// Keeps apart the names of silences after equal positions. It is 0 for a device whose positions
   /// only go forwards.
   public int tieBreak(long era, long lastSeq) {

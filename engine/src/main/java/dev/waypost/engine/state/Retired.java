@@ -89,6 +89,14 @@ public final class Retired {
     }
   }
 
+  /// Remembers of a device that is erased whole only the epoch with which it is to start again, so
+  /// that no episode's name is used twice.
+  public void addErased(Device device) {
+    put(
+        DeviceKey.hash(device.key(), 0),
+        new End(new Mark(device.epoch() + 1, 0, 0), 0, 0, null, 0, 0, 0, 0, 0, 0, 0));
+  }
+
   boolean has(byte[] key) {
     return ends.containsKey(DeviceKey.hash(key, 0));
   }
@@ -96,6 +104,10 @@ public final class Retired {
   /// Has a new row go on from the retired device of its name, and returns whether there is one.
   boolean resume(Device device) {
     End end = ends.isEmpty() ? null : ends.remove(DeviceKey.hash(device.key(), 0));
+    if (end != null && (end.flags & Device.STARTED) == 0) {
+      device.setEpoch(end.last.epoch());
+      return false;
+    }
     if (end != null) {
       extraBytes -= end.extraBytes();
       device.set(end.flags & ~Device.PINS, true);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.catalog.ErasedZones;
+import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Tuning;
@@ -50,6 +51,8 @@ public record OperatorRemoval(Node node, Keys keys) {
   public void remove(Erasure order) {
     var rows = new OperatorRows(node.control(), order);
     String operator = order.operator();
+    // The order drops only the positions from before it, which may be long before a restore.
+    boolean isRestored = ErasureOrders.isRestored(node.control().view(), order);
     try {
       rows.removeAll();
       var _ = keys.awaitRevoked();
@@ -63,6 +66,7 @@ public record OperatorRemoval(Node node, Keys keys) {
       saved
           .export(operator)
           .map(zone -> Zone.deletion(operator, zone.shown().zone().id()))
+          .map(zone -> isRestored ? zone.withEffectiveAt(order.orderedMillis()) : zone)
           .gather(Gatherers.windowFixed(ZONES_PER_EDIT))
           .forEach(
               some -> save(new Step(rows, saved.version() + "/" + some.getFirst().id()), some));
