@@ -15,6 +15,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.storage.SpilledBytes;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
@@ -32,8 +33,7 @@ import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
-import java.io.ByteArrayInputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -116,10 +116,9 @@ public final class Engine implements ShardEngine {
   /// The engine that goes on in the next generation. This one is of no more use.
   public Engine moveTo(ZoneCatalog next, Survivors survivors) throws IOException {
     new CatalogChange(pipeline, survivors).renumber();
-    var state = new FastByteArrayOutputStream();
-    capture().writeTo(state);
-    var in = new ByteArrayInputStream(state.array, 0, state.length);
-    Engine moved = restore(next, world.spill, in, SlotRange.ALL);
+    var state = new SpilledBytes(world.spill);
+    capture().writeTo(new BufferedOutputStream(state, 256 << 10));
+    Engine moved = restore(next, world.spill, state.drain(), SlotRange.ALL);
     for (Counter counter : Counter.values()) {
       moved.world.count(counter, counter.isGauge() ? 0 : count(counter));
     }

@@ -309,7 +309,12 @@ public final class Owner implements Ownership {
         if (draft.liveWaited()) {
           owners.onLiveWaited(now);
         }
-        log(group, draft, now);
+        try {
+          log(group, draft, now);
+        } catch (RuntimeException e) {
+          refuse(draft.load().batches()); // Left unanswered, they would hold up all waits.
+          throw e;
+        }
         yield 0;
       }
       case Scheduler.Sleep(long nanos) -> {

@@ -122,7 +122,7 @@ public final class ClusterQueries {
         WAITING,
         (shard, q) -> {
           int waiting = shard.withEngine(engine -> engine.queries().waiting(q.operator()));
-          return waiting > 0 ? waiting : corrector.unsettled(shard, q.operator());
+          return waiting + corrector.unsettled(shard, q.operator());
         });
   }
 

@@ -84,6 +84,10 @@ final class VanShard {
     open(ShardState.empty(SlotRange.ALL, zones.catalog()));
   }
 
+  ShardState state() {
+    return shard;
+  }
+
   ShardHistory history() {
     return shard.history();
   }

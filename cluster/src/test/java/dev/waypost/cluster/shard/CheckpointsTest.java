@@ -1,0 +1,28 @@
+package dev.waypost.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CheckpointsTest {
+  @ParameterizedTest
+  @CsvSource({"256, true", "8192, false"})
+  void aSmallHeapFinishesItsSegmentsEarly(long heapMib, boolean early, @TempDir Path folder)
+      throws IOException {
+    var shard = new VanShard(folder, 0);
+    shard.log(List.of(), IntStream.rangeClosed(1, 210_000));
+    var checkpoints = new Checkpoints();
+
+    checkpoints.onApplied(shard.state(), false, 0, Checkpoints.roomForPositions(heapMib << 20, 12));
+    var _ = checkpoints.isDue(true, 1, 1, 0);
+
+    assertThat(checkpoints.isWanted()).isEqualTo(early);
+    assertThat(checkpoints.cuts()).isEqualTo(early);
+  }
+}
