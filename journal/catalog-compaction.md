@@ -132,3 +132,8 @@ Two changes to the layout of an outage's stand arrived while this was being merg
   makes anew, and an expiry is a dated deletion. A row's mark that its zone was never for all devices can become true in a compaction, on all nodes alike, when no view is left that could meet the earlier shape.
 - A backup that takes longer than the time between two compactions goes over its shards again and again. Later passes fetch only the devices' state.
 - `zone_bytes` counts only what is kept, but its default of 4 GiB is about two days of an operator that makes 184 edits a second. Raising it for all would let any operator put tens of gigabytes on every node, so such an operator needs its own limit.
+
+## The Warsaw buses on seven nodes
+
+One run for 0.5.0 sent the 647,149 positions of Warsaw's buses in seven minutes, with a retention of 45 s and a stream of zone edits. The cluster grew from five nodes to seven, and its 8 shards split into 16.
+It went through 17 compactions, and a node was killed within four seconds of the start of eight of them. A webhook got exactly the 14,027 expected alerts. None of 22 exports lacked a position that retention covered, and no replica was set aside.

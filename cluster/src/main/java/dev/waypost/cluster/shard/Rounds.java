@@ -89,7 +89,8 @@ final class Rounds {
       case NEVER -> false;
       case ALWAYS -> positions > 0 && nowNanos - startNanos >= stretch * FORCED_LENGTH.toNanos();
       case AUTO ->
-          (resting || nowNanos - startNanos <= MARGIN * LONGEST.toNanos())
+          positions > 0
+              && (resting || nowNanos - startNanos <= MARGIN * LONGEST.toNanos())
               && load.workNanos() - start.workNanos() >= stretch * leastWorkNanos
               && positions >= stretch * load.devices() * LEAST_POSITIONS_PER_DEVICE;
     };

@@ -81,6 +81,11 @@ class RoundsTest {
   }
 
   @Test
+  void aSlowStartWithNoPositionsMakesNoShardBusy() {
+    assertThat(rounds.isFull(new Load(2_000_000_000L, 0, 0, 0), STEP_NANOS)).isFalse();
+  }
+
+  @Test
   void aQuietShardIsJudgedInFull() {
     play(600, 100, 20, 5_000);
     assertThat(ended).isZero();
