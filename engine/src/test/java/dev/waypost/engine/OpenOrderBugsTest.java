@@ -97,7 +97,6 @@ class OpenOrderBugsTest {
 
   /// The replay makes the edit when it was saved, which is all that an export says of it.
   @Test
-  @KnownBug("replay-ends-an-edits-grace-early")
   void anEditsGraceEndsInAReplayWhenItDidInTheShard() {
     Trip trip = new Trip();
     Replay replay = new Replay(trip.zones.catalog());

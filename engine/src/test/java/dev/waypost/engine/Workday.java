@@ -119,9 +119,10 @@ final class Workday {
     requests.sort(Comparator.comparingLong(Request::arrivalMillis));
   }
 
-  /// From its first position to its last.
+  /// From its first position to its last. One with no time counts from when it arrives.
   long lengthMillis() {
-    return taken.getLast().millis - taken.getFirst().millis;
+    return taken.getLast().millis
+        - (time == Time.NONE ? requests.getFirst().arrivalMillis : taken.getFirst().millis);
   }
 
   private boolean reboots() {

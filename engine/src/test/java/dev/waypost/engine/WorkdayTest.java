@@ -10,7 +10,6 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
-import dev.waypost.model.Position;
 import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,13 +47,19 @@ class WorkdayTest {
   /// In turn: a gap that is too short to notice, a counter that skips beside whole minutes, and a
   /// shuffled batch that comes before its counter's stride is known.
   @Test
-  @KnownBug("sound-trackers-still-misjudged")
-  void soIsEveryOther() {
+  void soIsOneWhoseGapsAreHidden() {
     assertThat(wrong(Fault.NONE, LongStream.of(111_545, 1_118, 107_185))).isEmpty();
   }
 
+  /// A position overtakes others, and falls on the usual beat by chance.
+  @Test
+  @KnownBug("sound-trackers-still-misjudged")
+  void soIsEveryOther() {
+    assertThat(wrong(Fault.NONE, LongStream.of(118_271, 119_709))).isEmpty();
+  }
+
   @ParameterizedTest
-  @CsvSource({"REBOOT, 8", "CLOCK, 10", "REBOOT_AND_CLOCK, 14", "DIFFERING_COPY, 3"})
+  @CsvSource({"REBOOT, 7", "CLOCK, 4", "REBOOT_AND_CLOCK, 5", "DIFFERING_COPY, 2"})
   void fewWithAFaultAreMisjudged(Fault fault, int mostPercent) {
     assertThat(wrong(fault, Story.seeds(200)))
         .hasSizeLessThanOrEqualTo((int) Story.seeds(200).count() * mostPercent / 100);
@@ -62,7 +67,12 @@ class WorkdayTest {
 
   @ParameterizedTest
   @KnownBug("faulty-trackers-still-misjudged")
-  @CsvSource({"REBOOT, 976", "CLOCK, 215", "REBOOT_AND_CLOCK, 370", "DIFFERING_COPY, 814"})
+  @CsvSource({
+    "REBOOT, 100292",
+    "CLOCK, 100164",
+    "REBOOT_AND_CLOCK, 100049",
+    "DIFFERING_COPY, 100722"
+  })
   void noneWithAFaultIs(Fault fault, long seed) {
     assertThat(wrong(fault, LongStream.of(seed))).isEmpty();
   }
@@ -109,9 +119,12 @@ class WorkdayTest {
   private static long longestPauseMillis(Workday day) {
     long longest = 0;
     long last = day.requests.getFirst().arrivalMillis();
-    Set<Position> known = new HashSet<>();
+    Set<List<Long>> known = new HashSet<>();
     for (Request request : day.requests) {
-      if (known.addAll(request.positions())) {
+      if (known.addAll(
+          request.positions().stream()
+              .map(each -> List.of(each.seq(), each.timeMillis()))
+              .toList())) {
         longest = Math.max(longest, request.arrivalMillis() - last);
         last = request.arrivalMillis();
       }

@@ -290,7 +290,7 @@ public final class Timeline {
     long behindMillis = -device.clockErrorMillis();
     return behindMillis > 0
         && undoesLastStep(device, fix, missing)
-        && (isLive(device) || wasJustSetBack(device))
+        && (isLive(device) || wasJustSetBack(device, fix))
         && (!world.hasTrueClock
             || Pace.slowerMillis(device.pace(), paceOf(device, fix)) > behindMillis / 2);
   }
@@ -302,13 +302,24 @@ public final class Timeline {
         && Pace.isOurs(device.pace(), Limits.SMALL_GAP_WAIT_MILLIS);
   }
 
-  private static boolean wasJustSetBack(Device device) {
+  /// Whether the clock that it left was in use a few positions ago, or our own clock has seen about
+  /// as long pass since then as that one has.
+  private static boolean wasJustSetBack(Device device, Fix fix) {
     long sinceMillis =
         device.timeMillis()
             - device.clockErrorMillis()
             - BRIEF_INTERVALS * device.usualIntervalMillis();
     return device.has(Device.LEDGER)
-        && device.ledger().judged.stream().anyMatch(run -> run.toMillis > sinceMillis);
+        && device.ledger().judged.stream()
+            .anyMatch(
+                run -> {
+                  long seenMillis = fix.arrivedAt - run.arrivedAt;
+                  return run.toMillis > sinceMillis
+                      || (run.toMillis > device.timeMillis()
+                          && run.toMillis + seenMillis > sinceMillis
+                          && run.toMillis + seenMillis
+                              < fix.timeMillis - device.clockErrorMillis() / 2);
+                });
   }
 
   /// Whether a position goes on from the last by the clock that its device had before this one.

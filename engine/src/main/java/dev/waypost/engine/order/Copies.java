@@ -38,6 +38,21 @@ final class Copies {
     return null;
   }
 
+  /// Whether a position with no time has a count's first number but not its place, and is a step
+  /// from the front. A batch has no pace that would show it to be new.
+  static boolean startsElsewhere(Run source, Run position, Costs costs) {
+    Run front = costs.front();
+    return position.timeless
+        && costs.rhythm().rules().has(Provision.COUNTS_WITHOUT_TIMES_ARE_TOLD_APART)
+        && front != null
+        && position.firstSeq <= 1
+        && position.firstSeq == source.firstSeq
+        && position.firstSeq < front.lastSeq
+        && source.fromPlace != Run.NOWHERE
+        && !source.startsAt(position)
+        && Trail.isInReach(front, position, costs.rhythm().intervalMillis());
+  }
+
   /// Whether a position may be a copy of one that is held.
   static boolean mayBeHeld(Ledger ledger, Run position) {
     for (Run run : ledger.held.near(position)) {

@@ -3,17 +3,13 @@ package dev.waypost.engine.order;
 import static dev.waypost.engine.order.Trail.JITTER_METERS;
 import static dev.waypost.engine.order.Trail.NOISE_METERS;
 
-import dev.waypost.engine.sequence.Fix;
-import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
-import dev.waypost.engine.state.Device;
 import dev.waypost.engine.tick.Limits;
-import dev.waypost.model.Provision;
 import java.util.List;
 
 /// Tells when a run may only seem to go on from the front. It then waits for the rest of its batch,
@@ -46,17 +42,6 @@ final class Doubts {
     } else if (wallMillis != ledger.unheard.heardMillis) {
       ledger.unruly = Math.max(0, ledger.unruly - 1);
     }
-  }
-
-  /// Whether a position with no `seq` was stored for a while, and its device's uneven intervals
-  /// leave room for another before it.
-  static boolean mayLeadBatch(Device device, Fix fix) {
-    long step = fix.timeMillis - device.timeMillis();
-    return fix.arrivedAt - device.heardAt() - step > Limits.SECOND
-        && fix.byTime
-        && device.usualIntervalMillis() > 0
-        && 2 * step > 3 * Intervals.shortestMillis(device.intervals())
-        && device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED);
   }
 
   /// Whether the held positions wait for the rest of their request, however sound they seem.

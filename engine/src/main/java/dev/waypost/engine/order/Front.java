@@ -19,6 +19,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Halves;
+import dev.waypost.model.Provision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +128,8 @@ final class Front {
       }
       rhythm = Habits.rhythm(device);
       link = rhythm.link(front, position);
+    } else if (sameEpoch && world.has(Provision.HIDDEN_GAPS_ARE_AWAITED)) {
+      ledger.forgetStride();
     }
     if (link.isClosed()
         && (link.stepMillis() < 0

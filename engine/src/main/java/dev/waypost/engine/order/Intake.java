@@ -92,6 +92,7 @@ final class Intake {
                 && !costs.runsAhead(ledger.judged.getLast(), position)
             ? null
             : Copies.source(ledger, position);
+    source = source != null && Copies.startsElsewhere(source, position, costs) ? null : source;
     boolean known = ledger.recent.contains(hash);
     boolean doubted =
         source != null
@@ -120,8 +121,6 @@ final class Intake {
     inquiries.note(device, ledger, fix, position);
     if (world.has(Provision.HIDDEN_GAPS_ARE_AWAITED)) {
       Doubts.noteOrder(ledger, position, device.wallAt(fix), costs);
-      ledger.unruly =
-          Math.max(ledger.unruly, costs.hasArrivals() && Doubts.mayLeadBatch(device, fix) ? 1 : 0);
     }
     if (recovered) {
       return judge(device, ledger, fix, position, false);
@@ -188,7 +187,9 @@ final class Intake {
               other ->
                   !costs.isWildBeside(position, other) && !costs.isWildBeside(other, position));
     }
-    if (last != null && position.byTime && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
+    if (last != null
+        && (position.byTime || rhythm.skips())
+        && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
       near =
           near.only(
               other ->
@@ -206,7 +207,14 @@ final class Intake {
             && StatedOrder.overtakes(ledger, last, position))
         && !Doubts.holdsBack(ledger, position, costs)
         && prefersFront(ledger, position, near, costs)) {
-      return judge(device, ledger, fix, position, position.firstSeq == last.lastSeq);
+      HiddenGaps.note(device, last, position, costs);
+      if (!HiddenGaps.areAwaited(position, rhythm)) {
+        return judge(device, ledger, fix, position, position.firstSeq == last.lastSeq);
+      }
+      near = near.withBelow(null);
+    } else {
+      HiddenGaps.note(device, near.below() == null ? last : near.below(), position, costs);
+      near = HiddenGaps.needsOwnWait(ledger, near, position, rhythm) ? near.withBelow(null) : near;
     }
     if (near.around() != null && Copies.isStranger(ledger, near.around(), position)) {
       near = near.withAround(null);

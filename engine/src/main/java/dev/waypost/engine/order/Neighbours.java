@@ -67,6 +67,10 @@ record Neighbours(@Nullable Run below, @Nullable Run around, @Nullable Run above
         above != null && wanted.test(above) ? above : null);
   }
 
+  Neighbours withBelow(@Nullable Run other) {
+    return new Neighbours(other, around, above);
+  }
+
   Neighbours withAround(@Nullable Run other) {
     return new Neighbours(below, other, above);
   }

@@ -106,6 +106,17 @@ final class Past {
           || WildTimes.dateOne(ledger, costs)) {
         continue;
       }
+      List<Run> succession = trusting ? Succession.of(ledger, costs, !mayGoOn) : null;
+      if (succession != null && now < succession.getLast().arrivedAt + Limits.HOUR) {
+        ledger.letGoAt = succession.getLast().arrivedAt + Limits.HOUR;
+        if (mayGoOn
+            && (Doubts.awaitRest(ledger, costs.rhythm())
+                || Succession.of(ledger, costs, true) == null
+                || mayMislead(device, ledger, requireNonNull(arriving), costs))) {
+          leaveUnsettled(ledger, unsettledAt, now);
+        }
+        return succession;
+      }
       List<Run> procession = Procession.of(ledger, runs, costs);
       if (procession != null && trusting && StatedOrder.holds(ledger, runs, costs)) {
         procession = runs;

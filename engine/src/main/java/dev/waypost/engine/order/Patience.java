@@ -98,7 +98,11 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
     } else {
       boolean unmeasured = next.byTime && !costs.rhythm().measured();
       boolean setsOff = link.hole() != Link.Hole.NONE && costs.rhythm().setsOff(front, next);
+
       end = unmeasured || setsOff ? start + SMALL_GAP_WAIT_MILLIS : Limits.LONG_AGO;
+    }
+    if (HiddenGaps.areAwaited(next, costs.rhythm())) {
+      end = Math.max(end, device.waitStart(next.hiddenGapAt) + SMALL_GAP_WAIT_MILLIS);
     }
     return Math.min(Math.max(end, frontsTurn(front, link)), start + LONGEST_WAIT_MILLIS);
   }

@@ -85,7 +85,7 @@ public final class Sequencer {
         && step > 0
         && step <= Limits.HOUR
         && Habits.isTimely(device, step)
-        && !Doubts.mayLeadBatch(device, fix)
+        && !HiddenGaps.mayLieIn(device, step, fix.arrivedAt - device.heardAt())
         && !(step >= Limits.SMALL_GAP_SPAN_MILLIS
             && Habits.hasRested(device)
             && Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7)
@@ -160,6 +160,9 @@ public final class Sequencer {
     boolean waited = false;
     boolean repeated = verdict == Verdict.COPY || ledger.recent.contains(hash);
     world.meter.chargeWork(device, Effort.ofTaking(ledger));
+    if (!repeated) {
+      endHiddenWaits(device, ledger, fix);
+    }
     Intake.Taken taken = intake.take(device, ledger, fix, hash, verdict);
     if (taken.equals(Intake.Taken.SET_ASIDE)) {
       return;
@@ -200,6 +203,29 @@ public final class Sequencer {
     }
     ledger.unheard.heardMillis = device.wallAt(fix);
     vetting.reviewDismissed(device, ledger);
+  }
+
+  /// Judges what waits only for [HiddenGaps], if a position shows a fault. It is sound, and the
+  /// search for that one's place must not move it.
+  private void endHiddenWaits(Device device, Ledger ledger, Fix fix) {
+    if (ledger.held.isEmpty()
+        || !ledger.held.last().mayHideGap()
+        || ledger.front() == null
+        || ledger.unruly > 0
+        || past.costs(device, ledger)
+            .goesOn(ledger.judged.getLast(), Front.runOf(device, fix, 0))) {
+      return;
+    }
+    for (Run run : ledger.nearest()) {
+      if (ledger.interrupted != null
+          || run.seen
+          || !ledger.held.contains(run)
+          || !HiddenGaps.areAwaited(run, Habits.rhythm(device))
+          || !Habits.rhythm(device).adjoins(ledger.judged.getLast(), run)) {
+        continue;
+      }
+      release(device, ledger, List.of(run));
+    }
   }
 
   /// Judges the unheard positions as they came, after all that was waiting ahead of them.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
+import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
@@ -40,16 +41,23 @@ final class StatedOrder {
     return !astray
         && Past.arePlain(ledger.front(), runs, costs)
         && (isBelievable(ledger.front(), runs, costs.rhythm())
-            || drivesOnInTurn(ledger.front(), runs, costs.rhythm()));
+            || drivesOnInTurn(ledger, runs, costs.rhythm()));
   }
 
   /// Whether they came in the order of their times, straight on from the front. A jump among them
   /// is then a glitch, which is for the filter to rule on.
-  private static boolean drivesOnInTurn(@Nullable Run front, List<Run> runs, Rhythm rhythm) {
+  private static boolean drivesOnInTurn(Ledger ledger, List<Run> runs, Rhythm rhythm) {
+    Run front = ledger.front();
     return front != null
         && runs.getFirst().firstTurn > front.lastTurn
-        && isStepOn(front, runs.getFirst(), rhythm)
+        && (isStepOn(front, runs.getFirst(), rhythm) || endsLive(front, runs.getLast()))
         && cameInOrder(runs);
+  }
+
+  /// Whether a run's last position came as it was taken, by the front's clock.
+  static boolean endsLive(Run front, Run run) {
+    return run.isTimed()
+        && Math.abs(Pace.slowerMillis(run.pace, front.pace)) <= Limits.SMALL_GAP_WAIT_MILLIS;
   }
 
   /// Whether a run begins soon after the front, and within an ordinary drive of it.

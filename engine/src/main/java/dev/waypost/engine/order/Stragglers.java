@@ -2,9 +2,7 @@ package dev.waypost.engine.order;
 
 import dev.waypost.engine.order.Placement.Slot;
 import dev.waypost.engine.sequence.Ledger;
-import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Run;
-import dev.waypost.engine.tick.Limits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +44,7 @@ final class Stragglers {
                 other ->
                     other.lastTurn > run.lastTurn
                         && other.fromMillis > front.toMillis
-                        && Math.abs(Pace.slowerMillis(other.pace, front.pace))
-                            <= Limits.SMALL_GAP_WAIT_MILLIS);
+                        && StatedOrder.endsLive(front, other));
   }
 
   /// Whether the first of two runs fits a hole, and the second lies beyond it.

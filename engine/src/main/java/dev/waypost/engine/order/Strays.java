@@ -56,6 +56,13 @@ final class Strays {
   /// from the front, and not from the first.
   static boolean skipsFront(Run before, Run after, Costs costs) {
     Run front = costs.front();
+    if (front != null
+        && !after.byTime
+        && before.size < Limits.RESET_POSITIONS
+        && before.lastSeq <= front.lastSeq
+        && countsOnPast(front, before, after, costs.rhythm())) {
+      return true;
+    }
     boolean fewOrApart =
         before.size < Limits.RESET_POSITIONS
             || after.cameAfterMillis(before) >= Rhythm.BURST_MILLIS;
@@ -168,7 +175,8 @@ final class Strays {
         if (before != null
             && run.fromMillis >= before.toMillis
             && !shareNewClock(suspect, run, costs)
-            && !Trail.liesOnTheWay(before, suspect, run)) {
+            && (countsOnPast(before, suspect, run, costs.rhythm())
+                || !Trail.liesOnTheWay(before, suspect, run))) {
           repeats.add(suspect);
         }
       }
@@ -178,9 +186,17 @@ final class Strays {
     return repeats;
   }
 
+  /// Whether a count goes on from one run to another, and a third has numbers that begin none.
+  private static boolean countsOnPast(Run before, Run suspect, Run after, Rhythm rhythm) {
+    return !suspect.byTime
+        && suspect.firstSeq > Patience.RELAPSE_POSITIONS
+        && rhythm.skips()
+        && rhythm.link(before, after).isPlain();
+  }
+
   private static boolean mayBeRepeat(Run before, Run run, Rhythm rhythm) {
     return run.size < Patience.RELAPSE_POSITIONS
-        && run.isTimed()
+        && !run.isBlind()
         && run.toMillis <= before.toMillis
         && rhythm.link(before, run).kind() == Link.Kind.RELAPSES;
   }

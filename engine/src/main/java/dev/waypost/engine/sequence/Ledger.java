@@ -157,6 +157,12 @@ public final class Ledger {
     }
   }
 
+  /// Notes that it rose by one.
+  public void forgetStride() {
+    step = 0;
+    steps = 0;
+  }
+
   /// How far such a counter goes with each position, or 0 if that varies.
   public long stride() {
     return steps == EVEN_STEPS ? step : 0;

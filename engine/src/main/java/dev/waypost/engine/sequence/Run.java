@@ -54,6 +54,9 @@ public final class Run {
   /// Each of its positions may be a copy of one that came before.
   public boolean seen;
 
+  /// When the last of its positions came that others may belong before, though no gap shows there.
+  public long hiddenGapAt = Limits.LONG_AGO;
+
   /// Each has been reported as late, in case it proves to be.
   public boolean reported;
 
@@ -136,6 +139,10 @@ public final class Run {
     writeTo(out);
     rows = own;
     return readFrom(StateReader.of(out.bytes.toByteArray()));
+  }
+
+  public boolean mayHideGap() {
+    return hiddenGapAt != Limits.LONG_AGO;
   }
 
   public boolean isTimed() {
@@ -304,6 +311,7 @@ public final class Run {
     }
     timeless = !isTimed() && (timeless || other.timeless);
     loose |= other.loose;
+    hiddenGapAt = rows == null ? Limits.LONG_AGO : Math.max(hiddenGapAt, other.hiddenGapAt);
     seen &= other.seen;
     reported &= other.reported;
     lookedUp = Math.max(lookedUp, other.lookedUp);
@@ -341,7 +349,7 @@ public final class Run {
 
   public void writeTo(StateWriter out) {
     int flags = (byTime ? 1 : 0) | (timeless ? 2 : 0) | (loose ? 4 : 0) | (rough ? 8 : 0);
-    flags |= (seen ? 16 : 0) | (reported ? 32 : 0);
+    flags |= (seen ? 16 : 0) | (reported ? 32 : 0) | (mayHideGap() ? 64 : 0);
     out.bytes.u8(flags).signed(epoch - ABSENT).signed(firstSeq);
     out.bytes.signed(lastSeq - firstSeq).signed(fromSeq - firstSeq).signed(toSeq - lastSeq);
     out.bytes.signed(fromMillis).signed(toMillis - fromMillis).i64(fromPlace).i64(toPlace);
@@ -356,6 +364,9 @@ public final class Run {
     out.bytes.varint(lookedUp).varint(follows ^ NOWHERE);
     out.bytes.signed(datedMillis).signed(datedMillis - firstDatedMillis);
     gap.writeTo(out.bytes);
+    if (mayHideGap()) {
+      out.bytes.signed(arrivedAt - hiddenGapAt);
+    }
     out.optional(rows, held -> held.writeTo(out));
   }
 
@@ -392,6 +403,7 @@ public final class Run {
     run.datedMillis = bytes.signed();
     run.firstDatedMillis = run.datedMillis - bytes.signed();
     run.gap = Gap.readFrom(bytes);
+    run.hiddenGapAt = (flags & 64) == 0 ? Limits.LONG_AGO : run.arrivedAt - bytes.signed();
     run.rows = in.optional(() -> Backlog.readFrom(in));
     return run;
   }

@@ -82,7 +82,9 @@ enum Sign {
     if (heard && (stepMillis >= 0 || !device.has(Device.GAPS))) {
       return fresh || keptUp || stepMillis == 0 || keepsPace(world, device, fix);
     }
-    boolean newer = stepMillis > 0 || (lenient && stepMillis == 0 && fix.seq > pulse.seq);
+    boolean newer =
+        stepMillis > 0
+            || (lenient && stepMillis == 0 && fix.seq > Math.min(pulse.seq, device.seq()));
     boolean leaps =
         future
             && device.has(Device.KEEPS_TIME)

@@ -18,13 +18,14 @@ import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,6 +45,9 @@ public final class Sweep {
 
   /// A forced order comes back this often for the devices that were held up.
   private static final long RETRY_MILLIS = SECOND;
+
+  /// A healthy shard takes up an edit within this time.
+  private static final long LONGEST_WAY_MILLIS = 2 * Limits.SECOND;
 
   /// Which devices an order is for.
   private enum Reach {
@@ -166,7 +170,7 @@ public final class Sweep {
 
   /// Notes the edits after `oldVersion`, which come into force now.
   public void noteEdits(long oldVersion) {
-    Set<Operator> edited = new LinkedHashSet<>();
+    Map<Operator, Long> edited = new LinkedHashMap<>();
     for (long version = world.edits.after(oldVersion);
         version <= world.version;
         version = world.edits.after(version)) {
@@ -178,7 +182,7 @@ public final class Sweep {
           continue;
         }
         Operator operator = world.operators.named(edit.zones().name());
-        edited.add(operator);
+        edited.put(operator, onTheWayMillis(version));
         if (edit.undated()) {
           operator.lastUndatedVersion = version;
         }
@@ -188,7 +192,16 @@ public final class Sweep {
         }
       }
     }
-    edited.forEach(operator -> order(operator, world.clock, world.wallMillis));
+    edited.forEach((operator, millis) -> order(operator, world.clock - millis, world.wallMillis));
+  }
+
+  /// How much of an edit's grace passed before it got here. A longer delay is ours, and does not
+  /// count.
+  private long onTheWayMillis(long version) {
+    return world.has(Provision.GRACE_COUNTS_FROM_THE_EDIT)
+        ? Math.clamp(
+            world.wallMillis - world.catalog.editTimeMillis(version), 0, LONGEST_WAY_MILLIS)
+        : 0;
   }
 
   /// For an edit that was noted before it came into force. See [World#undatedLimit].

@@ -92,7 +92,8 @@ public final class Habits {
   /// changes what is unobserved, so it must not depend on how they arrived.
   public static void noteSkip(Device device, long skipped, long spanMillis) {
     if (Intervals.likelyMillis(device.intervals()) > 0
-        && missingIn(device, spanMillis) == skipped) {
+        && missingIn(device, spanMillis) == skipped
+        && !mayAgreeByChance(device, skipped, spanMillis)) {
       forgetSkips(device); // Each number had its position.
       return;
     }
@@ -105,6 +106,14 @@ public final class Habits {
     if (skips(device)) {
       expectNoBacklog(device);
     }
+  }
+
+  /// With uneven or coarse times, a step of a counter that skips often has time for each number.
+  private static boolean mayAgreeByChance(Device device, long skipped, long spanMillis) {
+    long beatMillis = Intervals.likelyMillis(device.intervals());
+    return device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED)
+        && skips(device)
+        && Math.abs(spanMillis - (skipped + 1.0) * beatMillis) > spanMillis / 50.0;
   }
 
   /// A counter whose last 32 numbers all came has no habit of skipping.
