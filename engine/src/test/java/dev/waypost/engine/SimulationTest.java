@@ -84,7 +84,12 @@ class SimulationTest {
   @Test
   @KnownBug("model-differs-on-fresh-seeds")
   void theEngineAgreesWithTheModelOnEverySeed() {
-    forEach(LongStream.of(781_947, 782_413, 782_495), SimulationTest::compareWithModel);
+    forEach(LongStream.of(782_495), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aStragglerBeginsNoEpoch() {
+    forEach(LongStream.of(781_947, 782_413, 5_002_117), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -580,7 +580,11 @@ final class Past {
 
   static boolean liesInHole(Ledger ledger, Run run, Costs costs) {
     List<Run> judged = ledger.judged;
-    for (int i = judged.size() - 1; i > 0 && run.toMillis < judged.get(i).fromMillis; i--) {
+    boolean pastBlind = costs.rhythm().rules().has(Provision.STATED_ORDER_IS_KEPT);
+    for (int i = judged.size() - 1;
+        i > 0
+            && (run.toMillis < judged.get(i).fromMillis || (pastBlind && judged.get(i).isBlind()));
+        i--) {
       if (costs.liesBetween(judged.get(i - 1), run, judged.get(i))) {
         return true;
       }

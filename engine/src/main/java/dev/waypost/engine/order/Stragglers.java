@@ -6,14 +6,22 @@ import dev.waypost.engine.sequence.Run;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Knows late positions with no `seq`. Their times fall in a hole, and the vehicle can have been at
-/// their places then. That their places would also suit a later time is no sign of another clock.
+/// Knows late positions that no counter puts in a hole. Their times fall in a hole, and the vehicle
+/// can have been at their places then. That their places would also suit a later time is no sign of
+/// another clock.
 final class Stragglers {
   private Stragglers() {}
 
-  /// The remembered hole that a run fits by its times and its places.
+  /// The remembered hole that a run with no `seq` fits by its times and its places, or the room
+  /// before all that was heard if a counted run leads up to that.
   static @Nullable Slot holeOf(Ledger ledger, Run run, Costs costs) {
     List<Run> judged = ledger.judged;
+    if (!run.byTime
+        && judged.size() == 1
+        && costs.rhythm().adjoins(run, judged.getFirst())
+        && Trail.areInStep(run, judged.getFirst(), costs.rhythm())) {
+      return new Slot(null, judged.getFirst());
+    }
     for (int i = judged.size() - 1;
         run.byTime && i > 0 && run.toMillis < judged.get(i).fromMillis;
         i--) {
