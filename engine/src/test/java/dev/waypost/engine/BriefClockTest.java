@@ -60,6 +60,19 @@ class BriefClockTest {
   }
 
   @Test
+  void aPositionThatWaitsLessInAGatewayIsNoStepOfTheClock() {
+    Road road = new Road().zone("depot", -100, 380, ZoneRules.DEFAULT);
+    for (int i = 0; i < 30; i++) {
+      int second = i < 8 ? 600 * i + 10 : 5_200 + 2 * i;
+      road.arrives(
+          600.0 * Math.ceilDiv(second, 600), road.at(i + 1L, second, 40.0 * Math.max(0, i - 7)));
+    }
+    assertThat(road.alerts(Alert.Type.EXIT))
+        .singleElement()
+        .satisfies(exit -> assertThat(exit.dwellMillis()).isBetween(5_220_000L, 5_230_000L));
+  }
+
+  @Test
   void theFirstPositionsOfANewClockAreKeptUntilTheNextBatch() {
     Road road = new Road().zone("dock", 2_150, 2_350, ZoneRules.DEFAULT);
     for (int i = 0; i < 32; i++) {

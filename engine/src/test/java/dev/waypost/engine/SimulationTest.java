@@ -89,7 +89,8 @@ class SimulationTest {
 
   @Test
   void aStragglerBeginsNoEpoch() {
-    forEach(LongStream.of(781_947, 782_413, 5_002_117), SimulationTest::compareWithModel);
+    forEach(
+        LongStream.of(781_947, 782_413, 5_002_117, 5_004_841), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -187,6 +187,19 @@ class SpeedingTest {
     assertThat(road.alerts(Alert.Type.SPEEDING)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"40, 0", "0, 18"})
+  void norIfNoiseMakesSomeStepsFast(double meters, double seconds) {
+    for (int at = 10; at < 40; at++) {
+      Road road = new Road().zone("yard", -100, 900, LIMIT.withSpeedingAboveMps(5.56));
+      for (int i = 0; i < 90; i++) {
+        road.arrives(
+            i, road.at(i + 1L, i - (i < at ? 0 : seconds), 4.7 * i + (i < at ? 0 : meters)));
+      }
+      assertThat(road.alerts(Alert.Type.SPEEDING)).as("at position %d", at).isEmpty();
+    }
+  }
+
   @Test
   void aGlitchIsNoSpeed() {
     trip.edit(Trip.zone("A", Shape.box(9, 49, 11, 51)).withRules(LIMIT));

@@ -184,7 +184,7 @@ public final class Timeline {
             || isSetRightAgain(device, fix, missing))) {
       offer(device, fix, missing, followNewClock(device, fix, missing));
     } else if ((Leap.isShownBy(world, device, fix, missing)
-            || (fix.ownTime && isSetOn(device, fix) && isOffBeat(device, fix)))
+            || (fix.ownTime && isSetOn(device, fix) && leavesOurTime(device, fix)))
         && !agreesWithDoubted(device, fix)) {
       device.extras(Device.LEAP).leap = Leap.of(world, device, fix, missing);
     } else {
@@ -266,22 +266,19 @@ public final class Timeline {
         && !world.aside
         && (Pace.isLive(device.pace()) || showedOurTime(device))
         && device.usualIntervalMillis() > 0
-        && (step > Habits.rhythm(device).reachMillis() || isOffBeat(device, fix))
+        && (step > Habits.rhythm(device).reachMillis() || leavesOurTime(device, fix))
         && !fix.refuted
         && step <= WILD_TIME_MILLIS
         && Pace.slowerMillis(device.pace(), paceOf(device, fix)) > CLOCK_TOLERANCE_MILLIS;
   }
 
-  /// Whether a live device's step is not the usual one, or ends in our future. A usual step that
-  /// comes early is as likely to end a delay on the way here.
-  private boolean isOffBeat(Device device, Fix fix) {
-    long usualMillis = device.usualIntervalMillis();
-    double offMillis =
-        Math.IEEEremainder((double) fix.timeMillis - device.timeMillis(), (double) usualMillis);
+  /// Whether a live clock that showed our time now shows our future. Any other step that comes
+  /// early may only have waited less on its way here.
+  private boolean leavesOurTime(Device device, Fix fix) {
     return world.has(Provision.CLOCK_STEPS_ADD_NO_DWELL)
         && isLive(device)
-        && (Math.abs(offMillis) > Limits.SECOND
-            || fix.timeMillis > device.wallAt(fix) + CLOCK_TOLERANCE_MILLIS);
+        && Pace.isOurs(device.pace(), CLOCK_TOLERANCE_MILLIS)
+        && fix.timeMillis > device.wallAt(fix) + CLOCK_TOLERANCE_MILLIS;
   }
 
   /// Whether a clock that was set back goes forward by as much again. It need not have been live

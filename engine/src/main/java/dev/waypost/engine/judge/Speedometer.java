@@ -27,6 +27,9 @@ record Speedometer(Device device, Fix fix, Place place, List<Waypoint> before) {
   /// A noisy device is measured over so long that its noise hides no more than this.
   private static final double HIDDEN_MPS = 4;
 
+  /// Noise mostly drifts, and only this share of it changes within a few seconds.
+  private static final double JITTER_SHARE = 0.25;
+
   /// False if it plainly has no speed.
   static boolean mayMove(Device device, Fix fix, Place place) {
     Speedometer meter = new Speedometer(device, fix, place, List.of());
@@ -38,17 +41,22 @@ record Speedometer(Device device, Fix fix, Place place, List<Waypoint> before) {
     if (isGuessed()) {
       return inTracksUnit(fix.statedDmps());
     }
-    List<Waypoint> trail = trail();
-    if (before.isEmpty()
-        || trail.isEmpty()
-        || sharesItsTime()
-        || trail.getFirst().timeMillis() < sinceMillis
-        || fix.timeMillis - trail.getFirst().timeMillis() < BASELINE_MILLIS) {
+    if (before.size() < 2 || !isBriefStep() || sharesItsTime()) {
       return aloneDmps();
     }
-    // One jump raises the mean for as long as it lies in the trail, but only one step.
-    int steadyDmps =
-        Math.min(dmpsFrom(before.getLast(), 0), dmpsFrom(trail.getFirst(), place.noiseMeters));
+    Waypoint first = before.getFirst();
+    Waypoint next = before.get(before.size() - 2);
+    if (first.timeMillis() < sinceMillis || fix.timeMillis - first.timeMillis() < BASELINE_MILLIS) {
+      return aloneDmps();
+    }
+    // One jump of the place or the clock raises the mean, but only one part of the trail.
+    double jitterMeters = JITTER_SHARE * place.noiseMeters;
+    int partsDmps = Math.min(dmpsFrom(before.getLast(), 0), dmpsFrom(next, jitterMeters));
+    partsDmps =
+        first.equals(next)
+            ? partsDmps
+            : Math.min(partsDmps, dmpsBetween(first, next, jitterMeters));
+    int steadyDmps = Math.min(partsDmps, dmpsFrom(first, place.noiseMeters));
     return Math.max(aloneDmps(), steadyDmps);
   }
 
@@ -159,8 +167,13 @@ record Speedometer(Device device, Fix fix, Place place, List<Waypoint> before) {
   }
 
   private int dmpsFrom(Waypoint from, double noiseMeters) {
-    double meters = Ground.meters(from.lonE7(), from.latE7(), place.lonE7, place.latE7);
-    long millis = Math.max(1, fix.timeMillis - from.timeMillis());
+    return dmpsBetween(
+        from, new Waypoint(fix.timeMillis, place.latE7, place.lonE7, 0), noiseMeters);
+  }
+
+  private static int dmpsBetween(Waypoint from, Waypoint to, double noiseMeters) {
+    double meters = Ground.meters(from.lonE7(), from.latE7(), to.lonE7(), to.latE7());
+    long millis = Math.max(1, to.timeMillis() - from.timeMillis());
     return Math.clamp(Math.round((meters - noiseMeters) * 10_000 / millis), 0, FASTEST_DMPS);
   }
 }

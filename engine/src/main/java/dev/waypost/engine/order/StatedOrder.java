@@ -38,10 +38,18 @@ final class StatedOrder {
     // Its number may be from an earlier count, and its time wild.
     boolean astray =
         !last.byTime && ledger.front() != null && Doubts.isAstray(ledger, last, costs.rhythm());
-    return !astray
-        && Past.arePlain(ledger.front(), runs, costs)
-        && (isBelievable(ledger.front(), runs, costs.rhythm())
-            || drivesOnInTurn(ledger, runs, costs.rhythm()));
+    return Past.arePlain(ledger.front(), runs, costs)
+        && (keepStep(ledger.front(), runs, costs.rhythm())
+            || (!astray
+                && (isBelievable(ledger.front(), runs, costs.rhythm())
+                    || drivesOnInTurn(ledger, runs, costs.rhythm()))));
+  }
+
+  /// Whether the counter and the clock agree on every step from the front on.
+  private static boolean keepStep(@Nullable Run front, List<Run> runs, Rhythm rhythm) {
+    return front != null
+        && IntStream.range(0, runs.size())
+            .allMatch(i -> Trail.areInStep(i == 0 ? front : runs.get(i - 1), runs.get(i), rhythm));
   }
 
   /// Whether they came in the order of their times, straight on from the front. A jump among them
