@@ -151,6 +151,7 @@ final class Applier extends BaseStateMachine {
 
   @Override
   public void notifyNotLeader(Collection<TransactionContext> pending) {
+    replica.abandonReplies();
     replica.onLeadership(OptionalLong.empty());
   }
 

@@ -61,6 +61,7 @@ final class Replica {
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
+  private final OwedReplies replies = new OwedReplies();
   private final Set<PeerAppender> appenders = ConcurrentHashMap.newKeySet();
   private final Map<Voter, Follower> followers = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -218,6 +219,15 @@ final class Replica {
   }
 
   CompletableFuture<byte[]> submit(byte[] entry) {
+    return replies.expect(() -> ask(entry));
+  }
+
+  /// Ratis never answers an entry that is applied just as its leader steps down.
+  void abandonReplies() {
+    replies.failAll(notLeader());
+  }
+
+  private CompletableFuture<byte[]> ask(byte[] entry) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)

@@ -28,12 +28,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.server.impl.ElectionTimer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.util.ResourceSemaphore;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -235,6 +239,33 @@ class RaftGroupTest {
       }
     }
     return null;
+  }
+
+  /// A leader that steps down first closes its count of requests, and then answers them. One that
+  /// is applied in between gets no answer from Ratis. This test holds that moment open.
+  @Test
+  void anEntryThatIsAppliedAsItsLeaderStepsDownIsAnswered() {
+    RaftGroup leader = group.makeLeader(A);
+    group.write(1, 1);
+    group.node(A).machine().applyNanos = 500_000_000;
+    CompletableFuture<byte[]> reply = leader.submit(new byte[] {'x'});
+    FieldSupport fields = FieldSupport.extraction();
+    Object state =
+        fields
+            .fieldValue("role.leaderState", AtomicReference.class, leader.running().division())
+            .get();
+    fields
+        .fieldValue(
+            "pendingRequests.pendingRequests.resource", ResourceSemaphore.Group.class, state)
+        .close();
+    await().until(() -> group.node(A).machine().lines.size() >= 7);
+
+    for (NodeId other : List.of(B, C)) {
+      group.cut(A, other);
+      group.cut(other, A);
+    }
+
+    await().until(reply::isDone);
   }
 
   @Test
