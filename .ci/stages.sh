@@ -47,7 +47,7 @@ stage_audit() {
 stage_long() {
   local tests
   (cd server && npm ci --silent) # ConnectorsIT reads the feed with a client from there.
-  tests=$(cd e2e/src/test/java/dev/waypost/e2e && grep -lF waypost.long -- *IT.java | grep -vE 'Abuse|^CompactionIT|Manual|ManyNodes|OperatorFaults|Timely' | paste -sd,)
+  tests=$(cd e2e/src/test/java/dev/waypost/e2e && grep -lF waypost.long -- *IT.java | grep -vE 'Abuse|^CompactionIT|Manual|ManyNodes|OperatorFaults|Timely|Together' | paste -sd,)
   long_tests -Dit.test="${tests//.java/}" -Dit.forks=$FORKS
 }
 
@@ -59,7 +59,7 @@ stage_nodes() { long_tests -Dit.test=ManyNodesIT; }
 
 stage_tools() { long_tests -Dit.test=OperatorFaultsIT; }
 
-# These two follow an abuse, on the cores that its nodes have left.
+# These follow an abuse, on the cores that its nodes have left.
 on_node_cores() { if [[ -n ${NODE_CORES:-} ]]; then taskset -pc "$NODE_CORES" "$BASHPID"; fi; }
 
 stage_timely() { on_node_cores && long_tests -Dit.test=TimelyIT; }
@@ -68,6 +68,10 @@ stage_compactions() {
   on_node_cores
   long_tests -Dit.test='CompactionIT,StoredDataIT#*AfterACompaction' -Dwaypost.rounds=6 -Dit.forks=$FORKS
 }
+
+stage_together() { on_node_cores && long_tests -Dit.test=TogetherIT; }
+
+stage_upgrading() { on_node_cores && built -pl cluster -am test -Dtest=ShardsTest -Dwaypost.level=4; }
 
 # Each abuse has three cores of its own for its nodes.
 abuse_tests() {

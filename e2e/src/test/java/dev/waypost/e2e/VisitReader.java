@@ -10,48 +10,27 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 
 /// Follows the feed of changes from its start, as a billing system would.
 final class VisitReader {
   private static final JsonMapper JSON = new JsonMapper();
 
-  private final List<JsonNode> followed = new CopyOnWriteArrayList<>();
-  private final FutureTask<Boolean> following;
-  private volatile boolean settled;
+  private final FeedReader feed;
 
   VisitReader(HttpApi http) {
-    following = new FutureTask<>(() -> follow(http));
-    Thread.startVirtualThread(following);
+    feed = new FeedReader(http, "/v1/visits/changes", "visits");
   }
 
   /// Reads to the end, and returns every change.
   List<JsonNode> finish() throws ExecutionException, InterruptedException {
-    settled = true;
-    following.get();
-    return followed;
-  }
-
-  private boolean follow(HttpApi http) throws IOException {
-    String cursor = "start";
-    for (boolean last = false, caughtUp = false; !(last && caughtUp); ) {
-      last = settled;
-      JsonNode page =
-          JSON.readTree(
-              http.get("/v1/visits/changes?limit=97&wait=" + (last ? 0 : 1) + "&cursor=" + cursor));
-      page.required("visits").forEach(followed::add);
-      cursor = page.required("cursor").asText();
-      caughtUp = page.required("caught_up").asBoolean();
-    }
-    return true;
+    return feed.finish();
   }
 
   /// Of the visits that stand. Each episode's versions must have come once, in order.
   List<JsonNode> lastVersions() {
     Map<String, JsonNode> last = new HashMap<>();
-    for (JsonNode visit : followed) {
+    for (JsonNode visit : feed.followed) {
       JsonNode before = last.put(visit.required("episode").asText(), visit);
       assertThat(visit.required("version").asInt())
           .isEqualTo(before == null ? 1 : before.required("version").asInt() + 1);

@@ -1,0 +1,250 @@
+package dev.waypost.e2e;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.waypost.e2e.Itinerary.Erase;
+import dev.waypost.e2e.Itinerary.Fix;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+
+/// Follows a [Haulier]'s feeds while it works, and then compares all that it was told with its
+/// twin: a `replay` of the same positions in order, with every revision known from the start.
+final class Laws {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final double OPEN = Double.POSITIVE_INFINITY;
+
+  /// How many seconds away a position can decide a transition, unless the operator is strict.
+  private static final int FILTERS_REACH = 20;
+
+  /// Its times are seconds of the run.
+  private record Stay(String device, String zone, double from, double to) {
+    boolean isWithin(Stay other) {
+      return device.equals(other.device)
+          && zone.equals(other.zone)
+          && from >= other.from
+          && to <= other.to;
+    }
+  }
+
+  private final Haulier haulier;
+  private final Itinerary itinerary;
+  private final Shell shell;
+  private final VisitReader changes;
+  private final FeedReader alerts;
+  private final Map<String, Erase> erased;
+
+  Laws(Haulier haulier, Shell shell) {
+    this.haulier = haulier;
+    this.shell = shell;
+    itinerary = haulier.itinerary;
+    changes = new VisitReader(haulier.http);
+    alerts = new FeedReader(haulier.http, "/v1/alerts", "alerts");
+    erased = itinerary.all(Erase.class).stream().collect(toMap(Erase::device, erase -> erase));
+  }
+
+  void check(SoftAssertions softly) throws IOException, InterruptedException, ExecutionException {
+    await(haulier.name + " has settled")
+        .atMost(Shuttles.PATIENCE)
+        .until(() -> haulier.get("/v1/settled"), now -> now.required("settled").asBoolean());
+    await(haulier.name + "'s erasures are done")
+        .atMost(Shuttles.PATIENCE)
+        .until(
+            () -> haulier.get("/v1/erasures"),
+            now -> now.findValuesAsText("state").stream().allMatch("done"::equals));
+    softly
+        .assertThat(haulier.get("/v1/settled?unjudged_s=3600").path("unjudged"))
+        .as("%s: stretches that reviews gave up", haulier.name)
+        .filteredOn(stretch -> !stretch.required("cause").asText().startsWith("retention"))
+        .isEmpty();
+    // A run that fails keeps these.
+    JSON.writeValue(shell.write(haulier.name + "-alerts.json", "").toFile(), alerts.finish());
+    JSON.writeValue(shell.write(haulier.name + "-changes.json", "").toFile(), changes.finish());
+    checkPositions(softly);
+    checkAlerts(softly);
+    checkVisits(softly);
+  }
+
+  private void checkPositions(SoftAssertions softly) throws IOException {
+    JsonNode page = haulier.get("/v1/positions?format=json&limit=50000");
+    softly.assertThat(page.has("complete_from")).as("retention has dropped some").isTrue();
+    double completeFrom = page.optional("complete_from").map(haulier::secondOf).orElse(0.0);
+    List<String> kept =
+        page.required("positions")
+            .valueStream()
+            .filter(row -> haulier.secondOf(row.required("time")) >= completeFrom)
+            .map(row -> deviceOf(row) + " " + (int) haulier.secondOf(row.required("time")))
+            .toList();
+    List<String> sent =
+        itinerary.fixes.stream()
+            .filter(fix -> fix.second() >= completeFrom)
+            .filter(
+                fix -> !isNearErasure(new Stay(fix.device(), "", fix.second(), fix.second()), 0))
+            .map(fix -> fix.device() + " " + fix.second())
+            .toList();
+    assertSame(softly, "positions that retention covers", kept, sent);
+  }
+
+  private void checkAlerts(SoftAssertions softly)
+      throws IOException, InterruptedException, ExecutionException {
+    List<JsonNode> log = alerts.finish();
+    softly.assertThat(log).map(alert -> alert.required("id")).doesNotHaveDuplicates();
+    Map<String, JsonNode> open = new HashMap<>();
+    for (JsonNode alert : log) {
+      String pair = deviceOf(alert) + " " + alert.required("zone");
+      boolean enters = alert.required("type").asText().equals("enter");
+      JsonNode before = enters ? open.put(pair, alert.required("episode")) : open.remove(pair);
+      if (!erased.containsKey(deviceOf(alert))) {
+        softly
+            .assertThat(before)
+            .as("the open episode at %s", alert)
+            .isEqualTo(enters ? null : alert.required("episode"));
+      }
+    }
+
+    List<String> comparable = new ArrayList<>(itinerary.punctual);
+    log.stream()
+        .filter(alert -> alert.has("presumed"))
+        .map(Laws::deviceOf)
+        .forEach(comparable::remove);
+    List<JsonNode> twin = new ArrayList<>();
+    for (String line : replay("")) {
+      twin.add(JSON.readTree(line));
+    }
+    assertSame(softly, "punctual trucks' alerts", brief(log, comparable), brief(twin, comparable));
+  }
+
+  private static List<String> brief(List<JsonNode> log, List<String> devices) {
+    return log.stream()
+        .filter(alert -> devices.contains(deviceOf(alert)))
+        .filter(alert -> !alert.required("zone").asText().equals(Itinerary.REDRAWN))
+        .map(
+            alert ->
+                Stream.of("device", "zone", "type", "time", "id")
+                    .map(field -> alert.required(field).asText())
+                    .collect(joining(" ")))
+        .toList();
+  }
+
+  private void checkVisits(SoftAssertions softly)
+      throws IOException, InterruptedException, ExecutionException {
+    softly
+        .assertThat(changes.finish())
+        .as("%s: corrections", haulier.name)
+        .anyMatch(visit -> visit.path("amended").asBoolean());
+    Stream<JsonNode> open =
+        VisitReader.visits(haulier.http, "").stream().filter(visit -> !visit.has("exit_cause"));
+    List<Stay> billed =
+        Stream.concat(changes.lastVersions().stream(), open)
+            .map(this::stay)
+            .sorted(Comparator.comparingDouble(Stay::from).thenComparingDouble(Stay::to))
+            .toList();
+    softly.assertThat(changes.lastVersions()).containsAll(VisitReader.closedVisits(haulier.http));
+    for (List<Stay> pair :
+        billed.stream().collect(groupingBy(stay -> List.of(stay.device, stay.zone))).values()) {
+      for (int i = 1; i < pair.size(); i++) {
+        softly
+            .assertThat(pair.get(i).from)
+            .as("%s: %s after %s", haulier.name, pair.get(i), pair.get(i - 1))
+            .isGreaterThanOrEqualTo(pair.get(i - 1).to);
+      }
+    }
+    softly
+        .assertThat(billed)
+        .as("%s: erased visits", haulier.name)
+        .filteredOn(stay -> isNearErasure(stay, 0))
+        .isEmpty();
+
+    List<Stay> twin = twinsStays();
+    int reach = haulier.strict ? 1 : FILTERS_REACH;
+    List<Stay> touched = twin.stream().filter(stay -> isNearErasure(stay, reach)).toList();
+    assertSame(
+        softly,
+        "visits",
+        billed.stream()
+            .filter(
+                stay -> !isNearErasure(stay, reach) && touched.stream().noneMatch(stay::isWithin))
+            .toList(),
+        twin.stream().filter(stay -> !touched.contains(stay)).toList());
+  }
+
+  /// A device that is retired, or was never live, ends its stays at its last position.
+  private List<Stay> twinsStays() throws IOException, InterruptedException {
+    Map<String, Integer> last =
+        itinerary.fixes.stream().collect(toMap(Fix::device, Fix::second, Math::max));
+    return replay("--visits").stream()
+        .skip(1)
+        .map(row -> row.split(",", -1))
+        .map(cells -> stay(cells[1], cells[2], new TextNode(cells[5]), new TextNode(cells[6])))
+        .map(
+            stay ->
+                last.get(stay.device) == itinerary.seconds - 1
+                    ? stay
+                    : new Stay(
+                        stay.device,
+                        stay.zone,
+                        stay.from,
+                        Math.min(stay.to, last.get(stay.device))))
+        .filter(stay -> stay.from <= stay.to)
+        .toList();
+  }
+
+  private List<String> replay(String options) throws IOException, InterruptedException {
+    shell.write(
+        "timely.csv",
+        haulier.csv(
+            itinerary.fixes.stream().sorted(Comparator.comparingInt(Fix::second)).toList()));
+    shell.write("zones.ndjson", haulier.features(itinerary.all(Itinerary.Edit.class)));
+    return shell.lines(
+        "waypost replay --zones zones.ndjson --positions timely.csv --operator %s %s %s"
+            .formatted(haulier.name, haulier.strict ? "--strict" : "", options));
+  }
+
+  private Stay stay(JsonNode visit) {
+    String zone = visit.required("zone").asText();
+    return stay(deviceOf(visit), zone, visit.required("entered_at"), visit.path("exited_at"));
+  }
+
+  private Stay stay(String device, String zone, JsonNode from, JsonNode to) {
+    return new Stay(
+        device, zone, haulier.secondOf(from), to.asText().isEmpty() ? OPEN : haulier.secondOf(to));
+  }
+
+  private boolean isNearErasure(Stay stay, int seconds) {
+    Erase erase = erased.get(stay.device);
+    return erase != null && stay.to >= erase.from() - seconds && stay.from < erase.to() + seconds;
+  }
+
+  private <T> void assertSame(SoftAssertions softly, String what, List<T> found, List<T> twin) {
+    System.out.printf("%s: compared %d %s%n", haulier.name, twin.size(), what);
+    softly.assertThat(twin).as("%s: %s", haulier.name, what).isNotEmpty();
+    softly
+        .assertThat(
+            Stream.concat(
+                    found.stream()
+                        .filter(each -> !twin.contains(each))
+                        .map(each -> each + " is extra"),
+                    twin.stream()
+                        .filter(each -> !found.contains(each))
+                        .map(each -> each + " is missing"))
+                .sorted())
+        .as("%s: %s", haulier.name, what)
+        .isEmpty();
+  }
+
+  private static String deviceOf(JsonNode item) {
+    return item.required("device").asText();
+  }
+}
