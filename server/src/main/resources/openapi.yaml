@@ -1354,7 +1354,7 @@ components:
       required: [revisions]
       properties: { revisions: { type: array, items: { $ref: "#/components/schemas/Revision" } } }
     Geometry:
-      description: Points and lines need the property `radius_m`.
+      description: Points and lines need the property `radius_m`. A GeometryCollection of these is read too.
       discriminator:
         propertyName: type
         mapping:
