@@ -109,14 +109,14 @@ final class Administrator implements AutoCloseable {
   }
 
   private void drain(LocalNode node, Saboteur saboteur) throws IOException, InterruptedException {
-    String drain = "waypost cluster drain " + idOf(node);
+    String drain = "waypost cluster drain " + NodeIds.of(node);
     runAmongAFault(drain + " --wait", saboteur);
     shell.lines(drain + " --cancel");
   }
 
   private void replace(LocalNode node, boolean dead, LocalNode other, Saboteur saboteur)
       throws IOException, InterruptedException {
-    String id = idOf(node);
+    String id = NodeIds.of(node);
     if (dead) {
       node.kill();
     }
@@ -178,9 +178,5 @@ final class Administrator implements AutoCloseable {
 
   private Duration length() {
     return Duration.ofMillis(random.nextLong(2_000, 7_000));
-  }
-
-  private String idOf(LocalNode node) throws IOException {
-    return cluster.statusOf(node).orElseThrow().path("id").asText();
   }
 }

@@ -59,13 +59,8 @@ class CompactionIT {
 
       var dispatcher = new FutureTask<>(this::dispatch);
       Thread.startVirtualThread(dispatcher);
-      int tooLate = 0;
-      for (int round = 0; round < ROUNDS && !dispatcher.isDone(); ) {
-        if (killAmidACompaction(cluster, round % 3, (round + 1) % 3)) {
-          round++;
-        } else {
-          assertThat(++tooLate).as("kills after the compaction had ended").isLessThan(4);
-        }
+      for (int round = 0; round < ROUNDS && !dispatcher.isDone(); round++) {
+        killAmidACompaction(cluster, round % 3, (round + 1) % 3);
       }
       dispatching = false;
       assertThat(dispatcher.get()).isGreaterThan(5);
@@ -168,26 +163,26 @@ class CompactionIT {
     assertThat(newAlerts()).singleElement().asString().contains("\"exit\"", stay, "\"Depot\"");
   }
 
-  /// One node dies as it copies ahead, and another once a shard has moved there. Returns whether
-  /// that one still had both stores, since on a busy machine the kill can come too late.
-  private static boolean killAmidACompaction(LocalCluster cluster, int first, int second)
+  /// One node dies as it copies ahead, and another once a shard has moved there. That can be before
+  /// the first has finished starting.
+  private static void killAmidACompaction(LocalCluster cluster, int first, int second)
       throws Exception {
     LocalNode copier = cluster.node(first);
     LocalNode mover = cluster.node(second);
     long moves = moves(mover);
     await().until(() -> stores(copier).size() > 1);
     copier.kill();
-    cluster.start(first);
+    var restart = new FutureTask<>(() -> cluster.start(first));
+    Thread.startVirtualThread(restart);
     await().until(() -> moves(mover) > moves);
     mover.kill();
-    int storesAtDeath = stores(mover).size();
-    assertThat(storesAtDeath).isBetween(1, 2);
+    assertThat(stores(mover)).hasSize(2);
+    restart.get();
     cluster.start(second).awaitHealthy();
     for (LocalNode node : cluster.nodes()) {
       await().until(() -> stores(node).size() == 1);
       assertThat(node.logFile()).content().doesNotContain("aside", "failed to judge");
     }
-    return storesAtDeath == 2;
   }
 
   private static List<String> stores(LocalNode node) throws IOException {

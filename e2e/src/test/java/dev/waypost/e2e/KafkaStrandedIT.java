@@ -59,7 +59,7 @@ class KafkaStrandedIT {
       assertThat(sound).isNotEmpty();
       List<LocalNode> nodes = new ArrayList<>();
       for (LocalNode node : cluster.nodes()) {
-        if (doomed.contains(cluster.statusOf(node).orElseThrow().required("id").asText())) {
+        if (doomed.contains(NodeIds.of(node))) {
           nodes.add(node);
         }
       }

@@ -32,6 +32,9 @@ class ManualIT {
   /// A build may run hundreds of seeds, on whatever time other tests leave.
   private static final Duration BUILD_PATIENCE = Duration.ofMinutes(30);
 
+  /// No process may compute for longer than an example's cores can in the usual patience.
+  private static final long MOST_CPU_SECONDS = CORES_PER_EXAMPLE * Shell.PATIENCE.toSeconds();
+
   @TempDir Path folder;
 
   @AutoClose
@@ -80,7 +83,9 @@ class ManualIT {
           .export("PORT", FreePorts.find(4 * LocalCluster.PORT_STEP))
           .export("JAVA_HOME", System.getProperty("java.home"))
           .export("WAYPOST_JAVA_OPTS", System.getenv("WAYPOST_JAVA_OPTS"))
-          .start("# %s\nsource '%s'; play >&2".formatted(example, Example.SCENES))
+          .start(
+              "# %s\nulimit -t %d; source '%s'; play >&2"
+                  .formatted(example, MOST_CPU_SECONDS, Example.SCENES))
           .output();
     } finally {
       System.out.printf("%4d s  %s%n", (System.nanoTime() - start) / 1_000_000_000, example);

@@ -39,7 +39,7 @@ class SlowNodeIT {
           .withNodeArguments(_ -> List.of("--initial-shards", "6"))
           .start()
           .awaitSettled();
-      String id = cluster.statusOf(slow).orElseThrow().path("id").asText();
+      String id = NodeIds.of(slow);
       try (var shuttles = new Shuttles(cluster.clientOptions(), 60)) {
         await().atMost(Shuttles.PATIENCE).until(() -> owners(cluster).contains(id));
         shuttles.awaitProgress();

@@ -2,7 +2,6 @@ package dev.waypost.cluster.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
@@ -48,6 +47,9 @@ import org.awaitility.core.ConditionFactory;
 /// Three nodes in this JVM with one shard, real logs and real connections. Each has its own copy of
 /// the zones. The control tables are in memory, and nobody acts on them.
 final class TestShards implements AutoCloseable {
+  /// A cluster stays at the level before until its last node is upgraded.
+  private static final int LEVEL = Integer.getInteger("waypost.level", Level.KNOWN);
+
   static final String FIRST = GroupPlacement.shardGroup(0);
   static final List<NodeId> IDS = List.of(new NodeId("a"), new NodeId("b"), new NodeId("c"));
   static final String OPERATOR = "acme";
@@ -132,9 +134,7 @@ final class TestShards implements AutoCloseable {
   TestShards(Path directory, Rest rest) throws IOException {
     this.rest = rest;
     this.directory = directory;
-    Change founding = new Change();
-    Level.found(founding);
-    control.commit(founding);
+    control.commit(Level.raise(control.view(), List.of(LEVEL)));
     GroupPlacement placement = GroupPlacement.ofShard(SlotRange.ALL, IDS);
     control.put(GroupPlacement.TABLE, FIRST, placement);
     for (NodeId id : IDS) {

@@ -1,6 +1,5 @@
 package dev.waypost.fleet.drive;
 
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.client.AlertFeed;
 import dev.waypost.client.HttpApi;
 import dev.waypost.client.WaypostClient;
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 /// One load played against a cluster while its alerts are followed, timed and kept as evidence.
 /// Benchmarks, the demo and the fault test differ only in what they do meanwhile.
 public final class Trial implements AutoCloseable {
-  /// Longer than the longest wait for a backlog that has stopped coming.
-  private static final Duration SETTLE_PATIENCE = Duration.ofMinutes(5);
 
   private static final int MOST_DEVICES_SAMPLED = 100;
 
@@ -111,7 +108,8 @@ public final class Trial implements AutoCloseable {
   /// audited positions back.
   public void finish() throws IOException, InterruptedException {
     driver.finish();
-    awaitSettled();
+    new Settling(client.http()::get, Duration.ofMillis(load.slowIntervalMillis()))
+        .await(Settling.PATIENCE);
     if (reader != null) {
       reader.finish();
     }
@@ -169,26 +167,5 @@ public final class Trial implements AutoCloseable {
       audited.add(device);
     }
     return audited.contains(device);
-  }
-
-  private void awaitSettled() throws IOException, InterruptedException {
-    JsonMapper json = new JsonMapper();
-    // A last position that may be a glitch is held for three intervals.
-    Duration patience = SETTLE_PATIENCE.plusMillis(3 * load.slowIntervalMillis());
-    long deadlineNanos = System.nanoTime() + patience.toNanos();
-    while (true) {
-      String answer = client.http().get("/v1/settled");
-      if (json.readTree(answer).path("settled").asBoolean()) {
-        return;
-      }
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
-            "devices are still waiting "
-                + patience.toMinutes()
-                + " minutes after the last position: "
-                + answer);
-      }
-      Thread.sleep(500);
-    }
   }
 }

@@ -43,13 +43,13 @@ class WaitsSimulationTest {
   @ParameterizedTest
   @EnumSource
   void noWaitEndsBeforeItsPositionIsSavedAndNoneStandsForLong(Trouble trouble) {
-    boolean once = trouble == Trouble.KILL || trouble == Trouble.FREEZE;
     long overMillis = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       Run run = run(trouble, Design.CHOSEN, seed);
       assertThat(run.early).as("waits that ended early, with seed " + seed).isZero();
-      // A delay that keeps coming back is remembered for up to 30 s.
-      assertThat(run.overMillis).as("seed " + seed).isLessThan(once ? 8_000 : 30_000);
+      assertThat(run.overMillis)
+          .as("seed " + seed)
+          .isLessThanOrEqualTo(longestRecoveryMillis(trouble));
       overMillis += run.overMillis;
       if (trouble == Trouble.KILL) {
         assertThat(run.longestMillis).as("seed " + seed).isLessThanOrEqualTo(3_050);
@@ -58,6 +58,17 @@ class WaitsSimulationTest {
       }
     }
     assertThat(overMillis / SEEDS).as("the mean time to recover").isLessThan(8_000);
+  }
+
+  /// The worst of 300 seeds, in whole seconds. A delay that keeps coming back is remembered longer.
+  private static long longestRecoveryMillis(Trouble trouble) {
+    return switch (trouble) {
+      case FREEZE, KILL -> 3_000;
+      case LATE_REPORT -> 10_000;
+      case SLOW_LINK, CREEPING -> 13_000;
+      case QUEUE, MUTE -> 16_000;
+      case STARVED -> 20_000;
+    };
   }
 
   @Test

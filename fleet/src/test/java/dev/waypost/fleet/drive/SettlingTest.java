@@ -1,0 +1,41 @@
+package dev.waypost.fleet.drive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/// The cluster has one device, which waits until it has been asked about.
+class SettlingTest {
+  private boolean asked;
+
+  @Test
+  void aSlowDeviceGetsMoreTime() throws Exception {
+    withADeviceThatReportsEvery(80).await(Duration.ZERO);
+    assertThat(asked).isTrue();
+  }
+
+  @Test
+  void aFastOneDoesNot() {
+    assertThatIOException()
+        .isThrownBy(() -> withADeviceThatReportsEvery(5).await(Duration.ZERO))
+        .withMessageContaining("glitch");
+  }
+
+  private Settling withADeviceThatReportsEvery(int seconds) {
+    return new Settling(
+        path ->
+            switch (path.replaceAll("\\?.*", "")) {
+              case "/v1/settled" -> "{\"settled\": %b}".formatted(asked);
+              case "/v1/operators" -> "{\"operators\": [{\"name\": \"acme\"}]}";
+              case "/v1/devices" -> "{\"devices\": [{\"device\": \"van\"}]}";
+              default -> {
+                asked = true;
+                yield "{\"usual_interval_s\": %d, \"waits\": [{\"reason\": \"glitch\"}]}"
+                    .formatted(seconds);
+              }
+            },
+        Duration.ofSeconds(80));
+  }
+}
