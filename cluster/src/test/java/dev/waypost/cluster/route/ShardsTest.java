@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.Fills;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
@@ -25,6 +26,7 @@ import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.PositionArchive;
@@ -457,6 +459,7 @@ class ShardsTest {
 
   @Test
   void noDeviceFallsSilentWhileALimitRefusesIt() {
+    assumeTrue(Level.rules(cluster.control.view()).has(Provision.REFUSAL_IS_NO_SILENCE));
     Shard shard = cluster.replica(cluster.owner(FIRST), FIRST);
     drive(1);
     cluster.verdicts.set(Map.of(OPERATOR, Fills.ofMemory(OPERATOR, 10)));
@@ -470,6 +473,7 @@ class ShardsTest {
 
   @Test
   void noDeviceFallsSilentWhileItsSinksAreTooFarBehind() {
+    assumeTrue(Level.rules(cluster.control.view()).has(Provision.REFUSAL_IS_NO_SILENCE));
     Shard shard = cluster.replica(cluster.owner(FIRST), FIRST);
     drive(1);
     shard.refuse(Map.of(OPERATOR, "its spool is full"));
