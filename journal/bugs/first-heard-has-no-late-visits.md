@@ -6,3 +6,4 @@
 - **Wrong guesses:** None.
 - **Cost:** a late alert there was refused by chance once the device had left many zones, until [the log was asked](../zones-left-since-first-heard.md).
 - **Test:** `LateBacklogTest.aBacklogFromBeforeADeviceWasFirstHeardGivesItsVisits`, which fails on 0.3.0.
+- **Still open:** after an erasure of the device, or once retention has thinned the log, such a visit has no alerts. The log may have lost a later exit from that zone, after which they would be out of order. A review adds the visit. `ReviewsKeepRightVisitsTest.andHasItsAlerts` is marked as a known bug.

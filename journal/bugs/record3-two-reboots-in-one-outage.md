@@ -6,3 +6,4 @@
 - **Wrong guesses:** the same row can be of the newest count, if its clock was set back. So it must not count on from that count's highest, or from stale rows.
 - **Cost:** a count that is found late borrows numbers from the one before, so a second visit to one zone within it has no alerts.
 - **Test:** `RebootTest.andIfItComesLate` fails on 0.3.0. See also `twoRebootsInOneOutageAreThreeCounts`.
+- **Since then:** that cost could not be reproduced. In `ReviewsKeepRightVisitsTest.bothVisitsOfACountThatIsFoundLateAreAddedWithTheirAlerts` both visits have their alerts.

@@ -48,3 +48,16 @@ and `Latecomers` takes only rows that came with the report or after it for late.
 
 Having a `LateStretch` say when its first position came cured that, and was worse. `Vetting` takes dismissed rows again 87 s later and they are reported again, so the gap came off twice: 400 and 0 s for 1,010 and 520.
 So only a row that was set aside as it came is dated back, and not one that was dismissed as a copy first.
+
+## Edits within sleeps, imports, and a track that is cut on both sides
+
+The developer, a model, found the first two with wider stories in `TwinsTest`, and the others by reading.
+
+| Stay | Cause | Fix | Test |
+|---|---|---|---|
+| An edit began or ended it within a sleep. It lost up to 4 hours | The count went from position to position | It takes the stay's part of the step at each end | Stories 10,467 and 10,726 |
+| An import filled a gap, and the same positions then came live. The gap came off twice | The subtraction took them for new | In a recomputed period it is counted from the track, with the imports | Stories 735 and 10,417 |
+| An import filled a gap of a stay that went on long after the period | The splice kept the greater of the two times | The rest of the stay is counted | `RecomputingAsLiveTest.anImportFillsTheGapOfAStayThatGoesOnLongAfterThePeriod` |
+| It was split, with retention on one side and a clock set back on the other: 800 and 520 s for 1,010 and 310 | Sorting by the wrong clock left a hole | A faulty stretch is counted as it came | `AwkwardCorrectionTest.aStayThatIsCutOnBothSidesIsSharedOutRightly` |
+
+All but the third test were seen to fail. The other two estimates on a cut track have still not been reproduced.

@@ -51,6 +51,11 @@ record Present(
             .anyMatch(reason -> reason.equals("turn") || reason.equals("late_backlog"));
   }
 
+  /// Whether neither the engine nor a review is about to change its visits.
+  boolean isSettled() {
+    return isDecided(status) && !awaitsEdit(status) && dossier.need() != Dossier.Need.REVIEW;
+  }
+
   /// Whether so few positions have followed the stretch that a review now would need another soon.
   boolean isEarly() {
     return dossier.mending() == null

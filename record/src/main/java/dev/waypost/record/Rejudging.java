@@ -241,7 +241,7 @@ public final class Rejudging implements AutoCloseable {
         comparison = truth.compare(job, archive, present);
         if (comparison.size() < before
             && run.knowsAll()
-            && !Present.awaitsEdit(present.status())
+            && present.isSettled()
             && strayControls++ == 0) {
           LOG.warn(
               "Some visits of {} stay as they were judged live, though judging the same input again gives others",

@@ -3,6 +3,7 @@ package dev.waypost.record;
 import static dev.waypost.engine.tick.Limits.HOUR;
 
 import dev.waypost.engine.Rerun;
+import dev.waypost.model.Position;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.io.IOException;
@@ -145,18 +146,31 @@ final class UnobservedTime {
     /// Only the last period is sure to hold the positions that overtook its late ones.
     void take(Selection period, boolean isLast) throws IOException, UnreviewableException {
       Window window = Window.read(archive, period, present.leadMillis());
+      boolean isSound =
+          SoundStretches.of(archive, window, null).getLast().soundFromMillis() < fromMillis;
       isSure &=
-          window.period().fromMillis() <= Math.max(period.fromMillis(), fromMillis)
-              && SoundStretches.of(archive, window, null).getLast().soundFromMillis() < fromMillis;
+          isSound && window.period().fromMillis() <= Math.max(period.fromMillis(), fromMillis);
+      if (!isSound && window.positions(true).isEmpty()) {
+        // Sorted by a wrong clock, the track would have holes that it never had.
+        new Redelivery(archive, window, Long.MAX_VALUE)
+            .with(unheard).stream()
+                .filter(row -> row.isPosition() && row.isIn(period))
+                .forEach(row -> add(row.position(), row.timeMillis(), row.arrivalMillis()));
+        return;
+      }
       SavedTrack track = SoundStretches.despiteFaults(archive, window);
       SavedTrack heard = isLast ? track.withoutOvertaken(unheard) : track.only(unheard.negate());
       List<SavedRow> rows = heard.only(row -> row.isIn(period)).rows();
       for (int i = 0; i < rows.size(); i++) {
-        lastMillis = rows.get(i).timeMillis();
-        firstMillis = lastMillis < fromMillis ? firstMillis : Math.min(firstMillis, lastMillis);
-        run.add(numbering.of(rows, i), lastMillis, present.catalogVersion());
-        run.alerts().clear();
+        add(numbering.of(rows, i), rows.get(i).timeMillis(), rows.get(i).timeMillis());
       }
+    }
+
+    private void add(Position position, long takenMillis, long cameMillis) {
+      lastMillis = Math.max(lastMillis, takenMillis);
+      firstMillis = takenMillis < fromMillis ? firstMillis : Math.min(firstMillis, takenMillis);
+      run.add(position, cameMillis, present.catalogVersion());
+      run.alerts().clear();
     }
   }
 }

@@ -198,9 +198,26 @@ class AwkwardCorrectionTest {
     shard.reviews.remove(Reviewer.Outcome.GIVEN_UP); // Those of the fault itself.
   }
 
+  @Test
+  void aStayThatIsCutOnBothSidesIsSharedOutRightly() throws IOException {
+    stayUntilAnOutageHasExpired();
+    splitItBeforeAClockFault(second -> second - 3_005);
+    shard.reviews.remove(Reviewer.Outcome.GIVEN_UP); // Those of the fault itself.
+  }
+
+  @Test
+  void alsoIfItsClockStuck() throws IOException {
+    stayUntilAnOutageHasExpired();
+    splitItBeforeAClockFault(_ -> 119_990);
+  }
+
   private void splitAStayBeforeAClockFault(LongUnaryOperator clock) throws IOException {
     zones.edit(START_MILLIS - 1000, List.of(DEPOT));
     stayWithAnOutage(live, 1_000, 2_000, 70_000);
+    splitItBeforeAClockFault(clock);
+  }
+
+  private void splitItBeforeAClockFault(LongUnaryOperator clock) throws IOException {
     stay(backlog, IN, 70_100);
     stay(backlog, OUT, 70_500);
     stay(backlog, IN, 70_600);

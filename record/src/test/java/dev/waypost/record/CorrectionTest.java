@@ -21,6 +21,7 @@ import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import dev.waypost.store.VisitLog;
+import dev.waypost.testing.KnownBug;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -385,12 +386,23 @@ class CorrectionTest {
   }
 
   @Test
-  void aBusyNodeTakesAStragglersGapOffAStayWithinAnHourThoughNobodyAsks() throws IOException {
+  @KnownBug("busy-node-corrects-late")
+  void aBusyNodeFillsAGapWithinMinutes() throws IOException {
+    straggleOnABusyNode();
+    assertThat(shard.visits().getFirst().unobservedMillis()).isZero();
+  }
+
+  private void straggleOnABusyNode() throws IOException {
     at(OUT, 100).at(IN, 600).at(OUT, 700);
     List<Delivery> deliveries = new ArrayList<>(Delivery.timely(track));
     deliveries.set(30, new Delivery(track.get(30), START_MILLIS + 365_000));
     shard.sparing = true;
     shard.deliver(deliveries);
+  }
+
+  @Test
+  void aBusyNodeTakesAStragglersGapOffAStayWithinAnHourThoughNobodyAsks() throws IOException {
+    straggleOnABusyNode();
     assertThat(shard.visits().getFirst().unobservedMillis()).isEqualTo(20_000);
     shard.passUntil(shard.nowMillis() + 3_600_000);
     assertThat(shard.visits().getFirst().unobservedMillis()).isZero();

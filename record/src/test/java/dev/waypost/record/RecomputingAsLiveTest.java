@@ -13,7 +13,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
+import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -305,6 +307,33 @@ class RecomputingAsLiveTest extends WithVan {
     assertThat(Jobs.preview(shard, Jobs.begin(shard, minute(200), minute(500))).unjudged())
         .map(Unjudged::cause)
         .containsExactly(Unjudged.Cause.NOT_KEPT);
+  }
+
+  @Test
+  @KnownBug("recompute-skips-sleeper-after-retention")
+  void soIsASleepThatOnlyLacksAVisit() throws IOException {
+    van.drive(trip(10, 0));
+    shard.passUntil(minute(100));
+    shard.dropPositions(minute(90));
+    van.drive(trip(420).subList(410, 420));
+    shard.edit(DOCK.withEffectiveAt(minute(210)).withEffectiveUntil(minute(330)));
+    assertThat(Jobs.preview(shard, Jobs.begin(shard, minute(200), minute(500))))
+        .isNotEqualTo(Jobs.Preview.NOTHING);
+  }
+
+  @Test
+  void aRetirementWithNoRowIsFoundByItsExit() throws Exception {
+    shard.edit(DOCK);
+    van.upload(trip(10, 5));
+    shard.retire(Story.DEVICE);
+    van.upload(trip(20).subList(10, 20));
+    Selection all = Selection.of(OPERATOR).withDevice(Story.DEVICE).between(minute(0), minute(30));
+    List<SavedRow> saved = Window.read(shard.archive(), all, 0).positions(false);
+    Present present = Reviewer.presentOf(shard, new Reviewer.Case(OPERATOR, Story.DEVICE));
+    assertThat(UnsavedRows.withRetirements(saved, van.job(), all, shard.archive(), present))
+        .filteredOn(row -> !row.isPosition())
+        .map(SavedRow::timeMillis)
+        .containsExactly(minute(9));
   }
 
   private void sleepThroughAWrongJob() throws IOException {

@@ -18,6 +18,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.store.Visit;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -268,6 +269,57 @@ class ReviewsKeepRightVisitsTest extends WithVan {
     rows.replaceAll(row -> Story.copy(row, (row.seq() - 1) % 82 + 1, minute((row.seq() - 1) / 4)));
     van.upload(rows);
     assertThat(Jobs.preview(shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
+  }
+
+  @Test
+  void bothVisitsOfACountThatIsFoundLateAreAddedWithTheirAlerts() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(95, 35, 42, 50, 57);
+    rows.replaceAll(
+        row ->
+            Story.copy(
+                row,
+                row.seq() - (row.seq() > 62 ? 62 : row.seq() > 30 ? 30 : 0),
+                row.timeMillis()));
+    van.drive(rows.subList(0, 30));
+    van.drive(rows.subList(73, 95));
+    shard.send(rows.subList(30, 73)).settle();
+    assertThat(van.visits()).containsExactly("35 to 42", "50 to 57");
+    assertThat(shard.alerts()).hasSize(4);
+  }
+
+  @Test
+  void aVisitFromBeforeADeviceWasFirstHeardIsAddedAfterAnErasureToo() throws IOException {
+    sendTheStartAfterAnErasure();
+    assertThat(van.visits()).containsOnly("5 to 15", "26 to 28").hasSize(301);
+  }
+
+  @Test
+  @KnownBug("first-heard-has-no-late-visits")
+  void andHasItsAlerts() throws IOException {
+    sendTheStartAfterAnErasure();
+    assertThat(shard.alerts()).hasSize(2);
+  }
+
+  private void sendTheStartAfterAnErasure() throws IOException {
+    shard.edit(DOCK);
+    // It leaves so many zones that only the log can tell whether the dock is among them.
+    shard.zones.edit(
+        START_MILLIS,
+        IntStream.range(0, 300)
+            .boxed()
+            .flatMap(
+                i ->
+                    Zone.of(OPERATOR, "job-" + i, Town.box(400, -100, 600, 100))
+                        .withEffectiveAt(minute(26))
+                        .withEffectiveUntil(minute(28))
+                        .states()
+                        .stream())
+            .toList());
+    List<Position> rows = trip(40, 5, 15);
+    van.drive(rows.subList(25, 40));
+    shard.erase(Story.DEVICE, minute(30), minute(32));
+    shard.send(rows.subList(0, 25)).settle();
   }
 
   @Test
