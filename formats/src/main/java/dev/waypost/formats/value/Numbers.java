@@ -29,7 +29,8 @@ public final class Numbers {
   private static final Pattern ROUNDED_BY_SPREADSHEET =
       Pattern.compile("\\d([.,]\\d{1,5})?E\\+\\d\\d");
   private static final Pattern MISSING =
-      Pattern.compile("(?i)|null|none|nil|nan|#?n/?a|unknown|\\\\N|[-\u2013\u2014?]{1,2}");
+      Pattern.compile(
+          "(?i)|null|<null>|\\(null\\)|<na>|none|nil|nan|#?n/?a|unknown|\\\\N|[-\u2013\u2014?]{1,2}");
   private static final String PART = "(\\d{1,3}(?:\\.\\d+)?)";
   private static final Pattern ANGLE =
       Pattern.compile(

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -125,13 +126,31 @@ final class ZoneProperties {
     String key = keys.get(ZoneField.ONLY_DEVICES);
     JsonNode given = key == null ? draft.properties.missingNode() : draft.properties.get(key);
     JsonNode list =
-        given.isContainerNode() || given.isBoolean() ? given : listIn(text, ZoneProperties::isId);
+        given.isContainerNode() || given.isBoolean()
+            ? given
+            : listIn(text, ZoneProperties::isId, ZoneProperties::idsIn);
     if (!list.isArray() || !list.valueStream().allMatch(ZoneProperties::isId)) {
       throw new FormatException(
           "only_devices %s is not a list of device ids; if it is your own property, give --property only_devices="
               .formatted(quote(text)));
     }
     return list.valueStream().map(ZoneProperties::deviceId).toList();
+  }
+
+  /// Whether `only_devices` came as text, which is a table's cell or a form's field.
+  boolean devicesAreTyped() {
+    String key = keys.get(ZoneField.ONLY_DEVICES);
+    return key != null && draft.properties.path(key).isTextual();
+  }
+
+  private static List<String> idsIn(String cell) {
+    Numbers.requireAllDigits(cell, "only_devices");
+    return CellLists.ids(cell)
+        .orElseThrow(
+            () ->
+                new FormatException(
+                    "only_devices %s looks like a list or a number that a tool has rewritten: write the ids as the devices send them, such as 4711,van-8, or as JSON, such as [\"4711\", \"van-8\"]"
+                        .formatted(quote(cell))));
   }
 
   private static String deviceId(JsonNode value) {
@@ -174,7 +193,7 @@ final class ZoneProperties {
           }
         });
     setAsideLookalikes(kept);
-    tags = tagText != null ? listIn(tagText, JsonNode::isTextual) : tags;
+    tags = tagText != null ? listIn(tagText, JsonNode::isTextual, CellLists::tags) : tags;
     if (tags.isArray()) {
       JsonNode replaced = kept.replace("tags", tags);
       if (tagsKey != null && !tagsKey.equals("tags")) {
@@ -191,7 +210,8 @@ final class ZoneProperties {
   }
 
   /// Tools that flatten a table write an array into a cell as it is.
-  private static JsonNode listIn(String text, Predicate<JsonNode> isItem) {
+  private static JsonNode listIn(
+      String text, Predicate<JsonNode> isItem, Function<String, List<String>> items) {
     if (text.startsWith("[")) {
       try {
         JsonNode array =
@@ -202,11 +222,11 @@ final class ZoneProperties {
           return array;
         }
       } catch (JsonProcessingException _) {
-        // It is a list whose first item begins with a bracket.
+        // It is a list in another spelling.
       }
     }
     ArrayNode split = LenientJson.Trees.MAPPER.createArrayNode();
-    CellLists.items(text).forEach(split::add);
+    items.apply(text).forEach(split::add);
     return split;
   }
 

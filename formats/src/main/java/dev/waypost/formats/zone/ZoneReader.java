@@ -300,7 +300,9 @@ public final class ZoneReader implements Closeable {
       boolean exact =
           draft.revision > 0
               || (source instanceof GeoJsonDrafts && options.spelling().takesJsonAsExact());
-      return exact ? properties.rules() : TypedDevices.spelled(properties.rules(), notes::add);
+      return exact && !properties.devicesAreTyped()
+          ? properties.rules()
+          : TypedDevices.spelled(properties.rules(), notes::add);
     }
 
     private Shape shape(Geometry geometry) {

@@ -14,7 +14,7 @@ class OnlyDevicesTest {
   private static final ZoneOptions OF_NODE = ZoneOptions.DEFAULT.withSpelling((_, _) -> false);
 
   @ParameterizedTest
-  @ValueSource(strings = {"NULL", "\\N", "#N/A", "NaN"})
+  @ValueSource(strings = {"NULL", "\\N", "#N/A", "NaN", "<Null>", "<NA>", "(null)"})
   void aDatabasesWordForNothingIsAnEmptyCell(String cell) {
     assertThat(inCell(cell)).isNull();
   }
@@ -35,6 +35,86 @@ class OnlyDevicesTest {
     assertThat(inCell("{" + guid + "}")).containsExactly("{" + guid + "}", guid);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "['4711' 'van 8']",
+        "['4711'\n 'van 8' None]",
+        "['4711', 'van 8', nan]",
+        "{'4711', 'van 8'}",
+        "('4711', 'van 8',)",
+        "[4711, van 8]",
+        "[4711; van 8]",
+        "(2:4711,van 8)",
+        "c(\"4711\", \"van 8\")",
+        "ARRAY['4711','van 8']",
+        "WrappedArray(4711, van 8)",
+        "\"4711\", \"van 8\"",
+        "[\u201c4711\u201d, \u2018van 8\u2019]",
+        "4711\nvan 8"
+      })
+  void aListIsReadAsItsToolMeantIt(String cell) {
+    assertThat(inCell(cell)).containsExactly("4711", "van 8");
+    assertThat(tags(cell)).endsWith("\"tags\":[\"4711\",\"van 8\"]}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "4711.0",
+        "van-8, 4711.00",
+        "[4711.0, 4712.0]",
+        "3.56938035643809e+14",
+        "3.56938035643809E14",
+        "[4711 4712]",
+        "['a' 'b' ... 'z']",
+        "[a, b, ...]",
+        "['a', 'b'",
+        "[a, b",
+        "[a, b], [c]",
+        "[['a'], ['b']]",
+        "[np.str_('a')]",
+        "array(['a', 'b'], dtype=object)",
+        "{'a': 1}",
+        "(3:a,b)",
+        "[NULL]",
+        "#REF!"
+      })
+  void whatOnlyLooksLikeAListOrANumberIsNeverTakenForAnId(String cell) {
+    assertThatThrownBy(() -> inCell(cell)).hasMessageContainingAll("only_devices", "[\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"van (old)", "(old) van", "[7] van", "O'Brien", "\"Big\" Joe", "12.10", "1E10"})
+  void anIdMayHaveBracketsQuotesAndPoints(String id) {
+    assertThat(inCell(id)).containsExactly(id);
+    assertThat(inCell(id + ", b")).containsExactly(id, "b");
+  }
+
+  @Test
+  void aJsonArraySettlesAnyDoubt() {
+    assertThat(inCell("[\"4711.0\", \"[a\"]")).containsExactly("4711.0", "[a");
+  }
+
+  @Test
+  void oneWordInBracketsIsReadBothWays() {
+    assertThat(inCell("[van-8]")).containsExactly("[van-8]", "van-8");
+  }
+
+  @Test
+  void tagsAreFreeTextAndNeverRefused() {
+    assertThat(tags("(old stock)")).endsWith("\"tags\":[\"(old stock)\",\"old stock\"]}");
+    assertThat(tags("[a, 2.0")).endsWith("\"tags\":[\"[a\",\"2.0\"]}");
+  }
+
+  @Test
+  void devicesGivenAsTextInJsonWereTyped() {
+    String json =
+        "{'id':'job','revision':3,'properties':{'radius_m':9,'only_devices':'WX\u00a01'},'geometry':{'type':'Point','coordinates':[1,2]}}";
+    assertThat(devices(json, OF_NODE)).containsExactly("WX\u00a01", "WX 1");
+  }
+
   @Test
   void aNumberThatASpreadsheetHasCutIsRefused() {
     assertThatThrownBy(() -> inCell("3.56938E+14")).hasMessageContaining("only_devices");
@@ -50,9 +130,16 @@ class OnlyDevicesTest {
   }
 
   private static @Nullable List<String> inCell(String cell) {
-    return devices(
-        "id,lat,lon,radius_m,only_devices\njob,1,2,9,\"" + cell.replace("\"", "\"\"") + "\"\n",
-        OF_NODE);
+    return devices(table("only_devices", cell), OF_NODE);
+  }
+
+  private static String tags(String cell) {
+    return zones(table("tags", cell), OF_NODE).zones().getFirst().propertiesJson();
+  }
+
+  private static String table(String column, String cell) {
+    return "id,lat,lon,radius_m,%s\njob,1,2,9,\"%s\"\n"
+        .formatted(column, cell.replace("\"", "\"\""));
   }
 
   private static @Nullable List<String> devices(String file, ZoneOptions options) {
