@@ -8,14 +8,20 @@ export function devicesText(devices) {
   return [devices ?? []].flat().join(", ");
 }
 
-/** Nothing if it has none, or only a value that 0.3.0 kept and is no time. @param {ZoneProperties} properties */
-export function endOf(properties) {
-  const end = new Date(properties.effective_until ?? "");
+/**
+ * The end stands with the last shape before it, which may be a pending one.
+ * Nothing if it has none, or only a value that 0.3.0 kept and is no time.
+ * @param {Zone} zone
+ */
+export function endOf(zone) {
+  const last = [zone, ...(zone.pending ?? [])].find((each) => !each.geometry || each.properties.effective_until);
+  const end = new Date(last?.properties.effective_until ?? "");
   return Number.isNaN(end.getTime()) ? undefined : end;
 }
 
-/** The fields write to the properties as they are edited. @param {ZoneProperties} properties */
-export function jobFields(properties) {
+/** The fields write to the properties as they are edited. @param {Zone} stored @param {ZoneProperties} properties */
+export function jobFields(stored, properties) {
+  const before = stored.properties.only_devices;
   const devices = element("textarea", {
     name: "only_devices",
     rows: 2,
@@ -24,9 +30,12 @@ export function jobFields(properties) {
   });
   devices.addEventListener("input", () => {
     const ids = devices.value.split("\n").filter((id) => id.trim() !== "");
-    properties.only_devices = ids.length > 0 ? ids : undefined;
+    // The node takes an array letter for letter, but finds a pasted id's device if the list comes as text.
+    const typed = JSON.stringify(ids);
+    if (ids.length === 0) properties.only_devices = undefined;
+    else properties.only_devices = typed === JSON.stringify(before) ? before : typed;
   });
-  const end = endOf(properties);
+  const end = endOf(stored);
   // A save that leaves the end out keeps it. The zone's panel can cancel it.
   const until = element("input", {
     name: "effective_until",

@@ -22,7 +22,7 @@ interface ZoneProperties {
   exit_margin_m?: number;
   effective_at?: string;
   effective_until?: string;
-  only_devices?: string[];
+  only_devices?: string[] | string;
   [other: string]: unknown;
 }
 

@@ -74,7 +74,7 @@ export function editZone(view, stored) {
     hasRadius && field("radius_m", ""),
     field("silent_after_s", "the operator's"),
     field("speeding_above_mps", "no limit"),
-    ...jobFields(zone.properties),
+    ...jobFields(stored, zone.properties),
     actions(element("button", { className: "primary" }, "Save"), button("Cancel", cancel)),
   );
   onSubmit(form, async () => {

@@ -80,7 +80,7 @@ function describe(zone, present) {
     Name: name,
     Revision: zone.revision,
     From: moment(start),
-    Until: present && zone.revision === present.revision ? moment(endOf(present.properties)?.toISOString()) : undefined,
+    Until: present && zone.revision === present.revision ? moment(endOf(present)?.toISOString()) : undefined,
     "Only for": devices && (devicesText(devices) || "no device"),
     Radius: radius && `${radius} m`,
     "Lingers after": duration(linger) ?? "never",
@@ -147,7 +147,7 @@ async function remove(view, zone) {
 
 /** Whether it is in force, and due to change or end. @param {Zone} zone */
 function isScheduled(zone) {
-  return !isToCome(zone.properties) && Boolean(zone.pending?.length || endOf(zone.properties));
+  return !isToCome(zone.properties) && Boolean(zone.pending?.length || endOf(zone));
 }
 
 /** @param {import("./map.js").MapView} view @param {Zone} zone */

@@ -540,6 +540,27 @@ class ConsoleIT {
   }
 
   @Test
+  void aJobsFormShowsTheEndBehindAPendingShapeAndFindsAPastedDevice() throws Exception {
+    post("zones", ZONES);
+    post(
+        "zones",
+        "id,lat,lon,radius_m,effective_at,effective_until\n"
+            + "z-17,52,21,300,2089-01-01T00:00:00Z,2090-01-01T12:00:05Z");
+    open(cluster.adminKey(), "&zone=z-17");
+
+    tab.press("panel", "Edit");
+    assertThat(tab.find(By.name("effective_until")).getDomProperty("value"))
+        .isEqualTo("2090-01-01T12:00:05");
+    tab.find(By.name("only_devices")).sendKeys("WA\u00a04711");
+    tab.press("panel", "Save");
+
+    tab.see("panel", "Only for");
+    tab.see("panel", "2090-01-01 12:00:05 UTC");
+    assertThat(get("zones/z-17").at("/properties/only_devices").toString())
+        .isEqualTo("[\"WA\u00a04711\",\"WA 4711\"]");
+  }
+
+  @Test
   void theNextKeyInATabSeesNoAlertOfTheLast() throws Exception {
     String key = strictKey();
     String next = nextOperatorsKey();
