@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +58,13 @@ public final class Credit {
 
   /// Credit for one request, from asking for it until the answer.
   public final class Grant {
+    private final long number = ++grants;
     private final int bytes;
     private final Runnable onGranted;
     private Account account;
     private State state = State.WAITING;
     private long sinceNanos = clock.getAsLong();
+    private long begunNanos = sinceNanos;
     private long grantedNanos;
     private boolean hadToWait;
     private boolean partlyUnseen;
@@ -147,6 +150,10 @@ public final class Credit {
         // The time that they took to come is the sender's.
         long waitedNanos = grantedNanos - sinceNanos;
         sinceNanos = nowNanos - waitedNanos;
+        if (account.oldest == this) {
+          account.oldest = null;
+          account.stalled = false;
+        }
         Account before = leave();
         account = account(key);
         hold(State.ARRIVED);
@@ -221,6 +228,13 @@ public final class Credit {
       }
     }
 
+    private void admit() {
+      hold(State.ARRIVING);
+      if (account.oldest == null && !account.atHand.contains(this)) {
+        account.oldest = this;
+      }
+    }
+
     private void hold(State holding) {
       state = holding;
       account.holding.add(this);
@@ -235,6 +249,11 @@ public final class Credit {
       } else {
         account.waiting.remove(this);
         account.atHand.remove(this);
+        account.unread.remove(this);
+      }
+      if (account.oldest == this) {
+        account.oldest = null;
+        account.stalled = true;
       }
       return account;
     }
@@ -271,6 +290,18 @@ public final class Credit {
     /// How many of those bytes may go out of turn.
     long aheadBytes;
 
+    /// The rest of the waiting, by when their senders began.
+    final SequencedSet<Grant> unread =
+        new TreeSet<>(
+            Comparator.<Grant>comparingLong(grant -> grant.begunNanos)
+                .thenComparingLong(grant -> grant.number));
+
+    /// An unread one that had its credit in turn, and is arriving. It stands for those behind it.
+    @Nullable Grant oldest;
+
+    /// Whether the last such one never came. Links tend to die together, so the newest go first.
+    boolean stalled;
+
     final Set<Grant> holding = new LinkedHashSet<>();
 
     /// The worst since the last tick.
@@ -290,6 +321,7 @@ public final class Credit {
   private final Window backlog = new Window();
   private final Map<FlowKey, Account> accounts = new LinkedHashMap<>();
   private long tickedNanos;
+  private long grants;
 
   /// `mostBytes` is the memory that live positions may hold, and backlog may hold as much again.
   /// `clock` gives nanoseconds.
@@ -302,13 +334,20 @@ public final class Credit {
   /// Asks to read `bytes` that are probably of this flow. If the grant [Grant#hadToWait],
   /// `onGranted` is run when its turn comes, on any thread, and must neither block nor call back.
   public synchronized Grant ask(FlowKey key, int bytes, Runnable onGranted) {
+    return ask(key, bytes, Duration.ZERO, onGranted);
+  }
+
+  /// The same for a request that has `queued` for something else already.
+  public synchronized Grant ask(FlowKey key, int bytes, Duration queued, Runnable onGranted) {
     Account account = account(key);
     Grant grant = new Grant(account, bytes, onGranted);
+    grant.begunNanos -= queued.toNanos();
     if (account.waiting.isEmpty() && hasCredit(account)) {
-      grant.hold(State.ARRIVING);
+      grant.admit();
     } else {
       grant.hadToWait = true;
       account.waiting.add(grant);
+      account.unread.add(grant);
     }
     return grant;
   }
@@ -318,6 +357,7 @@ public final class Credit {
   public synchronized Grant askAtHand(FlowKey key, int bytes, Runnable onGranted) {
     Grant grant = ask(key, bytes, onGranted);
     if (grant.hadToWait) {
+      grant.account.unread.remove(grant);
       grant.account.atHand.add(grant);
     }
     return grant;
@@ -328,6 +368,12 @@ public final class Credit {
     Grant grant = new Grant(account(key), bytes, () -> {});
     grant.hold(State.ARRIVED);
     return grant;
+  }
+
+  /// Whether the flow's oldest uploads seem to lie on dead links, so that new ones go first.
+  public synchronized boolean isStalled(FlowKey key) {
+    Account account = accounts.get(key);
+    return account != null && account.stalled;
   }
 
   public synchronized long heldBytes() {
@@ -436,11 +482,15 @@ public final class Credit {
     while (!account.waiting.isEmpty() && hasCredit(account)) {
       boolean outOfTurn = account.aheadBytes > 0 && !account.atHand.isEmpty();
       Grant grant = (outOfTurn ? account.atHand : account.waiting).getFirst();
+      if (account.stalled && account.oldest != null && account.unread.contains(grant)) {
+        grant = account.unread.getLast();
+      }
+      grant.admit();
       account.waiting.remove(grant);
+      account.unread.remove(grant);
       account.aheadBytes =
           account.atHand.remove(grant) ? account.aheadBytes - grant.bytes : grant.bytes;
       grant.grantedNanos = nowNanos;
-      grant.hold(State.ARRIVING);
       grant.onGranted.run();
     }
   }

@@ -197,7 +197,7 @@ final class MqttPublications {
     working =
         parts
             .room()
-            .ask(caller, MqttRoom.Use.ROWS, batch.workingBytes(), () -> room.complete(true));
+            .ask(caller, MqttRoom.Use.ROWS, batch.workingBytes(), false, () -> room.complete(true));
     if (working.isHeld()) {
       saveRest(batch);
     } else {

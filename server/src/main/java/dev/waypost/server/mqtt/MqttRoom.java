@@ -100,11 +100,17 @@ final class MqttRoom {
 
   /// If the claim has to wait, `onGranted` is run when it is held, on any thread. It must neither
   /// block nor call back.
-  synchronized Claim ask(Caller caller, Use use, long bytes, Runnable onGranted) {
+  ///
+  /// @param first whether it is to wait at the head of the queue
+  synchronized Claim ask(Caller caller, Use use, long bytes, boolean first, Runnable onGranted) {
     Account account = account(caller, use, bytes > SMALL_BYTES);
     var claim = new Claim(account, bytes, onGranted);
     if (!account.waiting.isEmpty() || !claim.take()) {
-      account.waiting.add(claim);
+      if (first) {
+        account.waiting.addFirst(claim);
+      } else {
+        account.waiting.addLast(claim);
+      }
       watch(account);
     }
     return claim;

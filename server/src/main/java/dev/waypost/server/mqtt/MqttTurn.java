@@ -58,7 +58,8 @@ final class MqttTurn {
     boolean isLong = bytes > 2 * MqttFramer.READ_BYTES;
     if (memory == null) {
       var use = isLong ? MqttRoom.Use.UPLOADS : MqttRoom.Use.PACKETS;
-      memory = parts.room().ask(caller, use, costBytes, wake);
+      boolean first = isLong && parts.credit().isStalled(flow);
+      memory = parts.room().ask(caller, use, costBytes, first, wake);
     }
     if (credit == null && memory.isHeld()) {
       Runnable onGranted =
@@ -67,8 +68,11 @@ final class MqttTurn {
             wake.run();
           };
       Credit node = parts.credit();
+      var queued = Duration.ofNanos(System.nanoTime() - startNanos);
       credit =
-          (isLong ? node.ask(flow, bytes, onGranted) : node.askAtHand(flow, bytes, onGranted))
+          (isLong
+                  ? node.ask(flow, bytes, queued, onGranted)
+                  : node.askAtHand(flow, bytes, onGranted))
               .naming(operators);
     }
     boolean come = credit != null && (credited || !credit.hadToWait());
