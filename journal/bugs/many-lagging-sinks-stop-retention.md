@@ -6,4 +6,4 @@
 - **Fix:** It goes in `Pieces`. So do the answers to look-ups, which could outgrow an entry in the same way.
 - **Wrong guesses:** None.
 - **Cost:** None known.
-- **Test:** `ManySinksTest.retentionGoesOnHoweverManyOperatorsSinksAreBehind`. In the script all then expired.
+- **Test:** `ManySinksTest.retentionGoesOnHoweverManyOperatorsSinksAreBehind`. In the script all then expired. `OwnersChoresTest.lookUpsAreAnsweredThoughTheirAnswersOutgrowAnEntry` has the look-ups.

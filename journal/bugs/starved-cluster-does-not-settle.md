@@ -1,9 +1,19 @@
-# A starved cluster has not settled five minutes after an overload
+# Open: a cluster once had not settled five minutes after an overload
 
 - **Found by:** a developer, a model, in a run of CI with a load of 185.
 - **How it showed:** In the manual's example of `bench --overload`, 4,020 devices still counted as waiting five minutes after the last position. That cluster had saved 17,000 positions a second.
-- **Cause:** It is not known, and the logs were deleted. On four cores of their own, that build and two earlier ones saved about 200,000 a second and settled in 70 s. So lack of CPU is the guess.
-- **Fix:** Open. The seeded tests that this release added to `record` and `engine-legacy` ran on every core, ahead of that example. They now use four threads, with all their seeds. The example and its limit are unchanged.
-- **Wrong guesses:** A late change to the engine was suspected first, but the builds before and after it behaved alike.
-- **Cost:** Those two modules take longer to test.
-- **Test:** None shows it on every run.
+- **Cause:** It is not known, and the logs were deleted. About 1,400 devices wait when this load ends. 4,020 would fit waits that had stood still since the run's first stall, as they do for up to 15 minutes if one batch is never answered. Thousands of reviews would fit too.
+- **Fix:** None that is known to be the one. An owner that failed while it made an entry left that entry's batches unanswered, and now refuses them. That was found by reading, and has no test.
+- **Wrong guesses:** A late change to the engine, but the builds before and after it behaved alike. Then lack of CPU, which the trials below do not bear out.
+- **Cost:** The seeded tests of `record` and `engine-legacy`, which ran beside the example, were cut to four threads.
+- **Test:** None shows it.
+
+| Trial | Outcome |
+|---|---|
+| The example on two cores, with CI's options for Java | Settled in about 70 s |
+| The same, with the three nodes on one core beside two busy loops once the load had ended | Settled in about 120 s |
+| The same, beside four busy loops of higher priority, which left it 3,800 positions a second | Settled in about 110 s. At most 2,644 devices waited |
+| About 170 s of load, in which some node was frozen for up to 3 s every few seconds | Waits ran on between the freezes |
+| 206 requests to hand a shard over or restart it, under 71,000 batches | Every batch was answered |
+
+If it happens again, the metrics tell the two apart. `credit_held_bytes` above 0 with no load shows an unanswered batch, `engine_held` shows waits that stand, and `visits_reviews_due` shows reviews.
