@@ -234,7 +234,7 @@ final class ApplyLoop {
   void receive(Header header) {
     applying.lock();
     try {
-      if (!wants(indexOf(header))) {
+      if (!wants(indexOf(header)) || !isPreparedForIncoming()) {
         return;
       }
       DurableFiles.move(replica.folder().incomingCheckpoint(), replica.folder().checkpoint());
@@ -248,6 +248,13 @@ final class ApplyLoop {
       fail(e);
     } finally {
       applying.unlock();
+    }
+  }
+
+  /// See [Machine#isPreparedFor].
+  boolean isPreparedForIncoming() throws IOException {
+    try (InputStream incoming = CheckpointFile.openState(replica.folder().incomingCheckpoint())) {
+      return machine.isPreparedFor(incoming);
     }
   }
 

@@ -68,6 +68,13 @@ public interface Machine {
   /// replica still runs. It may take long, and if it throws, the leader sends a checkpoint again.
   default void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {}
 
+  /// Whether all that [#prepareFor] got is still there. A checkpoint of the replica's own may have
+  /// deleted some of it since. None is being written during this call, and the replica may have
+  /// stopped.
+  default boolean isPreparedFor(InputStream checkpoint) throws IOException {
+    return true;
+  }
+
   /// Applies a committed entry and returns the reply for whoever submitted it. Indexes rise, with
   /// gaps.
   byte[] apply(long index, ByteBuffer entry) throws IOException;

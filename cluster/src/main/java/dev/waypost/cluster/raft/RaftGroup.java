@@ -340,6 +340,10 @@ public final class RaftGroup {
     receiver.synced().close();
     boolean held = receiver.holds(last);
     stop();
+    if (!receiver.loop().isPreparedForIncoming()) {
+      start();
+      throw new IOException(name + " has deleted files of the checkpoint meanwhile");
+    }
     if (!held) {
       // A crash between these steps must not leave entries that contradict the checkpoint.
       FlushMark.open(folder.flushMark()).lowerTo(last.getIndex() - 1);

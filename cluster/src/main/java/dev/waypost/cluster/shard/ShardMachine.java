@@ -176,6 +176,13 @@ public final class ShardMachine implements Machine {
     awaitCatalog(preamble.ledger().catalogVersion());
   }
 
+  @Override
+  public boolean isPreparedFor(InputStream checkpoint) throws IOException {
+    return ShardState.segments(folder())
+        .missing(Preamble.readFrom(checkpoint).manifest())
+        .isEmpty();
+  }
+
   /// Leaves the engine on disk.
   @Override
   public void restore(@Nullable InputStream checkpoint) throws IOException {
