@@ -41,6 +41,21 @@ class DifferingCopyTest {
   }
 
   @Test
+  void norIfTheDeviceHasFallenSilent() {
+    trip.stepMillis = 500;
+    List<Position> first = trip.record(OUT, 155);
+    trip.seq = 1;
+    List<Position> second = trip.record(OUT, 25);
+    trip.live(first)
+        .live(second)
+        .seconds(70)
+        .send(moved(first.get(116)))
+        .seconds(100)
+        .seconds(4_000)
+        .expect();
+  }
+
+  @Test
   void oneAtTheEndOfABatchWithNoSeqBeginsNoEpoch() {
     trip.stepMillis = 10_000;
     List<Position> track =

@@ -66,6 +66,12 @@ class WorkdayTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"REBOOT, 976", "CLOCK, 215", "REBOOT_AND_CLOCK, 370", "DIFFERING_COPY, 814"})
+  void aFaultMovesNoSoundPositionBesideIt(Fault fault, long seed) {
+    assertThat(wrong(fault, LongStream.of(seed))).isEmpty();
+  }
+
+  @ParameterizedTest
   @KnownBug("faulty-trackers-still-misjudged")
   @CsvSource({
     "REBOOT, 100292",

@@ -13,6 +13,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
 import java.util.List;
 
 /// Says when the first of the runs that are ahead of the front may be judged: once enough positions
@@ -30,13 +31,24 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
     }
     int needed =
         switch (link.kind()) {
-          case COUNTS_ON -> next.byTime && isWildTime(front, link) ? RESET_POSITIONS : 1;
+          case COUNTS_ON ->
+              isOfFormerCount(link)
+                  ? RELAPSE_POSITIONS
+                  : next.byTime && isWildTime(front, link) ? RESET_POSITIONS : 1;
           case ROLLS_OVER -> 1;
           case LEAPS -> next.byTime || isWild(link) ? RESET_POSITIONS : 2;
           case RESTARTS -> last && beginsCount(front, link) ? 1 : RESET_POSITIONS;
           case RELAPSES -> RELAPSE_POSITIONS;
         };
     return positions >= needed && (needed == 1 || !line.stream().allMatch(Run::isBlind));
+  }
+
+  /// Whether the run skips numbers and goes back in time, to where an earlier count had both.
+  private boolean isOfFormerCount(Link link) {
+    return link.stepMillis() < 0
+        && link.missing() > 0
+        && device.follows(Provision.STRAYS_BEGIN_NO_EPOCH)
+        && Strays.isWithinJudged(ledger, line.getFirst());
   }
 
   private static boolean isWild(Link link) {
