@@ -5,9 +5,17 @@ import static dev.waypost.cluster.catalog.CatalogCapacity.MAX_VERSIONS;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class CatalogCapacityTest {
+  @Test
+  @KnownBug("busy-catalog-runs-out-of-numbers")
+  void aMonthOfTwoThousandEditsASecondFits() {
+    long edits = 2_000L * 86_400 * 30;
+    assertThatCode(() -> CatalogCapacity.require(edits, edits)).doesNotThrowAnyException();
+  }
+
   @Test
   void anEditIsRefusedBeforeTheIndexRunsOutOfNumbers() {
     assertThatCode(() -> CatalogCapacity.require(MAX_VERSIONS - 1, MAX_REVISIONS))

@@ -1,0 +1,7 @@
+# A busy catalog runs out of numbers
+
+- **Found by:** a reader of the journal, a model.
+- **How it showed:** By calculation only. At 2,000 edits a second, it is full after 12 days.
+- **Cause:** A generation numbers its revisions in 31 bits, and only a retention [ends one](../catalog-compaction.md).
+- **Still open:** Nothing has been tried.
+- **Test:** `CatalogCapacityTest.aMonthOfTwoThousandEditsASecondFits`, which is expected to fail.
