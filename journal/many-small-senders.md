@@ -123,3 +123,9 @@ Nothing below was tried.
 - Clients of 0.3.0 ignore the spacing.
 
 In that calmer run promises 1 to 5 held, on 2.69 cores. The p99 outside the kill was 1,015 ms, which just misses the target. The slowest alert took 34 s, or 55 s in the warm-up, and the worst p99 of any 10 s was 20.7 s.
+
+## The small run under 0.5.0
+
+The run at scale 0.01 was made once more, on four cores for three nodes of 1,200 MB and the generator. The nodes used about three of those cores throughout. Promises 1 to 4 held, and **promise 5 was broken, with a p99 of 27.5 s.**
+From 30 to 40 s, 9,523 positions a second were saved and no alert came. The senders were then about 9 s behind at p99, and were prompt only after 80 s.
+That again fits waits that stand for senders whom the nodes lack the CPU to serve. The waits were not traced and no profile was taken, so it is still no proof.
