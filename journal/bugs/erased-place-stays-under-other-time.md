@@ -7,3 +7,4 @@
 - **Wrong guesses:** Erasing by arrival alone would leave positions that a query lists for the period. Judging such rows by `received_at` would change the alerts of senders who erase nothing.
 - **Cost:** An erasure with a `to` reads its positions before it answers, also from the archive. Rows of one request share a time in the engine, so erasing some of them takes the visits of all.
 - **Test:** `ErasuresTest.aPositionThatIsErasedByItsReceivedAtLeavesNoAlertAndTheOthersStay`.
+- **Not covered:** The finder saw the same once for a clock that went back. That has not been reproduced, and such rows get no echo.

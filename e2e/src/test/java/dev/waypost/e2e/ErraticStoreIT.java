@@ -44,7 +44,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Five nodes archive, back up, erase and recompute through a split and a kill, while their store
-/// fails at random. It takes about ten minutes, so it runs only when it is given a seed.
+/// fails at random. It takes about five minutes, so it runs only when it is given a seed.
 @EnabledIfSystemProperty(named = "waypost.storeSeed", matches = "\\d+")
 class ErraticStoreIT {
   private static final JsonMapper JSON = new JsonMapper();

@@ -4,6 +4,7 @@ import static dev.waypost.store.Traffic.readPositions;
 import static dev.waypost.store.Traffic.save;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.Alert;
@@ -320,6 +321,16 @@ class ArchivingTest {
     assertThat(alertsOf(unfiltered))
         .isNotEmpty()
         .noneMatch(alert -> alert.device().equals("truck-7"));
+  }
+
+  @Test
+  @KnownBug("lost-object-holds-up-erasures")
+  void anErasureEndsThoughAnObjectIsLostForGood() throws IOException {
+    bucket.objects.remove(archive().segments().getFirst().objectName());
+    var _ = Traffic.erase(owner, "truck-7", Long.MIN_VALUE, Long.MAX_VALUE);
+
+    assertThatCode(() -> owner.archiving().purge(owner, () -> ++uploads))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.backup.Backup;
@@ -17,6 +18,7 @@ import dev.waypost.model.SlotRange;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +78,22 @@ class RestoreTest {
 
     assertThatThrownBy(() -> Restore.copy(files, listed, backup, root.resolve("copy"), null))
         .hasMessageContainingAll(segment, "bytes instead of 1048576");
+  }
+
+  @Test
+  @KnownBug("restore-stops-when-backup-is-replaced")
+  void aRestoreOutlastsTheNextBackup(@TempDir Path root) throws IOException {
+    var backup = new FolderStore(root.resolve("backup"));
+    Backup.ShardFiles files =
+        writeShard(backup, SlotRange.ALL, writeSegment(backup.root().resolve("backup-files")));
+    try (var next = BackupWriter.beginIn(backup)) {
+      next.finish(
+          Backup.of(
+              "2", "", "", List.of(), List.of(next.write("catalog", _ -> {})), null, Map.of()));
+    }
+
+    assertThatCode(() -> Restore.copy(files, Map.of(), backup, root.resolve("copy"), null))
+        .doesNotThrowAnyException();
   }
 
   private static Backup.ShardFiles writeShard(FolderStore backup, SlotRange slots, String segment)

@@ -14,6 +14,7 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.store.Visit;
+import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,9 +24,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,6 +40,8 @@ class ErasureTwinTest {
 
   /// The van is parked outside every zone for the last so many.
   private static final int PARKED = 12;
+
+  private static final long NEAR_MILLIS = 120_000;
 
   /// The town has limits that are never reached, so that the engine keeps speeds and signs of life.
   private static final List<Zone> ZONES =
@@ -118,6 +123,17 @@ class ErasureTwinTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void thePeriodGoesAndTheRestIsAsWithNoErasure(long seed) throws IOException {
+    compareWithTwin(seed, Boolean.getBoolean("waypost.filtered"));
+  }
+
+  /// `-Dwaypost.filtered` holds all seeds to this.
+  @Test
+  @KnownBug("erasure-changes-later-filtered-visits")
+  void alsoBehindTheTrackFilter() throws IOException {
+    compareWithTwin(56, true);
+  }
+
+  private void compareWithTwin(long seed, boolean alsoFiltered) throws IOException {
     Trip trip = Trip.of(seed);
     boolean strict = seed % 4 != 0;
     var twin = new VanShard(folder.resolve("twin"), strict, ZONES);
@@ -155,9 +171,15 @@ class ErasureTwinTest {
         .noneMatch(visit -> trip.overlaps(visit.enteredAtMillis(), visit.endMillis()));
     assertThat(spansOf(visits)).doesNotHaveDuplicates();
 
-    if (!strict) {
-      return; // The track filter learns from every position, so erased ones may decide any visit.
+    if (!strict && !alsoFiltered) {
+      return;
     }
+    // The track filter learns from every position, so erased ones decide the visits near them.
+    Predicate<Visit> isCompared =
+        visit ->
+            strict
+                || !trip.overlaps(
+                    visit.enteredAtMillis() - NEAR_MILLIS, visit.endMillis() + NEAR_MILLIS);
     // Only an erased position can show that a visit begins at the first one after the period.
     Map<Boolean, List<Visit>> isTouched =
         twin.closedVisits().stream()
@@ -168,6 +190,7 @@ class ErasureTwinTest {
     assertThat(
             spansOf(
                 visits.stream()
+                    .filter(isCompared)
                     .filter(visit -> touched.stream().noneMatch(whole -> isPartOf(visit, whole)))
                     .toList()))
         .as(
@@ -178,7 +201,8 @@ class ErasureTwinTest {
             trip.moment,
             trip.batches.stream().map(some -> some.getFirst() + "-" + some.getLast()).toList(),
             Arrays.toString(trip.pauses))
-        .containsExactlyInAnyOrderElementsOf(spansOf(requireNonNull(isTouched.get(false))));
+        .containsExactlyInAnyOrderElementsOf(
+            spansOf(requireNonNull(isTouched.get(false)).stream().filter(isCompared).toList()));
   }
 
   /// Any state that keeps an erased place, or a hash of it, makes the two differ.
