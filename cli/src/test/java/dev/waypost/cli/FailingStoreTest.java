@@ -4,6 +4,7 @@ import static dev.waypost.cli.InProcessNodes.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.waypost.client.HttpApi;
 import dev.waypost.cluster.objects.BucketStore;
@@ -239,6 +240,36 @@ class FailingStoreTest {
 
       await().until(() -> nodes.get(erasure).get("state").asText().equals("done"));
       assertThat(dropped).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  @Timeout(180)
+  void aReaderIsToldOfLostAlertsAndCanGoOnWithoutThem(@TempDir Path folder) throws Exception {
+    Path saved = folder.resolve("saved");
+    try (var nodes = new InProcessNodes(folder.resolve("nodes"), 1)) {
+      nodes.putZone("dock", "'tags': []");
+      nodes.call("PUT", "retention", "{'archive': '%s', 'keep_local_s': 1}".formatted(url));
+      for (int seq = 1; seq <= 3; seq++) {
+        nodes.call(
+            "POST",
+            "positions",
+            "{'device': 'van', 'seq': %d, 'time': %d, 'lat': %s, 'lon': 21}"
+                .formatted(seq, 1750000000 + 600 * seq, seq == 2 ? "52.05" : "52.000" + seq));
+        int wanted = 2 * seq;
+        await().until(() -> objectsOf(nodes).size() == wanted);
+      }
+      SegmentId exit = objectsOf(nodes).get(4);
+      new BucketStore(exit.object().place()).delete(exit.objectName());
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isOne();
+    }
+
+    try (var nodes = new InProcessNodes(folder.resolve("new"), 1, new FolderStore(saved))) {
+      Throwable gone = catchThrowable(() -> nodes.get("alerts"));
+      assertThat(gone).hasFieldOrPropertyWithValue("status", 410);
+      String cursor = String.valueOf(gone.getMessage()).replaceAll(".* ", "");
+      assertThat(nodes.get("alerts?cursor=" + cursor).findValuesAsText("seq"))
+          .containsExactly("1", "3");
     }
   }
 

@@ -165,7 +165,18 @@ public final class AlertLog {
       return new Page(new byte[0], 0, oldest, false, true);
     }
     AlertPlace start = from.isBefore(oldest) ? oldest : from;
-    long reach = Math.min(through, reachOf(view, start.stamp()));
+    List<Segment<AlertHead>> ahead = segmentsFrom(view, start.stamp());
+    List<SegmentId> holes = ahead.stream().map(Segment::id).takeWhile(SegmentId::isHole).toList();
+    if (!holes.isEmpty()) {
+      AlertPlace beyond = AlertPlace.after(holes.getLast().lastStamp());
+      return new Page(new byte[0], 0, beyond, false, !from.equals(AlertPlace.START));
+    }
+    long reach =
+        ahead.stream()
+            .map(Segment::id)
+            .filter(SegmentId::isHole)
+            .mapToLong(SegmentId::afterStamp)
+            .reduce(Math.min(through, reachOf(view, start.stamp())), Math::min);
     var scan = new Scan(slots, start, reach, limit, items);
     forEachPart(
         view,

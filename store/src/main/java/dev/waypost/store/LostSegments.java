@@ -90,6 +90,9 @@ public final class LostSegments {
       }
       long stamp = segment.afterStamp();
       for (SegmentId standIn : standIns(segment, manifest.slots(), saved)) {
+        if (mayHoldErasedVisits(standIn)) {
+          continue;
+        }
         segments.addAll(fill(segment, stamp, standIn.afterStamp()));
         segments.add(standIn);
         stamp = standIn.lastStamp();
@@ -99,11 +102,17 @@ public final class LostSegments {
     return new Manifest.Series(List.copyOf(segments), series.headAfterStamp());
   }
 
+  /// An erasure that is done no longer knows which alerts from outside its period it took.
+  private boolean mayHoldErasedVisits(SegmentId standIn) {
+    return standIn.kind() == SegmentId.Kind.ALERTS
+        && standIn.madeStamp() < manifest.purged().throughStamp();
+  }
+
   private List<SegmentId> fill(SegmentId lost, long afterStamp, long lastStamp) throws IOException {
     if (afterStamp == lastStamp) {
       return List.of();
     }
-    var empty = SegmentId.whole(lost.kind(), manifest.slots(), afterStamp, lastStamp);
+    var empty = SegmentId.hole(lost.kind(), manifest.slots(), afterStamp, lastStamp);
     Head nothing =
         switch (lost.kind()) {
           case POSITIONS -> new PositionHead(afterStamp, SegmentSizes.DEFAULT, 0);

@@ -111,7 +111,8 @@ public final class PositionArchive {
     return scan(new Scan(track, SlotRange.ALL, Place.START, taker), stamp, track, null) == null;
   }
 
-  /// Gives a device's rows in every segment that may have any of a period, hidden ones too.
+  /// Gives a device's rows in every segment that may have any of a period, hidden ones too. It
+  /// passes over objects that are damaged or missing.
   void forEachThoughErased(Selection period, Consumer<PositionCursor> action) throws IOException {
     var all = new PositionArchive(series, reads);
     Predicate<PositionCursor> taker =
@@ -119,7 +120,9 @@ public final class PositionArchive {
           action.accept(row);
           return true;
         };
-    var _ = scan(all.new Scan(period, SlotRange.ALL, Place.START, taker), 0, period, null);
+    var scan = all.new Scan(period, SlotRange.ALL, Place.START, taker);
+    scan.passesOverLostObjects = true;
+    var _ = scan(scan, 0, period, null);
   }
 
   /// Every position after this stamp is on this replica's disk.
@@ -160,12 +163,17 @@ public final class PositionArchive {
         series.view().segments().stream().filter(each -> each.id().lastStamp() > stamp).count();
   }
 
-  /// Every position after this stamp is kept.
+  /// Every position after this stamp is kept, and no restore has left a hole after it.
   public long oldestStamp() {
     SegmentSeries.View<PositionHead> view = series.view();
-    return view.segments().isEmpty()
-        ? view.headAfterStamp()
-        : view.segments().getFirst().id().afterStamp();
+    long first =
+        view.segments().isEmpty()
+            ? view.headAfterStamp()
+            : view.segments().getFirst().id().afterStamp();
+    return reads.current().get().stream()
+        .filter(SegmentId::isHole)
+        .mapToLong(SegmentId::lastStamp)
+        .reduce(first, Math::max);
   }
 
   /// Whether no whole segment lies before a stamp.
@@ -196,13 +204,20 @@ public final class PositionArchive {
               && scan.stopBefore(id)) {
             return false;
           }
-          return reads.forEach(
-              segment,
-              head -> !scan.enter(id.afterStamp()) || scan.head(head),
-              part ->
-                  part.lastStamp() < sinceStamp
-                      || !scan.enter(part.afterStamp())
-                      || scan.file(part.pages()));
+          try {
+            return reads.forEach(
+                segment,
+                head -> !scan.enter(id.afterStamp()) || scan.head(head),
+                part ->
+                    part.lastStamp() < sinceStamp
+                        || !scan.enter(part.afterStamp())
+                        || scan.file(part.pages()));
+          } catch (DamagedSegmentException e) {
+            if (id.isArchived() && scan.passesOverLostObjects) {
+              return true;
+            }
+            throw e;
+          }
         };
     if (!new SegmentReadAhead(
             reads.folder(), part -> part.lastStamp() < firstStamp || rehearse(period, part))
@@ -239,6 +254,7 @@ public final class PositionArchive {
     private long rank;
     private long endRank;
     private int rowsAtRank;
+    private boolean passesOverLostObjects;
 
     Scan(Selection selection, SlotRange slots, Place from, Predicate<PositionCursor> taker) {
       this.selection = selection;

@@ -42,6 +42,7 @@ final class Repacker {
     for (SegmentId segment : series.segments()) {
       if (copiedBytes < MOST_NARROWED_BYTES
           && segment.madeStamp() <= sharedStamp
+          && !segment.isHole()
           && packing.isTooWide(segment, manifest.slots())) {
         segments.addAll(narrow(segment));
       } else if (copiedBytes < MOST_BYTES && reads.isTooLongAPack(segment, packing)) {
@@ -67,6 +68,7 @@ final class Repacker {
   /// The halves of a split share their earlier files, and would each get a copy.
   private boolean mayMerge(SegmentId segment) {
     return segment.spooled().isEmpty()
+        && !segment.isHole()
         && !segment.isArchived()
         && segment.madeStamp() <= sharedStamp
         && segment.slots().equals(manifest.slots());

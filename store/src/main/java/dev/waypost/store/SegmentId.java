@@ -66,6 +66,16 @@ public record SegmentId(
     return new SegmentId(kind, slots, afterStamp, lastStamp, lastStamp, List.of());
   }
 
+  /// An empty one, in place of history that a restore did not have. No other is made before its
+  /// end.
+  static SegmentId hole(Kind kind, SlotRange slots, long afterStamp, long lastStamp) {
+    return new SegmentId(kind, slots, afterStamp, lastStamp, afterStamp, List.of());
+  }
+
+  boolean isHole() {
+    return madeStamp < lastStamp;
+  }
+
   SegmentId thinnedTo(List<String> operators, long stamp) {
     return new SegmentId(kind, slots, afterStamp, lastStamp, stamp, operators);
   }

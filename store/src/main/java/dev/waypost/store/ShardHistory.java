@@ -250,6 +250,7 @@ public final class ShardHistory {
     Packing limits = packing;
     for (SegmentId segment : segments()) {
       if (limits != null
+          && !segment.isHole()
           && (limits.isTooWide(segment, slots) || reads.isTooLongAPack(segment, limits))) {
         return true;
       }

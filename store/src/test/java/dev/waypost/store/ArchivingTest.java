@@ -243,7 +243,36 @@ class ArchivingTest {
 
     assertThat(readPositions(rest, ACME, 1000)).isEqualTo(positions);
     assertThat(alertsOf(rest)).isEqualTo(alerts);
+    var atHole =
+        rest.alerts()
+            .read("acme", SlotRange.ALL, AlertPlace.after(earlier.stamp()), Long.MAX_VALUE, 9);
+    assertThat(atHole.expired()).isTrue();
+    assertThat(rest.positions().oldestStamp()).isEqualTo(rest.segments().getLast().lastStamp());
     assertThat(lost.latestMillis()).containsOnlyKeys(SegmentId.Kind.values());
+  }
+
+  @Test
+  void noFileOfAlertsFromBeforeAnErasureStandsIn() throws IOException {
+    var restored = new SegmentFolder(root.resolve("restored"));
+    restored.linkFrom(owner.folder(), save(owner));
+    List<String> saved = owner.segments().stream().map(SegmentId::fileName).toList();
+    var _ = Traffic.erase(owner, null, Long.MIN_VALUE, Long.MAX_VALUE);
+    save(owner);
+
+    Manifest rest = new LostSegments(archive(), saved, restored).replace();
+
+    assertThat(rest.alerts().segments()).allMatch(SegmentId::isHole);
+    assertThat(rest.positions().segments()).noneMatch(SegmentId::isHole);
+  }
+
+  @Test
+  void aLostObjectOfPositionsKeepsNoErasureOutOfForce() throws IOException {
+    archive();
+    bucket.objects.clear();
+
+    Erased.Logged erasure = Traffic.erase(owner, "truck-7", 0, 1_900_000_000_000L);
+
+    assertThat(Echoes.of(erasure, owner.positions())).isEmpty();
   }
 
   @Test

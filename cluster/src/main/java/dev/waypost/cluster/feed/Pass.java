@@ -175,8 +175,10 @@ final class Pass {
   private void take(Task task, Reply reply, List<Task> unfinished) {
     anyAnswer = true;
     AlertLog.Page page = reply.page();
+    boolean isOvertaken =
+        task.afterAlerts() && reply.droppedStamp() != ShardFeeds.LOST_BEFORE_RESTORE;
     if ((page.expired() || reply.droppedStamp() != 0)
-        && (task.afterAlerts() || !cursor.forgives(task.run().place(), reply.droppedStamp()))) {
+        && (isOvertaken || !cursor.forgives(task.run().place(), reply.droppedStamp()))) {
       throw new ExpiredCursorException(from);
     }
     if (page.alerts() > limit - alerts || groups.size() >= MAX_PAGE_BYTES) {

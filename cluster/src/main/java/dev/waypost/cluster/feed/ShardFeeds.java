@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /// What any replica has applied is committed, so even a deposed owner can never give a wrong alert,
 /// only too few. Only a reader that must know that it has everything pays for a confirmation.
 final class ShardFeeds {
+  /// The stamp at which the alerts that a restore did not have count as dropped.
+  static final long LOST_BEFORE_RESTORE = 1;
+
   /// How a reader wants the shards read.
   enum Mode {
     /// With everything that was logged before the call.
@@ -185,7 +188,10 @@ final class ShardFeeds {
         page.expired()
             || (request.from().equals(AlertPlace.START)
                 && AlertPlace.after(0).isBefore(history.alerts().oldest(request.operator())));
-    return out.varint(lost ? history.alertsDroppedStamp() : 0).toByteArray();
+    boolean isHole =
+        page.expired() && !request.from().isBefore(history.alerts().oldest(request.operator()));
+    long droppedStamp = isHole ? LOST_BEFORE_RESTORE : history.alertsDroppedStamp();
+    return out.varint(lost ? droppedStamp : 0).toByteArray();
   }
 
   private static Reply reply(Request request, Shards.Answer answer) {
