@@ -12,4 +12,4 @@ For a live device, an estimate is at most 5 s later than the position's arrival 
 
 `BriefClockTest.aStepAsItDrivesOffAddsNoParkedIntervals` fails without the fix.
 
-If a steady delay of over a minute on the way here ends at a step that is off the device's beat, that is now taken for a step of the clock. The time is then left out of the stay, and given as `doubtful_s`.
+The first version also took the end of a steady delay for a leap, which [lost dwell behind gateways](timed-uploads-lose-dwell-at-drive-off.md).

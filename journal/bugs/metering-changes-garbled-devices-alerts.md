@@ -11,4 +11,6 @@ The tester of known bugs, a model, showed it on release 0.4.0. One request with 
 Five garbled requests were each judged under four allowances, and 13 of the 20 runs differed from the unmetered one. With `isPutOff` switched off, 8 still did. Also queueing a device's rows while one of its runs is interrupted changed none of those.
 Queued rows are taken over many ticks, so look-ups are answered between them. That is the next suspect.
 
+On four busy cores, the script's nodes did not settle within its 200 s. Their operator's clock of waits stood still for over a minute, with 1,400 positions held.
+
 `OpenOrderBugsTest.theAllowanceChangesNoAlertOfAGarbledDevice` is expected to fail.

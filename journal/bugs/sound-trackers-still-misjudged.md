@@ -1,27 +1,22 @@
 # Some sound trackers are still misjudged
 
-The developer of the order stage, a model, found this with `WorkdayTest`. It is still open.
-Of 20,000 unused seeds from 2,000,000 on, 86 have a wrong strict alert, where every position lies in a zone of its own.
-
-| Tracker | Wrong trips |
-|---|---|
-| A counter that skips unevenly, with whole minutes or no times | 48 |
-| The same, with finer times | 12 |
-| No `seq` | 22 |
-| A counter that goes by tens, with whole minutes or no times | 3 |
-| A counter that goes by ones, with whole minutes or no times | 1 |
+The developer of the order stage, a model, found this with `WorkdayTest`, where every position lies in a zone of its own. Of 20,000 seeds from 2,000,000 on, 86 had a wrong strict alert. Of 20,000 unused seeds from 7,000,000 on, 9 now do, so it is still open.
 
 ## Cause
 
-These were traced in other seeds, and not in each of the 86.
+A position overtook others, and nothing showed a gap. With no `seq`, or one that skips unevenly, a gap was measured in usual intervals. Those say little if the device's intervals are uneven, its rate has just changed, or its times are coarse.
+A counter that skips was also taken to have a stride after eight like steps, whatever steps of one lay between them, and lost its habit whenever one step happened to have time for each number.
 
-- A live position comes before a short backlog, and its step is within one and a half usual intervals. Nothing shows a gap, so the backlog is late.
-- A counter's first shuffled batch comes before its stride is known.
-- Where the stated order fails `StatedOrder`, or a repeat lies beside it, the search still prices steps in usual intervals.
+## What was fixed
 
-## What is left to try
+`HiddenGaps` has such a position wait 3 s unless it keeps a steady beat. [Waiting for hidden gaps](../waiting-for-hidden-gaps.md) has the options and the cost. A step of one forgets a stride, and only a close agreement ends the habit.
+Positions that came in order, and end with a live one, are never searched for another order.
 
-Holding every position of such devices for 3 s would cure the first two, but would delay all their alerts and take them all off the fast path.
-`Steps.ofClock` could learn how even a device's intervals are.
+`WorkdayTest.soIsOneWhoseGapsAreHidden` was an expected failure.
+Four of the 86 were the test's own mistake. It expected a tracker with no times to be billed for the time before its first batch arrived.
+
+## What is left
+
+Those that were traced, in other seeds, overtake others with a step that is on the beat by chance. Only holding every position of such devices would cure that. The 9 were not traced one by one.
 
 `WorkdayTest.soIsEveryOther` is expected to fail.

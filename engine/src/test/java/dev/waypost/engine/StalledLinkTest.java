@@ -4,6 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.state.Digest;
+import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
@@ -21,6 +22,25 @@ class StalledLinkTest {
   @Test
   void latePositionsAreNoSignOfAnotherClock() {
     assertThat(Story.seeds(200).parallel().filter(seed -> !keepsItsClock(seed))).isEmpty();
+  }
+
+  @Test
+  void theOlderPartOfABacklogRepeatsNoStayThatWasLogged() {
+    Road road = new Road().zone("yard", 208, 351, ZoneRules.DEFAULT);
+    road.trip.zones.configure(new OperatorSettings(Trip.OPERATOR, true, 0, 0, 5_000));
+    double[] taken = {
+      2.5, 4.7, 6.2, 9.6, 45.4, 61.7, 62.8, 70.1, 72, 75, 17.9, 18.9, 22.3, 33, 35.1, 12.9, 14.2
+    };
+    double[] meters = {
+      0, 65, 113, 214, 513, 506, 506, 506, 506, 506, 464, 494, 596, 705, 687, 314, 345
+    };
+    double[] came = {3, 5.1, 7.5, 9.9, 48.2, 62.3, 72.1, 73.6, 73.6, 75.4};
+    for (int i = 0; i < taken.length; i++) {
+      road.arrives(
+          i < came.length ? came[i] : taken[i] > 15 ? 89.3 : 96.9,
+          road.at(ABSENT, taken[i], meters[i]));
+    }
+    assertThat(road.visited()).containsExactly("yard");
   }
 
   static boolean keepsItsClock(long seed) {

@@ -608,7 +608,13 @@ final class Past {
     return run.arrivedAt + Math.max(Limits.OUTAGE_WAIT_MILLIS, turnsMillis);
   }
 
-  private void takeLate(Device device, Ledger ledger, Run run, Slot hole) {
+  /// A run goes to the hole that its own times and places fit, even if another was found likelier.
+  private void takeLate(Device device, Ledger ledger, Run run, Slot found) {
+    Slot own =
+        world.has(Provision.STATED_ORDER_IS_KEPT)
+            ? Stragglers.holeOf(ledger, run, costs(device, ledger))
+            : null;
+    Slot hole = own == null ? found : own;
     ledger.unheard.endAt(run);
     if (run.follows != Run.NOWHERE && !isPlain(hole, costs(device, ledger))) {
       ledger.wary = Recent.MOST; // Only their hashes would show copies of these.
