@@ -1,12 +1,13 @@
 # A few seeded stories differ from their twins
 
-This is open. The developer, a model, found it in stories 100 to 799 of `TwinsTest`. `alsoInTheRarestStories` has the three that are left, and is marked as a known bug. Their causes have not been traced.
+This is open. The developer, a model, found it with `TwinsTest`. Of its stories 20,000 to 22,499, which no fix was fitted to, 13 fail at least one of the four laws. Before the [control run](../control-runs.md) and the fixes beside it, 10 of 400 narrower ones did.
+`alsoInTheRarestStories` is marked as a known bug. The causes below come from reading each run's alerts, and no fix has been tried.
 
-| Story | What differs |
-|---|---|
-| 661 | After an import fills its gaps, the last stay is in the next bay |
-| 671 | A recording's job zone begins 42 ms before a reclassification, and a recomputation disputes the open stay |
-| 735 | After an import, a device with no `seq` has 10 s less unobserved time |
-
-Of stories 1,000 to 1,399, which no fix was fitted to, 10 differ in at least one check. Among them are 1247, 1285 and 1336, in which the twin seems to meet a dated revision before its date.
-All 10 are recordings. For 1247 and 1285, the likely cause is a reclassification between two uploads. The live engine then applies every date up to our own clock, while `TrackRun.pass` makes each wait for the recording's.
+| Stories | What differs | Likely cause |
+|---|---|---|
+| 20,939, 20,210 | A device whose clock is two hours off gains or lacks visits to a dated zone | A sweep applies dates by our clock, and leaves no alert that would start a review |
+| 21,345, 22,348 | A job zone begins and ends within a silence, and only one side has its visit | Whether the sweep finds the device depends on the pace at which its positions came |
+| 22,485 | A stay that a date ends lacks 50 s of `unobserved_s` | The two engines sweep at different moments |
+| 21,241 | An import just before the first live position lacks a visit | It counts as history, and meets the zones of its import |
+| 20,365, 21,238, 21,331, 21,341, 21,377, 21,626, 21,814, 11,116 | A time, an `unobserved_s` or a short visit, or only the control run | Not traced |
+| 661 | After an import, the last stay is in the next bay | A recomputation leaves a stay that is still going on |

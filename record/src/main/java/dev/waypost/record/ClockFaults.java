@@ -27,6 +27,9 @@ final class ClockFaults {
   /// One glitch can pass for three in a row: itself and its neighbours.
   private static final int INTRUDERS = 4;
 
+  /// So many positions in a row with one delay show a clock.
+  private static final int PACERS = 3;
+
   /// The times, both included, that a fault touches.
   record Fault(long fromMillis, long toMillis) {}
 
@@ -65,7 +68,9 @@ final class ClockFaults {
   static List<Fault> in(List<SavedRow> sorted, Predicate<SavedRow> isInside) {
     var faults = new ClockFaults(sorted, isInside);
     faults.followCounts();
-    faults.followArrivals();
+    int[] came = faults.inOrderOfArrival();
+    faults.followArrivals(came);
+    faults.followPace(came);
     faults.findRepeated(faults::isStuck, Limits.RESET_POSITIONS);
     faults.findRepeated(faults::hasIntruder, INTRUDERS);
     faults.findSharedTimes();
@@ -187,9 +192,7 @@ final class ClockFaults {
 
   /// Looks for a position that came as the next after another, though by their times nothing
   /// follows that one and nothing leads up to this.
-  private void followArrivals() {
-    int[] came = IntStream.range(0, rows.size()).toArray();
-    IntArrays.stableSort(came, (a, b) -> rows.get(a).number() - rows.get(b).number());
+  private void followArrivals(int[] came) {
     for (int i = 1; i < came.length; i++) {
       SavedRow end = rows.get(came[i - 1]);
       SavedRow start = rows.get(came[i]);
@@ -201,6 +204,36 @@ final class ClockFaults {
         found(end, start);
       }
     }
+  }
+
+  private int[] inOrderOfArrival() {
+    int[] came = IntStream.range(0, rows.size()).toArray();
+    IntArrays.stableSort(came, (a, b) -> rows.get(a).number() - rows.get(b).number());
+    return came;
+  }
+
+  /// Looks for a clock that keeps pace with ours, goes back, and keeps pace again. That needs
+  /// neither a counter nor even intervals.
+  private void followPace(int[] came) {
+    for (int i = PACERS; i + 1 < came.length; i++) {
+      SavedRow end = rows.get(came[i - 1]);
+      SavedRow start = rows.get(came[i]);
+      if (start.timeMillis() < end.timeMillis()
+          && keepPace(came, i - PACERS)
+          && keepPace(came, i)) {
+        found(end, start);
+      }
+    }
+  }
+
+  /// Two are enough at the track's end, since a review may come before the third.
+  private boolean keepPace(int[] came, int from) {
+    SavedRow first = rows.get(came[from]);
+    return IntStream.range(from + 1, Math.min(came.length, from + PACERS))
+        .allMatch(
+            i ->
+                waitMillis(came, i) > SavedRow.JITTER_MILLIS
+                    && rows.get(came[i]).keepsPaceWith(first));
   }
 
   private boolean cameAsNext(int[] came, int at) {

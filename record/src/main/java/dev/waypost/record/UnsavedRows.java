@@ -21,12 +21,12 @@ final class UnsavedRows {
 
   private UnsavedRows() {}
 
-  /// Rows at the place where the device stands, if that is known, since a sleep can outlast the
+  /// Rows at the place where the device stands, if it keeps our time, since a sleep can outlast the
   /// positions' retention. They are enough for an engine to learn its usual interval.
   static List<SavedRow> lastPlace(Archive archive, Present present) {
     DeviceStatus status = present.status();
     DevicePlace place = present.place();
-    if (status == null || place == null) {
+    if (status == null || place == null || !status.keepsTime()) {
       return List.of();
     }
     List<SavedRow> rows = new ArrayList<>();

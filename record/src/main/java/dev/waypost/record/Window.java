@@ -7,6 +7,7 @@ import dev.waypost.model.Position;
 import dev.waypost.store.PositionArchive;
 import dev.waypost.store.Selection;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 
 /// The part of one device's archive that a review reads: everything that was taken in a period,
@@ -21,6 +22,8 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
   /// So few earlier positions are all read, which leaves no doubt about the filter's state.
   private static final int SHORT_PAST = 4_096;
 
+  private static final double NOISE_METERS = 100;
+
   /// @param leadMillis a first guess at how far the device's clock is ahead of ours
   static Window read(Archive archive, Selection period, long leadMillis)
       throws IOException, UnreviewableException {
@@ -29,9 +32,11 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
         Math.max(
             positions.oldestStamp(),
             archive.history().alerts().oldest(period.operator()).stamp() - 1);
+    // A restore may also lack positions that are newer than the oldest.
+    long wholeMillis = archive.keptFromMillis().applyAsLong(period.operator());
     for (long lead = Math.max(0, leadMillis); ; ) {
       long stamp = Math.max(0, period.fromMillis() - lead - CLOCK_TOLERANCE_MILLIS) * 1000;
-      if (keptStamp == 0 && positions.isInOldestSegment(stamp)) {
+      if (keptStamp == 0 && wholeMillis == Long.MIN_VALUE && positions.isInOldestSegment(stamp)) {
         return fromTheStart(archive, period);
       }
       List<SavedRow> rows = rowsOf(archive, period, stamp);
@@ -41,12 +46,9 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
               .mapToLong(SavedRow::leadMillis)
               .max()
               .orElse(lead);
-      if (stamp <= keptStamp) {
+      if (stamp <= keptStamp || period.fromMillis() < wholeMillis) {
         // Late rows say nothing of when those came that have been dropped.
-        long keptFrom =
-            Math.max(
-                archive.keptFromMillis().applyAsLong(period.operator()),
-                keptStamp / 1000 + shown + CLOCK_TOLERANCE_MILLIS);
+        long keptFrom = Math.max(wholeMillis, keptStamp / 1000 + shown + CLOCK_TOLERANCE_MILLIS);
         long from = Math.clamp(keptFrom, period.fromMillis(), period.toMillis());
         return new Window(period.between(from, period.toMillis()), keptStamp, true, rows);
       }
@@ -105,15 +107,27 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
     return row.isIn(period);
   }
 
-  /// Whether the last row came alone, with no counter, and is timed before the first. Only what
-  /// comes next can tell if it is late or its clock is wrong.
+  /// Whether the last row came alone, with no counter, and is timed before the first or drives on.
+  /// Only what comes next can tell if it is late or its clock is wrong.
   boolean endsInQuestion() {
     return rows.size() > 1
         && rows.getLast().seq() == Position.ABSENT
         && rows.getLast().hasFix()
         && !rows.getLast().isImported()
-        && rows.getLast().timeMillis() < rows.getFirst().timeMillis()
+        && (rows.getLast().timeMillis() < rows.getFirst().timeMillis() || drivesOn())
         && rows.getLast().arrivalMillis() - rows.get(rows.size() - 2).arrivalMillis() >= SECOND;
+  }
+
+  /// Whether the last row lies nearer to the one that came before it than to the one timed before.
+  private boolean drivesOn() {
+    SavedRow last = rows.getLast();
+    SavedRow previous = rows.get(rows.size() - 2);
+    return rows.stream().anyMatch(row -> row.hasFix() && row.timeMillis() > last.timeMillis())
+        && rows.stream()
+            .filter(row -> row.hasFix() && row.timeMillis() < last.timeMillis())
+            .max(Comparator.comparingLong(SavedRow::timeMillis))
+            .filter(before -> last.metersTo(before) > last.metersTo(previous) + NOISE_METERS)
+            .isPresent();
   }
 
   boolean isFromFirstPosition() {

@@ -322,6 +322,36 @@ class RecomputingAsLiveTest extends WithVan {
   }
 
   @Test
+  void aDeviceWhoseClockIsFarBehindIsNoSleeper() throws IOException {
+    shard.send(List.of(Position.of(OPERATOR, "other", 1, minute(0), 10, 10)));
+    shard.passUntil(minute(100));
+    shard.dropPositions(minute(90));
+    shard.deliver(
+        trip(300, 280).subList(150, 300).stream()
+            .map(
+                row ->
+                    new Delivery(
+                        Story.copy(row, row.seq(), row.timeMillis() - 1024 * 7 * DAY),
+                        row.timeMillis()))
+            .toList());
+    shard.edit(DOCK.withEffectiveAt(minute(160)).withEffectiveUntil(minute(270)));
+    assertThat(Jobs.preview(shard, Jobs.begin(shard, minute(150), minute(300))).differences())
+        .isEmpty();
+  }
+
+  @Test
+  void aStragglerOfACounterThatSkipsIsNoFault() throws IOException {
+    List<Delivery> all = new ArrayList<>();
+    for (Position row : trip(640)) {
+      long millis = START_MILLIS + 2_000 * row.seq();
+      long delayMillis = row.seq() % 32 == 12 ? 7_000 + row.seq() / 32 * 500 : 0;
+      all.add(new Delivery(Story.copy(row, 10 * row.seq(), millis), millis + delayMillis));
+    }
+    shard.deliver(all);
+    findsNothing();
+  }
+
+  @Test
   void aRetirementWithNoRowIsFoundByItsExit() throws Exception {
     shard.edit(DOCK);
     van.upload(trip(10, 5));

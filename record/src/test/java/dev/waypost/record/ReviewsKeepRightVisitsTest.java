@@ -14,14 +14,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -320,6 +323,48 @@ class ReviewsKeepRightVisitsTest extends WithVan {
     van.drive(rows.subList(25, 40));
     shard.erase(Story.DEVICE, minute(30), minute(32));
     shard.send(rows.subList(0, 25)).settle();
+  }
+
+  @Test
+  void twoClocksAreNotMergedThoughTheirIntervalsAreUneven() throws IOException {
+    shard.edit(Zone.of(OPERATOR, "road", Town.box(6_000, -100, 9_500, 100)));
+    var random = new Random(1);
+    List<Delivery> all = new ArrayList<>();
+    for (int truck = 0; truck < 60; truck++) {
+      for (long seconds = 0; seconds < 2_000; seconds += random.nextInt(10, 50)) {
+        long millis = START_MILLIS + 1_000 * seconds;
+        Position row =
+            Position.of(
+                OPERATOR,
+                "truck-" + truck,
+                Position.ABSENT,
+                millis - (seconds > 780 ? 130_000 : 0),
+                Town.lat(0),
+                Town.lon(12.0 * seconds));
+        all.add(new Delivery(row, millis));
+      }
+    }
+    shard.deliver(all).settle();
+    assertThat(shard.visits())
+        .map(Trial::times)
+        .hasSize(60)
+        .containsExactlyInAnyOrderElementsOf(
+            shard.alerts().stream()
+                .filter(alert -> alert.type() == Alert.Type.EXIT)
+                .map(exit -> Trial.times(Visit.endedBy(exit)))
+                .toList());
+  }
+
+  @Test
+  void positionsThatWereLostAreNoGapInTheTrack() throws Exception {
+    van.upload(trip(120));
+    Archive all = shard.archive();
+    var lossy =
+        new Archive(
+            all.history(), all.visits(), all.edits(), all.recomputed(), _ -> minute(80), true);
+    Selection period =
+        Selection.of(OPERATOR).withDevice(Story.DEVICE).between(minute(60), minute(120));
+    assertThat(Window.read(lossy, period, 0).period().fromMillis()).isEqualTo(minute(80));
   }
 
   @Test
