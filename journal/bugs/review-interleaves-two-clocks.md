@@ -1,8 +1,8 @@
 # A review merged two clocks by time
 
-The tester of bills, a model, found it. Trucks with no `seq` and uneven intervals had their clocks set back by two minutes. A review then split or shortened right visits of 12 in 100, against 3 in release 0.4.0.
+The tester of bills, a model, found it. Trucks with no `seq` and uneven intervals had their clocks set back by two minutes. A review then split or shortened right visits of 29 in 100, and of 25 in release 0.4.0. Counters that skip had the same bug until [their own fix](restarted-counter-voids-sound-track.md).
 
-**Cause.** With no counter, `ClockFaults` went by the rhythm of arrivals, and these have none. Which change raised the rate was not traced.
+**Cause.** With no counter, `ClockFaults` went by the rhythm of arrivals, and these have none.
 
 **Fix.** A clock that keeps pace with ours, goes back and keeps pace again is a fault. The tester's script then gave 0 in 100.
 
