@@ -94,6 +94,6 @@ class OddCounterTest {
     }
     assertThat(road.alerts(Alert.Type.EXIT))
         .singleElement()
-        .satisfies(exit -> assertThat(exit.dwellMillis()).isBetween(860_000L, 940_000L));
+        .satisfies(exit -> assertThat(exit.dwellMillis()).isBetween(880_000L, 940_000L));
   }
 }

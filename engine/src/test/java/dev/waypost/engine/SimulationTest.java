@@ -308,6 +308,11 @@ class SimulationTest {
   }
 
   @Test
+  void aLateVisitTakesNoPairBackToAnOlderRevision() {
+    forEach(LongStream.of(1_166), SimulationTest::compareUnderStrain);
+  }
+
+  @Test
   void theEngineAgreesWithTheModelOnJobZones() {
     forEach(jobSeeds(15), seed -> compareWithModel(new Story(seed, Trouble.LATENESS).withJobs()));
   }

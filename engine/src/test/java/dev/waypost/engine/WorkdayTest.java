@@ -122,6 +122,7 @@ class WorkdayTest {
     return Limits.MINUTE + 2 * longestPauseMillis(day);
   }
 
+  /// A copy is no sign of life, even if it has another place, so it ends no pause.
   private static long longestPauseMillis(Workday day) {
     long longest = 0;
     long last = day.requests.getFirst().arrivalMillis();

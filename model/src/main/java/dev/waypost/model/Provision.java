@@ -63,6 +63,8 @@ public enum Provision {
   SPEED_IS_MEASURED_FAIRLY(Rules.V5),
   /// A place on the way ahead of a device is no old fix, whatever its hash.
   PLACES_AHEAD_ARE_NEW(Rules.V5),
+  /// A late visit is not logged under an older revision than its pair has been pinned to.
+  LATE_VISITS_HEED_PINS(Rules.V5),
   /// An edit's grace counts from when it was saved, which is all that an export says of it.
   GRACE_COUNTS_FROM_THE_EDIT(Rules.V5),
   /// A row may have a [GuessedSpeed], which the track can overrule.

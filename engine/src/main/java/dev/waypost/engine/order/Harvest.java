@@ -16,6 +16,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Provision;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -120,6 +121,7 @@ final class Harvest {
     }
     if ((open != null && open.find(zone) != Episodes.NONE)
         || enter.revision < outages.lateRevisions.first(zone)
+        || isBehindPin(zone, enter.revision)
         || present == Revisions.NONE
         || exit.revision() > world.revisions.number(present)
         || enter.mark.compareTo(lastExit) <= 0
@@ -141,6 +143,16 @@ final class Harvest {
     device.noteAlertUnder(present);
     world.count(Counter.LATE_VISITS);
     return true;
+  }
+
+  /// A clock that is set back takes a device's view back too, but not the pairs that have had
+  /// alerts.
+  private boolean isBehindPin(int zone, int number) {
+    Integer pin =
+        world.has(Provision.LATE_VISITS_HEED_PINS) && device.has(Device.PINS)
+            ? device.pins().get(zone)
+            : null;
+    return pin != null && number < world.revisions.number(pin);
   }
 
   /// Whether the device may have had an episode in a zone since an outage began.
