@@ -429,8 +429,19 @@ class ArchivingTest {
   }
 
   @Test
-  void aPageOfVisitsLooksIntoFewObjectsAndThePagesAddUp() throws IOException {
+  @KnownBug("archive-is-read-whole")
+  void aPageOfVisitsLooksIntoFewObjects() throws IOException {
     addManySegments();
+    archive();
+
+    var _ = owner.visits().read(ACME, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 1);
+
+    assertThat(bucket.touched).hasSizeLessThanOrEqualTo(AlertLog.MOST_OBJECTS);
+  }
+
+  @Test
+  void aPageOfVisitsPassesOverOtherHoursAndThePagesAddUp() throws IOException {
+    addManySegments(2 * HOUR);
     List<Visit> visits = visitsOf(owner, ACME);
     archive();
 
@@ -456,9 +467,13 @@ class ArchivingTest {
   }
 
   private void addManySegments() throws IOException {
+    addManySegments(0);
+  }
+
+  private void addManySegments(long pauseMillis) throws IOException {
     owner.setPacking(new Packing(1, Long.MAX_VALUE));
     for (int i = 0; i < 3 * AlertLog.MOST_OBJECTS; i++) {
-      traffic.pause(2 * HOUR);
+      traffic.pause(pauseMillis);
       traffic.entries(20).forEach(entry -> entry.appendTo(owner));
       owner.cut();
     }
