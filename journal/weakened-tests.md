@@ -17,13 +17,12 @@ A reader of the 427 commits between those releases, a model, found 17 such chang
 | `CompactionIT` | A round was tried again if its kill came too late | There is no retry. The test had waited for one node's start while the compaction went on, and now watches meanwhile |
 | `WaitsSimulationTest` | A recovery could take 30 s | Each trouble has the worst of its 300 seeds as its limit, from 3 to 20 s. The first limit of 8 s is met only by kills, freezes and the means |
 | `TestShards` | It ran only under the newest rules | The stage `upgrading` runs `ShardsTest` under the last release's too. No cluster can run under the frozen engine any more |
-| `LateBacklogTest`, `RebootTest` | Corrections lost their exact times when they moved to `record` | `CorrectedTimesTest` has those that were missing: margins, glitches, bays, crossings and reboots. All passed at once |
+| `LateBacklogTest`, `RebootTest` | Corrections lost their exact times when they moved to `record` | `CorrectedTimesTest` has those that were missing: margins, glitches, bays, crossings and reboots. `AwkwardCorrectionTest` already had those of lost fixes and of edits |
 | The `platform` workload | Fast devices got the four extra minutes of slow ones | After five minutes, 1,000 devices of each unsettled operator are asked, and a fast one that waits fails the run |
 | `ManualIT` | Builds could take 30 minutes in place of 10 | No process may use more CPU than an example's six cores give in 10 minutes |
 
 ## Not yet restored
 
-- `RoundsTest` allows a takeover more work.
 - The reference model is told which stragglers were mended, and job zones get a tenth of the seeds.
 - `JourneyTest` excuses an order that is as likely as the truth.
 

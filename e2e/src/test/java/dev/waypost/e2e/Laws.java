@@ -12,6 +12,7 @@ import dev.waypost.e2e.Itinerary.Erase;
 import dev.waypost.e2e.Itinerary.Fix;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -63,9 +64,10 @@ final class Laws {
         .atMost(Shuttles.PATIENCE)
         .until(
             () -> haulier.get("/v1/erasures"),
-            now -> now.findValuesAsText("state").stream().allMatch("done"::equals));
+            now ->
+                now.findValuesAsText("state").equals(Collections.nCopies(erased.size(), "done")));
     softly
-        .assertThat(haulier.get("/v1/settled?unjudged_s=3600").path("unjudged"))
+        .assertThat(haulier.get("/v1/settled?unjudged_s=3600").required("unjudged"))
         .as("%s: stretches that reviews gave up", haulier.name)
         .filteredOn(stretch -> !stretch.required("cause").asText().startsWith("retention"))
         .isEmpty();
@@ -86,6 +88,7 @@ final class Laws {
             .valueStream()
             .filter(row -> haulier.secondOf(row.required("time")) >= completeFrom)
             .map(row -> deviceOf(row) + " " + (int) haulier.secondOf(row.required("time")))
+            .distinct() // Repeats may be kept.
             .toList();
     List<String> sent =
         itinerary.fixes.stream()
@@ -114,11 +117,26 @@ final class Laws {
       }
     }
 
+    softly
+        .assertThat(haulier.get("/v1/alerts?limit=30000").required("alerts"))
+        .as("%s: erased alerts", haulier.name)
+        .filteredOn(
+            alert ->
+                isNearErasure(
+                    stay(
+                        deviceOf(alert),
+                        "",
+                        alert.optional("entered_at").orElse(alert.required("time")),
+                        alert.required("time")),
+                    0))
+        .isEmpty();
+
     List<String> comparable = new ArrayList<>(itinerary.punctual);
     log.stream()
         .filter(alert -> alert.has("presumed"))
         .map(Laws::deviceOf)
         .forEach(comparable::remove);
+    softly.assertThat(comparable).hasSizeGreaterThan(itinerary.punctual.size() / 2);
     List<JsonNode> twin = new ArrayList<>();
     for (String line : replay("")) {
       twin.add(JSON.readTree(line));
@@ -230,6 +248,7 @@ final class Laws {
   private <T> void assertSame(SoftAssertions softly, String what, List<T> found, List<T> twin) {
     System.out.printf("%s: compared %d %s%n", haulier.name, twin.size(), what);
     softly.assertThat(twin).as("%s: %s", haulier.name, what).isNotEmpty();
+    softly.assertThat(found).as("%s: %s", haulier.name, what).doesNotHaveDuplicates();
     softly
         .assertThat(
             Stream.concat(

@@ -143,19 +143,19 @@ class TogetherIT {
   private static void checkUpkeep(SoftAssertions softly, LocalCluster cluster) throws IOException {
     List<String> logs = new ArrayList<>();
     for (LocalNode node : cluster.nodes()) {
-      logs.addAll(Files.readAllLines(node.logFile()));
+      // Ratis says this of an answer that it drops as a leader steps down. We then give that.
+      String dropped = ".*applying txn.*\\R.*IllegalStateException: available = -.*";
+      Files.readString(node.logFile()).replaceAll("(?m)^" + dropped, "").lines().forEach(logs::add);
     }
     softly
         .assertThat(logs)
         .as("troubles in the nodes' logs")
         .filteredOn(line -> Stream.of(" aside", " ERROR ").anyMatch(line::contains))
-        // Ratis says this of an answer that it drops as a leader steps down. We then give that.
-        .filteredOn(line -> !line.contains("StateMachineUpdater: applying txn"))
         .isEmpty();
     softly
         .assertThat(logs)
         .as("compactions")
-        .filteredOn(line -> line.contains("Compacting the zone catalog"))
+        .filteredOn(line -> line.contains("The zone catalog is compacted"))
         .isNotEmpty();
   }
 
@@ -175,6 +175,7 @@ class TogetherIT {
     }
     shell.lines("waypost backup saved");
     List<String> answers = shell.lines(everything);
+    assertThat(answers).hasSizeGreaterThan(1_000);
     cluster.close();
     List<String> restore = List.of("--restore", folder.resolve("shell/saved").toString());
     try (var restored = LocalCluster.onFreePorts(folder.resolve("restored"), 1, 1)) {
