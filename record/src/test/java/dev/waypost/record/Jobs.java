@@ -34,9 +34,7 @@ final class Jobs {
 
   static Preview preview(LoneShard shard, Recomputation job) throws IOException {
     try (Rejudging run = judged(shard, job, job.throughMillis())) {
-      if (shard.isSound) {
-        assertThat(run.strayControls()).as("controls that differ from the record").isZero();
-      }
+      assertThat(run.strayControls()).as("controls that differ from the record").isZero();
       var page =
           run.proposals().read(Selection.of(job.operator()), SlotRange.ALL, "", Integer.MAX_VALUE);
       return new Preview(page.differences(), run.counts().unjudged());

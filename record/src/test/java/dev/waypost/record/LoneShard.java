@@ -49,9 +49,6 @@ final class LoneShard implements Reviewer.Host {
   boolean reviewing = true;
   boolean sparing;
 
-  /// Whether its devices' clocks and counters are.
-  boolean isSound = true;
-
   private final Engine engine;
   private final AlertWriter alerts = new AlertWriter();
   private final PositionWriter rows = new PositionWriter();

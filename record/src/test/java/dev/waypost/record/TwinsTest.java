@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,8 @@ class TwinsTest {
   };
 
   @TempDir Path folder;
+
+  private final AtomicInteger namedAfterAStep = new AtomicInteger();
 
   @FunctionalInterface
   private interface Law {
@@ -70,6 +73,7 @@ class TwinsTest {
   @Test
   void latePositionsBesideAStepOfTheClockGiveTheTwinsVisitsOrAreNamed() {
     hold("stepped", IntStream.range(2, 40), (story, _) -> afterStep(story));
+    assertThat(namedAfterAStep).hasValueLessThanOrEqualTo(2);
   }
 
   @Test
@@ -99,11 +103,12 @@ class TwinsTest {
     }
     LoneShard shard =
         Story.shardWith(folder, List.of()).deliver(timely).settle().send(late).settle();
-    shard.isSound = false;
     LoneShard twin = Story.shardWith(folder, List.of()).deliver(all);
-    return Unjudged.since(shard.record.notes, null, 0).isEmpty()
-        ? butForClocks(differences(shard, twin))
-        : List.of();
+    if (Unjudged.since(shard.record.notes, null, 0).isEmpty()) {
+      return butForClocks(differences(shard, twin));
+    }
+    namedAfterAStep.incrementAndGet();
+    return List.of();
   }
 
   private static List<String> butForClocks(List<String> found) {
@@ -117,7 +122,6 @@ class TwinsTest {
 
   private List<String> foundAfter(Story story, List<Delivery> deliveries) throws IOException {
     LoneShard shard = Story.shardWith(folder, story.dated).deliver(deliveries).settle();
-    shard.isSound = false;
     return found(shard, START_MILLIS - DAY, shard.nowMillis() + DAY);
   }
 
