@@ -170,7 +170,7 @@ public final class CatalogWriter {
       if (zone == NONE) {
         create(i, addresses.getLong(i), numbers.getInt(i));
       } else {
-        revise(zone, addresses.getLong(i), numbers.getInt(i));
+        revise(zone, addresses.getLong(i), Math.max(numbers.getInt(i), nextNumber(zone)));
       }
     }
     settings.forEach(each -> catalog.operator(each.name()).configure(version, each));
@@ -349,7 +349,11 @@ public final class CatalogWriter {
   }
 
   private void revise(int zone, long record) {
-    revise(zone, record, revisions.number(revisions.latest(zone)) + 1);
+    revise(zone, record, nextNumber(zone));
+  }
+
+  private int nextNumber(int zone) {
+    return revisions.number(revisions.latest(zone)) + 1;
   }
 
   private void revise(int zone, long record, int number) {

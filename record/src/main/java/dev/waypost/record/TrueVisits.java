@@ -174,6 +174,7 @@ record TrueVisits(
                 visit ->
                     job.hasZone(visit.zone())
                         && visit.endMillis() < first.firstMillis
+                        && visit.endMillis() >= job.fromMillis()
                         && visit.enteredAtMillis() < job.toMillis())) {
       outcome.beforeTrack =
           job.unjudged(device, job.fromMillis(), first.firstMillis, Unjudged.Cause.NOT_KEPT);

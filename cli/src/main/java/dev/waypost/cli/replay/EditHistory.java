@@ -52,7 +52,10 @@ public final class EditHistory {
         edits.computeIfAbsent(
             editedAtMillis, _ -> new Edit(new LongArrayList(1), new IntArrayList(1)));
     edit.addresses.addAll(catalog.store(List.of(zone)));
-    edit.numbers.add(revision);
+    // An end is a revision of its own.
+    for (int number = revision; edit.numbers.size() < edit.addresses.size(); number++) {
+      edit.numbers.add(number);
+    }
     if (revision != 1) {
       redraws.add(editedAtMillis);
     }
