@@ -1,6 +1,6 @@
 # Some sound trackers are still misjudged
 
-The developer of the order stage, a model, found this with `WorkdayTest`, where every position lies in a zone of its own. Of 20,000 seeds from 2,000,000 on, 86 had a wrong strict alert. Of 20,000 unused seeds from 7,000,000 on, 9 now do, so it is still open.
+The developer of the order stage, a model, found this with `WorkdayTest`, where every position lies in a zone of its own. Of 20,000 seeds from 2,000,000 on, 86 had a wrong strict alert. Of 20,000 unused seeds from 7,000,000 on, 9 did with the first fix. Its part for counters that skip was [undone](waits-of-skipping-counters-fill-the-heap.md), and 60 of 20,000 from 200,000 on are now wrong.
 
 ## Cause
 

@@ -2,7 +2,6 @@ package dev.waypost.engine.order;
 
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Ledger;
-import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
@@ -10,8 +9,8 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
 import org.jspecify.annotations.Nullable;
 
-/// Tells when positions may be missing though no gap shows. With no `seq`, or one that skips
-/// unevenly, only a steady beat rules that out. Any other position waits as for a small gap.
+/// Tells when positions may be missing though no gap shows. With no `seq`, only a steady beat rules
+/// that out. Any other position waits as for a small gap.
 final class HiddenGaps {
   /// A step is on the beat if it is right to one part in so many.
   private static final int BEAT_PARTS = 8;
@@ -29,27 +28,13 @@ final class HiddenGaps {
   }
 
   private static boolean mayLieBetween(Device device, Run before, Run position, Costs costs) {
-    if (!costs.hasArrivals()
-        || position.firstSeq <= before.lastSeq + 1
-        || before.isBlind()
-        || position.isBlind()
-        || !device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED)) {
-      return false;
-    }
-    long stepMillis = position.fromMillis - before.toMillis;
-    long seenMillis = position.cameAfterMillis(before);
-    if (position.byTime) {
-      return mayLieIn(device, stepMillis, seenMillis);
-    }
-    return !(hasFineTimes(before, position)
-        && isOnBeat(stepMillis, costs.rhythm().intervalMillis())
-        && Math.abs(seenMillis - stepMillis) <= Pace.slackMillis(stepMillis));
-  }
-
-  /// Whether a run has to wait for them. A counter with a stride would show any gap.
-  static boolean areAwaited(Run run, Rhythm rhythm) {
-    return run.mayHideGap()
-        && (run.byTime || rhythm.stride() == 0 || (run.loose && !rhythm.skips()));
+    return position.byTime
+        && costs.hasArrivals()
+        && position.firstSeq > before.lastSeq + 1
+        && !before.isBlind()
+        && !position.isBlind()
+        && mayLieIn(
+            device, position.fromMillis - before.toMillis, position.cameAfterMillis(before));
   }
 
   private static boolean isOnBeat(long stepMillis, long beatMillis) {
@@ -75,19 +60,12 @@ final class HiddenGaps {
         && device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED);
   }
 
-  private static boolean hasFineTimes(Run before, Run after) {
-    return before.isTimed()
-        && after.isTimed()
-        && before.toMillis != after.fromMillis
-        && (before.toMillis % Limits.MINUTE != 0 || after.fromMillis % Limits.MINUTE != 0);
-  }
-
   /// Whether joining a held run would cut a position's own wait short.
-  static boolean needsOwnWait(Ledger ledger, Neighbours near, Run position, Rhythm rhythm) {
+  static boolean needsOwnWait(Ledger ledger, Neighbours near, Run position) {
     Run held = near.below();
     return held != null
         && near.above() == null
-        && areAwaited(position, rhythm)
+        && position.mayHideGap()
         && position.arrivedAt - held.firstArrivedAt >= Rhythm.BURST_MILLIS
         && ledger.waitEnd <= position.arrivedAt + Limits.SMALL_GAP_WAIT_MILLIS
         && !held.seen

@@ -208,13 +208,13 @@ final class Intake {
         && !Doubts.holdsBack(ledger, position, costs)
         && prefersFront(ledger, position, near, costs)) {
       HiddenGaps.note(device, last, position, costs);
-      if (!HiddenGaps.areAwaited(position, rhythm)) {
+      if (!position.mayHideGap()) {
         return judge(device, ledger, fix, position, position.firstSeq == last.lastSeq);
       }
       near = near.withBelow(null);
     } else {
       HiddenGaps.note(device, near.below() == null ? last : near.below(), position, costs);
-      near = HiddenGaps.needsOwnWait(ledger, near, position, rhythm) ? near.withBelow(null) : near;
+      near = HiddenGaps.needsOwnWait(ledger, near, position) ? near.withBelow(null) : near;
     }
     if (near.around() != null && Copies.isStranger(ledger, near.around(), position)) {
       near = near.withAround(null);

@@ -220,7 +220,7 @@ public final class Sequencer {
       if (ledger.interrupted != null
           || run.seen
           || !ledger.held.contains(run)
-          || !HiddenGaps.areAwaited(run, Habits.rhythm(device))
+          || !run.mayHideGap()
           || !Habits.rhythm(device).adjoins(ledger.judged.getLast(), run)) {
         continue;
       }
