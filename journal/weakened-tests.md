@@ -31,3 +31,13 @@ A reader of the 427 commits between those releases, a model, found 17 such chang
 Its limit went from 3 to 3.2 s after it had failed. One second reader accepted that, and one objected that a wait may last at most its length plus twice the time that saves take, which a flat 0.2 s exceeds on a quick cluster.
 
 The objection is right if the length is 3 s. The product's short wait is now 3.2 s, as the manual says, and that length is a default which may move for a reason on record. The [reason](bugs/batching-shortens-waits.md) is that our own batching made a position which came within 3 s miss its wait. That gave a wrong alert where the longer wait gives one that is 0.2 s later, and still within promise 5. The limit follows the new length with no added slack, so it stays.
+
+## A second reading of this release's changes
+
+A model that wrote none of them read the tests through 5f8de38f, and ran nothing. It found `CompactionSimulationTest`, `WaitsSimulationTest`, `TestShards`, the `platform` workload and `ManualIT` only partly restored.
+Of its other objections, those to `ArchivingTest`, `TwinsTest` and `OddCounterTest` were met. These stand:
+
+- The cap of four threads in `record` and `engine-legacy` removes the load under which `bench --overload` once failed.
+- In `WorkdayTest`, a differing copy no longer ends a pause.
+- `RepeatedImportTest` lost its case of a postponed `effective_at`.
+- `TogetherIT` states a margin that avoids a bug, and does not check the order of an erased truck's alerts.
