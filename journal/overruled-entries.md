@@ -68,7 +68,6 @@ Cutting the journal would save that fetch, but would tie this to the journal's l
 |---|---|
 | A never returns with its folder | No copy exists |
 | Alerts of the lost time | The log is never rewritten. The positions come back late, and correct the visits |
-| A change that A logged, in the moment before it died, and never recorded as committed | An ordinary failover leaves the same bytes. Making it then would change a zone or a key long after its client saw it fail. It is kept in `state/unconfirmed/` if an append overrules it, and not if a checkpoint does |
 | The restarted nodes' clocks are behind the last leap of terms | Their terms do not leap, and Raft cannot see the fork |
 
 ## The rule in full
@@ -87,6 +86,6 @@ A node also notices if it has zone edits, keys, sinks or settings that the other
 |---|---|
 | Nobody has changed that zone, key or setting since | It is made again, and the log says so. A zone edit with no `effective_at` takes effect from then on |
 | It has been changed since, or it moved or split a shard | The later state stays. The lost one is in `state/not-restored/`, with zones as GeoJSON that you can import. The status names the node until you delete those files |
-| The node had logged it, but stopped before it recorded the commit | An ordinary failover leaves the same, of changes that were never acknowledged, so it is not made. Zones and control rows go to `state/unconfirmed/`, which keeps its newest 100 files |
+| The node had logged it, but stopped before it recorded the commit | It is not made. Zones and control rows go to `state/unconfirmed/`, which keeps its newest 100 files. Since 0.5.0, such a change [was never acknowledged](bugs/acknowledged-change-passes-for-unconfirmed.md) |
 
 A replica that starts while another voter is down goes on in a term that it takes from the time of day, so that the two sides never use one term for different entries.

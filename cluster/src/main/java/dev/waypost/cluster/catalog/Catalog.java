@@ -17,6 +17,7 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Keepers;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.peer.NodeId;
@@ -510,6 +511,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     fetch(version, WRITE_TIMEOUT);
+    GroupPlacement group = control.view().placement(GroupPlacement.CATALOG);
+    join(Keepers.majorityOf(group, node -> puller.hasSaved(node, version), WRITE_TIMEOUT));
     return version;
   }
 

@@ -236,9 +236,20 @@ final class Puller implements AutoCloseable {
     return peers.call(node, METHOD + ".version", question, ANSWER_TIMEOUT);
   }
 
+  /// Whether a node has this copy's `version` on its disk, now or within a second.
+  CompletableFuture<Boolean> hasSaved(NodeId node, long version) {
+    return ask(node, version, WAIT_MILLIS)
+        .thenApplyAsync(
+            answer -> agreedVersionIn(answer, version).orElse(0) >= version, VIRTUAL_THREADS);
+  }
+
   /// A node's version, unless its copy is known to differ from this one before `next`.
   private OptionalLong agreedVersionOf(NodeId node, long next, int waitMillis) {
-    ByteReader answer = new ByteReader(Peers.await(ask(node, next, waitMillis)));
+    return agreedVersionIn(Peers.await(ask(node, next, waitMillis)), next);
+  }
+
+  private OptionalLong agreedVersionIn(byte[] bytes, long next) {
+    ByteReader answer = new ByteReader(bytes);
     long theirs = answer.varint();
     return answer.hasMore() && !copy.agrees(Math.min(theirs, next - 1), answer.i64())
         ? OptionalLong.empty()

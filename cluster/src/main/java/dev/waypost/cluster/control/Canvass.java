@@ -163,6 +163,16 @@ final class Canvass {
     return unaware(known, keepers);
   }
 
+  /// Completes once this node's view is on the disks of most of the control group.
+  CompletableFuture<Void> saveOnMost(Duration patience) {
+    ControlView known = mirror.view();
+    var request = new Keep(known.version(), patience.toMillis());
+    return Keepers.majorityOf(
+        known.placement(GroupPlacement.CONTROL),
+        node -> peers.call(node, KEEP, request, patience),
+        patience);
+  }
+
   /// Completes once all have answered or failed.
   private <Q> CompletableFuture<Void> callEach(
       List<NodeId> nodes, Method<Q, Boolean> method, Q request) {

@@ -127,9 +127,13 @@ public final class ControlGroup implements Control, ReplicaKind {
 
   @Override
   public boolean commit(Change change) {
-    return ask(
-        new Proposal(change.id(), change.expectations, change.writes, change.refusalMark),
-        PATIENCE);
+    var proposal =
+        new Proposal(change.id(), change.expectations, change.writes, change.refusalMark);
+    boolean applied = ask(proposal, PATIENCE);
+    if (applied) {
+      awaitGroup(canvass.saveOnMost(PATIENCE));
+    }
+    return applied;
   }
 
   @Override
@@ -166,16 +170,21 @@ public final class ControlGroup implements Control, ReplicaKind {
       throw new IllegalArgumentException(request.length + " bytes is too much for one change");
     }
     List<NodeId> holders = known.placement(CONTROL).holders();
-    byte[] answer;
-    try {
-      answer = Peers.await(raft.callLeader(CONTROL, holders, METHOD, request, patience));
-    } catch (RuntimeException e) {
-      throw new ControlUnavailableException(
-          "the control group is unavailable; it needs most of the nodes " + holders, e);
-    }
+    byte[] answer = awaitGroup(raft.callLeader(CONTROL, holders, METHOD, request, patience));
     Reply reply = Json.read(answer, Reply.class);
     mirror.advance(reply.news());
     return reply.applied();
+  }
+
+  private <T> T awaitGroup(CompletableFuture<T> call) {
+    try {
+      return Peers.await(call);
+    } catch (RuntimeException e) {
+      throw new ControlUnavailableException(
+          "the control group is unavailable; it needs most of the nodes "
+              + view().placement(CONTROL).holders(),
+          e);
+    }
   }
 
   /// Only at a founding, or after an override, does a leader know more than its log.

@@ -144,7 +144,10 @@ public final class Mirror implements AutoCloseable {
 
   /// Returns once the present view is on disk.
   void save() throws IOException {
-    save(view);
+    // The view is read under the lock, so that one write serves all who have waited for it.
+    synchronized (saving) {
+      save(view);
+    }
   }
 
   private void write(ControlView newest) throws IOException {

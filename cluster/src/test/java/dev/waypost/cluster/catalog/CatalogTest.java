@@ -246,6 +246,18 @@ class CatalogTest {
     }
   }
 
+  /// A log alone does not say whether its last entries were acknowledged. A copy does.
+  @Test
+  void anAcknowledgedEditIsInTheSavedCopiesOfMostReplicas() throws Exception {
+    found(REPLICAS, 3);
+    for (int i = 0; i < 30; i++) {
+      long version = edit(i % 3, List.of(zone("z" + i, "{}")), null).version();
+
+      assertThat(IntStream.range(0, 3).filter(node -> catalog(node).version() >= version))
+          .hasSizeGreaterThan(1);
+    }
+  }
+
   @Test
   void aLateCopyOfAnEditUndoesNothing() throws Exception {
     found(REPLICAS, 3);
@@ -507,16 +519,14 @@ class CatalogTest {
   }
 
   /// A node that only tells the time.
-  private void startClock(int node, Duration ahead) throws IOException {
-    network
-        .start(NODES.get(node))
-        .register(
-            "catalog.clock",
-            _ ->
-                CompletableFuture.completedFuture(
-                    new ByteWriter()
-                        .i64(System.currentTimeMillis() + ahead.toMillis())
-                        .toByteArray()));
+  private Peers startClock(int node, Duration ahead) throws IOException {
+    Peers peers = network.start(NODES.get(node));
+    peers.register(
+        "catalog.clock",
+        _ ->
+            CompletableFuture.completedFuture(
+                new ByteWriter().i64(System.currentTimeMillis() + ahead.toMillis()).toByteArray()));
+    return peers;
   }
 
   @Test
@@ -547,7 +557,13 @@ class CatalogTest {
     GroupPlacement placement =
         GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, NODES.subList(0, 2));
     control.put(GroupPlacement.TABLE, GroupPlacement.CATALOG, placement);
-    startClock(1, Duration.ofDays(1));
+    // It also says that it has whatever version it is asked for.
+    startClock(1, Duration.ofDays(1))
+        .register(
+            "catalog.pull.version",
+            asked ->
+                CompletableFuture.completedFuture(
+                    CatalogMachine.reply(CatalogMachine.versionOf(asked))));
     start(0);
     catalog(0).create(placement, NODES.subList(0, 1));
 

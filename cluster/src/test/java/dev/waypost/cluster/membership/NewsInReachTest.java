@@ -109,6 +109,24 @@ class NewsInReachTest {
     }
   }
 
+  /// A log alone does not say whether its last entries were acknowledged. A saved view does.
+  @Test
+  void aCommittedChangeIsInTheSavedViewsOfMostReplicas(@TempDir Path root) throws IOException {
+    try (var cluster = new ToyCluster(root)) {
+      cluster.start(0, 1, 2).awaitHealthy();
+      for (String key : List.of("a", "b", "c", "d")) {
+        cluster.control(0).put(REVOKED, key, true);
+
+        int keepers = 0;
+        for (int node = 0; node < 3; node++) {
+          ControlView saved = Mirror.savedIn(cluster.node(node).foothold().stateFolder());
+          keepers += saved.get(REVOKED, key).isPresent() ? 1 : 0;
+        }
+        assertThat(keepers).isGreaterThan(1);
+      }
+    }
+  }
+
   private static boolean takes(Duration atLeast, Runnable task) {
     long startNanos = System.nanoTime();
     task.run();
