@@ -39,7 +39,7 @@ public final class Generations implements Closeable {
   private static final int WORTHWHILE_PART = 4;
 
   private final GenerationFolders folders;
-  private final long memoryBytes;
+  private final MemoryShare.Budget memory;
   private final IndexOptions options;
   private final NavigableMap<Integer, ZoneStore> stores = new ConcurrentSkipListMap<>();
 
@@ -55,13 +55,13 @@ public final class Generations implements Closeable {
 
   private Generations(Path folder, long memoryBytes, IndexOptions options) {
     folders = new GenerationFolders(folder);
-    this.memoryBytes = memoryBytes;
+    memory = new MemoryShare.Budget(memoryBytes);
     this.options = options;
   }
 
   /// Opens or creates a catalog, and finishes a compaction that was due.
   ///
-  /// @param memoryBytes as for one [ZoneStore]
+  /// @param memoryBytes as for one [ZoneStore]. All generations share it
   public static Generations open(Path folder, long memoryBytes, IndexOptions options)
       throws IOException {
     var all = new Generations(folder, memoryBytes, options);
@@ -285,7 +285,7 @@ public final class Generations implements Closeable {
     Optional<Horizon> aside = folders.setAsideHorizon().filter(next.horizon()::follows);
     if (aside.isPresent()) {
       Path draft = folders.draftFromSetAside();
-      try (ZoneStore store = ZoneStore.open(draft, memoryBytes, options, aside.get())) {
+      try (ZoneStore store = ZoneStore.open(draft, memory, options, aside.get())) {
         if (!RetoldEnd.add(store, next)) {
           return;
         }
@@ -354,7 +354,7 @@ public final class Generations implements Closeable {
     if (store != null) {
       delete(store);
     }
-    store = ZoneStore.open(folders.of(horizon), memoryBytes, options, horizon);
+    store = ZoneStore.open(folders.of(horizon), memory, options, horizon);
     store.tellTimeBy(clockMillis);
     stores.put(horizon.generation(), store);
     return store;

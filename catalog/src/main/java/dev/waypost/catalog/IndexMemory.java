@@ -36,14 +36,18 @@ final class IndexMemory implements Memory, Closeable {
   private final Path folder;
   private final List<FileChannel> files = new ArrayList<>();
   private final ByteBuffer zeros = ByteBuffer.allocateDirect(WRITE_BYTES);
-  private final long mostTableBytes;
-  private long unspentBytes;
+  private final MemoryShare share;
+  private final boolean startsInFiles;
 
   /// Regions that are expected to outgrow the budget are in files from the start.
-  IndexMemory(Path folder, long budgetBytes, long expectedBytes) {
+  IndexMemory(Path folder, MemoryShare share, long expectedBytes) {
     this.folder = folder;
-    mostTableBytes = budgetBytes / 2;
-    unspentBytes = expectedBytes > budgetBytes ? 0 : budgetBytes;
+    this.share = share;
+    startsInFiles = expectedBytes > share.mostBytes();
+  }
+
+  long heldBytes() {
+    return share.countedBytes();
   }
 
   @Override
@@ -53,7 +57,7 @@ final class IndexMemory implements Memory, Closeable {
 
   @Override
   public MemorySegment newTable(long bytes) {
-    if (bytes > mostTableBytes) {
+    if (bytes > share.mostBytes() / 2) {
       Region region = newRegion();
       long start = region.allocate(bytes);
       return region.memory().asSlice(start, bytes);
@@ -63,6 +67,7 @@ final class IndexMemory implements Memory, Closeable {
 
   @Override
   public void close() throws IOException {
+    share.leave();
     for (FileChannel file : files) {
       file.close();
     }
@@ -84,7 +89,7 @@ final class IndexMemory implements Memory, Closeable {
 
     private MemorySegment growTo(MemorySegment current, long size) {
       try {
-        if (file == null && size - current.byteSize() <= unspentBytes) {
+        if (file == null && !startsInFiles && share.changeBy(size - current.byteSize())) {
           growInMemory(current, size);
         } else if (file == null) {
           moveToFile(current, size);
@@ -98,12 +103,11 @@ final class IndexMemory implements Memory, Closeable {
     }
 
     private void growInMemory(MemorySegment current, long size) {
-      unspentBytes -= size - current.byteSize();
       if (size > reserved.byteSize()) {
         MemorySegment larger =
             size < Pages.HUGE_BYTES
                 ? Arena.ofAuto().allocate(4 * size, 64)
-                : Pages.reserveHuge(size + unspentBytes);
+                : Pages.reserveHuge(share.mostBytes());
         reserved = larger.copyFrom(current);
       }
     }
@@ -115,7 +119,7 @@ final class IndexMemory implements Memory, Closeable {
       reserved = MemorySegment.NULL;
       growFile(opened, 0, size);
       reserved.copyFrom(current);
-      unspentBytes += current.byteSize();
+      share.changeBy(-current.byteSize());
       file = opened;
     }
 

@@ -51,6 +51,7 @@ final class Journal implements Closeable {
   private final BlockSums sums = new BlockSums(MAGIC.length);
   private final MappedZones mappedZones;
   private final Force force;
+  private final MemoryShare share;
   private final Object syncing = new Object();
   private volatile long end = MAGIC.length;
   private long syncedEnd;
@@ -63,30 +64,31 @@ final class Journal implements Closeable {
     void force(FileChannel channel) throws IOException;
   }
 
-  /// @param memoryBytes up to what size the file is held in memory
-  Journal(Path file, long memoryBytes) throws IOException {
-    this(file, memoryBytes, channel -> channel.force(false));
+  /// @param share the file is held in memory for as long as it fits in this
+  Journal(Path file, MemoryShare share) throws IOException {
+    this(file, share, channel -> channel.force(false));
   }
 
   Journal(Path file, Force force) throws IOException {
-    this(file, 0, force);
+    this(file, MemoryShare.none(), force);
   }
 
-  private Journal(Path file, long memoryBytes, Force force) throws IOException {
+  private Journal(Path file, MemoryShare share, Force force) throws IOException {
+    this.share = share;
     this.force = force;
     if (Files.notExists(file)) {
       DurableFiles.write(file, out -> out.write(MAGIC));
     }
     this.file = file;
     channel = FileChannel.open(file, READ, WRITE);
-    bytes = new JournalBytes(channel, memoryBytes);
+    bytes = new JournalBytes(channel, share);
     region = new Region(bytes);
     mappedZones = new MappedZones(region, sums, channel::isOpen);
   }
 
   /// That of a file which is not open, if it has a sound one.
   static Optional<byte[]> firstRecord(Path file) throws IOException {
-    try (Journal journal = new Journal(file, 0)) {
+    try (Journal journal = new Journal(file, MemoryShare.none())) {
       long address = (long) MAGIC.length + FRAME_BYTES;
       journal.bytes.load(address, journal.region.memory());
       return journal.loadRecord(address) ? Optional.of(journal.read(address)) : Optional.empty();
@@ -273,8 +275,13 @@ final class Journal implements Closeable {
     return region.usedBytes();
   }
 
+  long heldBytes() {
+    return share.countedBytes();
+  }
+
   @Override
   public void close() throws IOException {
+    share.leave();
     channel.close();
   }
 

@@ -15,7 +15,7 @@ final class JournalBytes implements Region.Backing {
   private static final int READ_AHEAD_BYTES = 2 << 20;
 
   private final FileChannel channel;
-  private final long mostHeldBytes;
+  private final MemoryShare share;
 
   /// Null once the file has outgrown it.
   private volatile @Nullable MemorySegment copy = MemorySegment.NULL;
@@ -23,9 +23,9 @@ final class JournalBytes implements Region.Backing {
   private @Nullable ByteBuffer discarded;
   private long loaded;
 
-  JournalBytes(FileChannel channel, long mostHeldBytes) {
+  JournalBytes(FileChannel channel, MemoryShare share) {
     this.channel = channel;
-    this.mostHeldBytes = mostHeldBytes;
+    this.share = share;
   }
 
   /// Covers the whole file, first adding a hole to its end so that not each write makes it grow.
@@ -38,16 +38,17 @@ final class JournalBytes implements Region.Backing {
         channel.write(ByteBuffer.allocate(1), size - 1);
       }
       MemorySegment held = copy;
-      if (held == null || size > mostHeldBytes) {
+      if (held == null || !share.resize(size)) {
         MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
         copy = null;
+        share.resize(0);
         return Pages.forRandomReads(mapping);
       }
       if (size > held.byteSize()) {
         held =
             size < Pages.HUGE_BYTES
                 ? Arena.ofAuto().allocate(size, 64)
-                : Pages.reserveHuge(mostHeldBytes);
+                : Pages.reserveHuge(share.mostBytes());
         copy = held.copyFrom(current);
       }
       return held.asSlice(0, size);

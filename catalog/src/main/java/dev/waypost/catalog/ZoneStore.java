@@ -100,20 +100,20 @@ public final class ZoneStore implements Closeable {
   ///   A journal up to this size is held in memory too
   public static ZoneStore open(Path folder, long memoryBytes, IndexOptions options)
       throws IOException {
-    return open(folder, memoryBytes, options, Horizon.NONE);
+    return open(folder, new MemoryShare.Budget(memoryBytes), options, Horizon.NONE);
   }
 
-  static ZoneStore open(Path folder, long memoryBytes, IndexOptions options, Horizon horizon)
+  static ZoneStore open(
+      Path folder, MemoryShare.Budget budget, IndexOptions options, Horizon horizon)
       throws IOException {
-    Journal journal = journalIn(folder, memoryBytes);
+    Journal journal = journalIn(folder, new MemoryShare(budget.forJournals(), 0));
     Files.deleteIfExists(folder.resolve(DRAFT));
     try (IndexFile saved = IndexFile.open(folder.resolve(CHECKPOINT))) {
       // The regions take about two thirds as much as the records.
       long expectedBytes = journal.region().memory().byteSize() * 2 / 3;
-      IndexMemory memory =
-          saved != null && saved.header().mapped()
-              ? new IndexMemory(folder, memoryBytes + 2 * saved.bytes(), 0)
-              : new IndexMemory(folder, memoryBytes, expectedBytes);
+      long mappedBytes = saved != null && saved.header().mapped() ? saved.bytes() : 0;
+      var share = new MemoryShare(budget.forIndexes(), 2 * mappedBytes);
+      var memory = new IndexMemory(folder, share, mappedBytes > 0 ? 0 : expectedBytes);
       try {
         ZoneStore store = new ZoneStore(folder, journal, memory, options, horizon);
         store.replay(saved);
@@ -131,7 +131,7 @@ public final class ZoneStore implements Closeable {
   /// Gives the store in a folder, which must not be open, those of these records that it lacks. It
   /// builds no index, and returns their number once they are durable.
   public static long fill(Path folder, Iterator<byte[]> records) throws IOException {
-    try (Journal journal = journalIn(folder, 0)) {
+    try (Journal journal = journalIn(folder, MemoryShare.none())) {
       long[] count = {0};
       journal.recover(
           _ -> {
@@ -165,9 +165,9 @@ public final class ZoneStore implements Closeable {
     }
   }
 
-  private static Journal journalIn(Path folder, long memoryBytes) throws IOException {
+  private static Journal journalIn(Path folder, MemoryShare share) throws IOException {
     DurableFiles.createDirectories(folder);
-    return new Journal(folder.resolve(JOURNAL), memoryBytes);
+    return new Journal(folder.resolve(JOURNAL), share);
   }
 
   /// Every record is checked, but those that the checkpoint covers are not applied.
@@ -459,6 +459,11 @@ public final class ZoneStore implements Closeable {
   /// Of the journal and the index together. It does not wait for an edit.
   public long sizeBytes() {
     return journalBytes(version()) + catalog.indexBytes();
+  }
+
+  /// What the journal and the index's regions take of their budgets of memory.
+  long heldBytes() {
+    return journal.heldBytes() + memory.heldBytes();
   }
 
   public synchronized long journalBytes() {

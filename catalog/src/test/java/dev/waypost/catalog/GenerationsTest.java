@@ -71,6 +71,27 @@ class GenerationsTest {
   }
 
   @Test
+  void generationsShareOneBudgetOfMemoryAndGiveItBack(@TempDir Path folder) throws IOException {
+    long budgetBytes = 400_000;
+    try (var tight = new OpenGenerations(folder, budgetBytes)) {
+      tight.save(
+          1000, IntStream.range(0, 2_000).mapToObj(i -> named("z" + i, 0)).toArray(Zone[]::new));
+      long aloneBytes = tight.store().heldBytes();
+      assertThat(aloneBytes).isGreaterThan(budgetBytes);
+
+      tight.compactAt(2000);
+      assertThat(tight.all.held()).hasSize(2);
+      assertThat(tight.all.held().stream().mapToLong(ZoneStore::heldBytes).sum())
+          .isLessThanOrEqualTo(2 * budgetBytes);
+
+      tight.all.releaseBefore(1);
+      tight.compactAt(3000);
+      assertThat(tight.store().heldBytes()).isGreaterThan(aloneBytes / 2);
+      assertThat(tight.store().catalog().revisions().count()).isEqualTo(2_000);
+    }
+  }
+
+  @Test
   void numbersGoOnThroughErasuresAndCompactions() throws IOException {
     node.save(1000, A);
     node.save(2000, GONE);
