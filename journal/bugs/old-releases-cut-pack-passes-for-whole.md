@@ -3,8 +3,8 @@
 - **Found by:** the tester of the operator's tools, a model.
 - **How it showed:** With such packs on one of three disks, the cluster answered with 461 of 650 positions after an upgrade, also from the sound replicas.
 - **Cause:** Release 0.3.0 listed no lengths. `SegmentFolder.lengthsOf` lists the owner's as it finds it, and other replicas then read only that far.
-- **Fix:** Before a replica first uses a repacked file that is no pack and has no listed length, it asks the others for the bytes after its end. If any has some, the file is damaged and is fetched again. A length is listed only once it is confirmed.
-- **Still open:** A lone node or a backup has no other copy, and the cut file has the same bytes as a part that was unpacked. A short length that 0.4.0 has already listed is believed.
+- **Fix:** Before a replica first uses a repacked file that is no pack and has no listed length, it asks the others for the bytes after its end. If any has some, the file is damaged and is fetched again. A length is listed only once it is confirmed. If 0.4.0 has listed a short length, a replica with the whole pack reads all of it, and the scrub has the cut copy fetched again.
+- **Still open:** A lone node or a backup has no other copy, and the cut file has the same bytes as a part that was unpacked.
 - **Wrong guesses:** None.
-- **Cost:** One call to each other replica for each such file, of up to 3 s.
-- **Test:** `CutPackTest.aPackWithNoListedLengthIsNotShortenedOnASoundReplica`. `norDoesItPassForWholeWhereThereIsNoOtherCopy` is expected to fail.
+- **Cost:** One call to each other replica for each such file, of up to 3 s, and another at each scrub.
+- **Test:** `CutPackTest.aPackWithNoListedLengthIsNotShortenedOnASoundReplica` and `norIfTheLengthOfACutCopyHasBeenListed`. `norDoesItPassForWholeWhereThereIsNoOtherCopy` is expected to fail.

@@ -73,7 +73,7 @@ public final class SegmentFolder {
 
   /// From now on, a file of this manifest is damaged unless it has the length that is listed.
   public void expect(Manifest manifest) {
-    lengths.putAll(manifest.lengths());
+    manifest.lengths().forEach((name, length) -> lengths.merge(name, length, Math::max));
   }
 
   public void compareWith(Copies others) {
@@ -82,20 +82,43 @@ public final class SegmentFolder {
 
   /// Releases before 0.4.0 listed no lengths, and a pack that is cut after its first part is a
   /// whole segment. So such a file is compared with the other copies before it is first used.
+  /// Release 0.4.0 may have listed the length of a cut copy, which a whole pack overrules.
   private @Nullable Long lengthOf(SegmentId segment) throws IOException {
     String name = segment.fileName();
-    if (segment.isRepacked() && !lengths.containsKey(name)) {
+    if (segment.isRepacked()) {
+      Long listed = lengths.get(name);
       long length = sizeBytes(segment);
-      try (PageReader pages = PageReader.of(file(segment), null)) {
-        Optional<Boolean> isCut =
-            pages.isPack() ? Optional.of(false) : copies.isAnyLonger(name, length);
-        if (isCut.orElse(false)) {
-          throw new DamagedSegmentException(file(segment), "another replica has more of it");
-        }
-        isCut.ifPresent(_ -> lengths.put(name, length));
+      if (listed == null ? isKnownWhole(segment) : (length > listed && isWholePack(segment))) {
+        lengths.put(name, length);
       }
     }
     return lengths.get(name);
+  }
+
+  /// False if no other copy could be compared with it.
+  private boolean isKnownWhole(SegmentId segment) throws IOException {
+    if (isPack(segment)) {
+      return true;
+    }
+    Optional<Boolean> isCut = copies.isAnyLonger(segment.fileName(), sizeBytes(segment));
+    if (isCut.orElse(false)) {
+      throw new DamagedSegmentException(file(segment), "another replica has more of it");
+    }
+    return isCut.isPresent();
+  }
+
+  private boolean isWholePack(SegmentId segment) throws IOException {
+    try {
+      return isPack(segment);
+    } catch (DamagedSegmentException _) {
+      return false;
+    }
+  }
+
+  private boolean isPack(SegmentId segment) throws IOException {
+    try (PageReader pages = PageReader.of(file(segment), null)) {
+      return pages.isPack();
+    }
   }
 
   /// For a new manifest. It leaves out those that nobody has confirmed.
@@ -192,7 +215,11 @@ public final class SegmentFolder {
     verify(file, listing.lengths().get(String.valueOf(file.getFileName())));
   }
 
+  /// It compares a file with the other copies even if its length is listed.
   void verify(SegmentId segment) throws IOException {
+    if (segment.isRepacked() && lengths.containsKey(segment.fileName())) {
+      var _ = isKnownWhole(segment);
+    }
     verify(file(segment), lengthOf(segment));
   }
 

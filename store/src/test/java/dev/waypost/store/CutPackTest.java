@@ -63,6 +63,27 @@ class CutPackTest {
   }
 
   @Test
+  void norIfTheLengthOfACutCopyHasBeenListed() throws IOException {
+    Cut cut = cutAfterFirstPart();
+    SegmentFolder owner = cut.owner();
+    owner.compareWith((_, _) -> Optional.of(false));
+    owner.verify(cut.pack());
+    Manifest saved = cut.saved();
+    Manifest listed = saved.withFiles(saved.positions(), saved.alerts(), saved.purged(), owner);
+    var follower = new SegmentFolder(root.resolve("sound"));
+    follower.expect(listed);
+    owner.compareWith((_, length) -> Optional.of(follower.sizeBytes(cut.pack()) > length));
+
+    assertDamaged(() -> owner.verify(cut.pack()));
+    owner.fetch(cut.pack(), follower::chunk);
+    for (SegmentFolder folder : List.of(follower, owner)) {
+      try (PageReader pages = folder.open(cut.pack())) {
+        assertThat(pages.isPack()).isTrue();
+      }
+    }
+  }
+
+  @Test
   @KnownBug("old-releases-cut-pack-passes-for-whole")
   void norDoesItPassForWholeWhereThereIsNoOtherCopy() throws IOException {
     Cut cut = cutAfterFirstPart();
