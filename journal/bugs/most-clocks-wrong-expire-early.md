@@ -1,7 +1,10 @@
-# Retention drops positions early if most clocks leap during a restart
+# Retention drops positions early if most clocks leap
 
 - **Found by:** a reader of the journal, a model.
-- **How it showed:** Only in `LogClockTest`. It has not been run on real nodes.
-- **Cause:** [Nothing in the cluster](../doubtful-times.md) tells such a leap from an outage of the same length.
-- **Still open:** Nothing has been built. Expiry could wait an hour after any large gap, in case the clocks are set right. That would keep history past its age after every real outage, and would not help against clocks that stay wrong.
-- **Test:** `LogClockTest.rowsAreNoOlderBecauseAllClocksLeaptDuringARestart`, which is expected to fail.
+- **How it showed:** In `LogClockTest`. Nodes that start with a date far ahead drop all history within seconds.
+- **Cause:** [Nothing in the cluster](../doubtful-times.md) tells such a leap from an outage of the same length, and retention acted on the clock at once.
+- **Fix:** A node drops nothing by age until its clock has run for a minute with no start and no leap forward (`Steadiness`). An age of under an hour waits a sixtieth of itself. That covers the usual case, of machines that boot with a wrong date and then hear from a time server.
+- **Still open:** Clocks that stay wrong. No fix is possible, as the nodes read the same from every clock and file after a real outage, when the history must go. `LogClockTest.aLeapDuringARestartLooksLikeAnOutage` shows that.
+- **Other options:** A wait of an hour would let a person step in, but after every real outage expired history would stay readable for that hour. Counting only the time for which the cluster ran would keep it for up to a whole period too long.
+- **Cost:** History outstays its age by up to a minute after a start.
+- **Test:** `SteadinessTest`. What is open is in `LogClockTest.rowsAreNoOlderBecauseAllClocksLeaptDuringARestart`, which is expected to fail.

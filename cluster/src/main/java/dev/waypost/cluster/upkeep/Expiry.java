@@ -3,7 +3,9 @@ package dev.waypost.cluster.upkeep;
 import static dev.waypost.store.SegmentId.Kind.ALERTS;
 import static dev.waypost.store.SegmentId.Kind.POSITIONS;
 
+import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.clock.DoubtfulStamps;
+import dev.waypost.cluster.clock.Steadiness;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedAlerts;
@@ -13,6 +15,7 @@ import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +52,7 @@ public final class Expiry {
   private final Control control;
   private final Undelivered undelivered;
   private final Overflows overflows;
+  private final Steadiness steadiness = new Steadiness(ClockReading.ofOwn());
   private final long startStamp = System.currentTimeMillis() * 1000;
 
   Expiry(Shards shards, Control control, Undelivered undelivered) {
@@ -183,14 +187,20 @@ public final class Expiry {
             ? Excess.NONE
             : overflows.of(shard, policy.maxBytes()).endingBy(nowStamp - NEWEST_MICROS);
     long positions =
-        Math.max(bySize.positionsThroughStamp(), ago(nowStamp, policy.positionsS(), 1));
-    long alerts = Math.max(bySize.alertsThroughStamp(), ago(nowStamp, policy.alertsS(), 1));
+        Math.max(bySize.positionsThroughStamp(), expiredBy(nowStamp, policy.positionsS()));
+    long alerts = Math.max(bySize.alertsThroughStamp(), expiredBy(nowStamp, policy.alertsS()));
     DoubtfulStamps doubts = DoubtfulStamps.in(shard.notes());
     return new Retention(
         through(history, POSITIONS, doubts.surelyBy(positions)),
         through(history, ALERTS, doubts.surelyBy(alerts)),
         cutBefore(policy, startStamp, nowStamp),
         Map.of());
+  }
+
+  private long expiredBy(long nowStamp, @Nullable Long ageS) {
+    return ageS != null && steadiness.vouchesFor(Duration.ofSeconds(ageS), ClockReading.ofOwn())
+        ? ago(nowStamp, ageS, 1)
+        : 0;
   }
 
   /// Segments that began before this stamp are to be finished. A node that has just started leaves

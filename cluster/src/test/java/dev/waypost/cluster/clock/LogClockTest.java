@@ -104,6 +104,23 @@ class LogClockTest {
     assertThat(surelyBy(stamp - DAY)).isLessThan(recent);
   }
 
+  /// After the outage the old rows must go, and after the leap they must stay.
+  @Test
+  void aLeapDuringARestartLooksLikeAnOutage() {
+    assertThat(expiredAfterRestart(2 * DAY, 0))
+        .isGreaterThan(NOON)
+        .isEqualTo(expiredAfterRestart(0, 2 * DAY));
+  }
+
+  /// Under a retention of a day. A new process has a new monotonic clock, which starts at 0 here.
+  private static long expiredAfterRestart(long downMicros, long aheadMicros) {
+    ClockReading shown = at(NOON + downMicros + aheadMicros, 0);
+    var restarted = new LogClock(NOON, Map.of(), shown, 0);
+    assertThat(restarted.vote(shown, List.of(shown, shown), 3, 0)).isTrue();
+    LogClock.Date date = restarted.date(0);
+    return DoubtfulStamps.in(date.notes()).surelyBy(date.micros() - DAY);
+  }
+
   private LogClock newOwner() {
     return new LogClock(stamp, notes, at(NOON, 0), nanos());
   }
