@@ -107,18 +107,19 @@ class LogClockTest {
   /// After the outage the old rows must go, and after the leap they must stay.
   @Test
   void aLeapDuringARestartLooksLikeAnOutage() {
-    assertThat(expiredAfterRestart(2 * DAY, 0))
-        .isGreaterThan(NOON)
-        .isEqualTo(expiredAfterRestart(0, 2 * DAY));
+    long afterOutage = new LogClockTest().expiredAfterRestart(2 * DAY, 0);
+
+    assertThat(afterOutage).isGreaterThan(NOON + 10 * SECOND);
+    assertThat(expiredAfterRestart(0, 2 * DAY)).isEqualTo(afterOutage);
   }
 
-  /// Under a retention of a day. A new process has a new monotonic clock, which starts at 0 here.
-  private static long expiredAfterRestart(long downMicros, long aheadMicros) {
-    ClockReading shown = at(NOON + downMicros + aheadMicros, 0);
-    var restarted = new LogClock(NOON, Map.of(), shown, 0);
-    assertThat(restarted.vote(shown, List.of(shown, shown), 3, 0)).isTrue();
-    LogClock.Date date = restarted.date(0);
-    return DoubtfulStamps.in(date.notes()).surelyBy(date.micros() - DAY);
+  /// The last stamp that a retention of a day drops.
+  private long expiredAfterRestart(long downMicros, long ahead) {
+    run(10, 0, 0, 0);
+    trueMicros += downMicros;
+    clock = new LogClock(stamp, notes, at(trueMicros + ahead, nanos()), nanos());
+    run(10, ahead, ahead, ahead);
+    return surelyBy(stamp - DAY);
   }
 
   private LogClock newOwner() {
