@@ -26,12 +26,14 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /// An engine's state at one moment. Taking it copies the rows and encodes the extras; large
 /// episodes and held blocks are shared. It can be written out on any thread while the engine goes
@@ -142,13 +144,20 @@ public final class Snapshot implements ShardEngine.Saved {
     }
   }
 
+  /// Its blocks may be too many for the heap, so each is read only when it is taken.
   private static StateReader readChunk(DataInputStream in, Spill spill) throws IOException {
     ByteReader bytes = new ByteReader(readBytes(in));
-    List<byte[]> blocks = new ArrayList<>();
-    for (int left = in.readInt(); left > 0; left--) {
-      blocks.add(readBytes(in));
+    Iterator<byte[]> blocks =
+        IntStream.range(0, in.readInt()).mapToObj(_ -> readBlock(in)).iterator();
+    return new StateReader(bytes, blocks, spill);
+  }
+
+  private static byte[] readBlock(DataInputStream in) {
+    try {
+      return readBytes(in);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return new StateReader(bytes, blocks.iterator(), spill);
   }
 
   private static byte[] readBytes(DataInputStream in) throws IOException {
@@ -162,7 +171,15 @@ public final class Snapshot implements ShardEngine.Saved {
 
   /// Fills a new pipeline with the state of the devices in `keep`.
   static void read(InputStream stream, SlotRange keep, Pipeline pipeline) throws IOException {
-    DataInputStream in = new DataInputStream(stream);
+    try {
+      readAll(new DataInputStream(stream), keep, pipeline);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static void readAll(DataInputStream in, SlotRange keep, Pipeline pipeline)
+      throws IOException {
     World world = pipeline.world;
     world.rules = Rules.of(in.readUnsignedByte());
     if (world.rules.isBeforeV4()) {

@@ -187,6 +187,7 @@ class CompactionSimulationTest {
         List.of(new Replica(story, IndexOptions.DEFAULT), new Replica(story, IndexOptions.DEFAULT));
     Map<Integer, List<Arrival>> bySecond =
         story.arrivals.stream().collect(groupingBy(Arrival::second));
+    both.getLast().spill = LongPastTest.NO_ROOM;
     int horizon = -400;
     for (int second = 0; second < LAST_SECOND; second++) {
       boolean compacts = random.nextInt(40) == 0;

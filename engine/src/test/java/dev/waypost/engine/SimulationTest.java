@@ -554,6 +554,7 @@ class SimulationTest {
     Replica recut = new Replica(story, IndexOptions.DEFAULT);
     List<Replica> halves = List.of(new Replica(story, TINY_CACHE), new Replica(story, TINY_CACHE));
     List<Replica> all = List.of(plain, restarted, recut, halves.get(0), halves.get(1));
+    restarted.spill = LongPastTest.NO_ROOM;
     restarted.versionAt(Story.SECONDS);
     Map<Integer, List<Arrival>> bySecond =
         story.arrivals.stream().collect(groupingBy(Arrival::second));
@@ -630,6 +631,7 @@ class SimulationTest {
     Random random = new Random(seed);
     Replica plain = new Replica(story, IndexOptions.DEFAULT);
     Replica restless = new Replica(story, TINY_CACHE);
+    restless.spill = LongPastTest.NO_ROOM;
     int stride = 1 + random.nextInt(4) * random.nextInt(6);
     Map<Integer, List<Arrival>> byTick =
         story.arrivals.stream().collect(groupingBy(arrival -> arrival.second() / stride));

@@ -79,6 +79,9 @@ public enum Provision {
   /// A position among very many of its device's job zones counts as work.
   JOB_ZONES_ARE_METERED(Rules.V5),
 
+  /// A snapshot may have a device's ledger and outages as a block, which stays off the heap.
+  LONG_PASTS_ARE_STOWED(Rules.V5),
+
   /// A late backlog that is whole is read at once, also while its operator's clock stands still.
   WHOLE_BACKLOG_IS_READ_AT_ONCE(Rules.V5),
 

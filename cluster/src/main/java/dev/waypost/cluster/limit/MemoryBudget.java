@@ -82,7 +82,11 @@ public final class MemoryBudget {
   /// The most that an operator could reserve now.
   public synchronized long roomBytes(String operator, Use use) {
     long multiple = use.stays ? STAYING_MULTIPLE : 1;
-    return (multiple * spareBytes(use) - held(operator, use.stays)) / (multiple + 1);
+    long room = (multiple * spareOfPart(use.stays) - held(operator, use.stays)) / (multiple + 1);
+    long[] own = byOperator.get(operator);
+    return use == Use.ANSWERS
+        ? Math.min(room, (spareBytes(use) - (own == null ? 0 : own[use.ordinal()])) / 2)
+        : room;
   }
 
   /// Counts bytes that cannot be refused, such as those of what was acknowledged.
@@ -104,8 +108,12 @@ public final class MemoryBudget {
 
   /// What nobody holds of the room for a use. It is below 0 if more was charged than fits.
   public synchronized long spareBytes(Use use) {
-    long spare = (use.stays ? stayingBytes : passingBytes) - sum(total, use.stays);
-    return use == Use.ANSWERS ? spare - passingBytes / 2 : spare;
+    long spare = spareOfPart(use.stays);
+    return use == Use.ANSWERS ? Math.min(spare, passingBytes / 2 - heldBytes(use)) : spare;
+  }
+
+  private long spareOfPart(boolean staying) {
+    return (staying ? stayingBytes : passingBytes) - sum(total, staying);
   }
 
   /// What an operator holds of the memory that stays, over what it may hold. From 1 on, it is to

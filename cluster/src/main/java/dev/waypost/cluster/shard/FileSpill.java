@@ -55,6 +55,16 @@ final class FileSpill implements Spill {
     return Runtime.getRuntime().maxMemory() / HEAP_PARTS / Math.max(1, groupsHere.getAsInt());
   }
 
+  @Override
+  public long heapBytesForPasts() {
+    return heapBytesForEpisodes() / 2;
+  }
+
+  @Override
+  public Spill apart() {
+    return new FileSpill(folder, disk, groupsHere);
+  }
+
   /// The file is written in full before it is mapped, as a full disk under a mapping is a crash.
   private MemorySegment newFile(int bytes) {
     byte[] zeros = new byte[bytes];

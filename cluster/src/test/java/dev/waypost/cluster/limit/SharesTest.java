@@ -16,6 +16,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,14 @@ class SharesTest {
 
   private final OperatorLimits limits = new OperatorLimits(new MemoryControl());
   private final MemoryBudget memory = new MemoryBudget(2_048 * MB);
+
+  @Test
+  void otherOperatorsUploadsLeaveRoomForAnswers() {
+    for (String uploader : List.of("acme", "globex")) {
+      memory.reserve(uploader, Use.REQUESTS, memory.roomBytes(uploader, Use.REQUESTS));
+    }
+    assertThat(memory.tryReserve("reader", Use.ANSWERS, 16 * MB)).isTrue();
+  }
 
   @Test
   void theLargestHolderOfDevicesIsRefusedFirstAndASmallOneIsNot() {

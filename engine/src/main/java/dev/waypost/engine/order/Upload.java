@@ -91,6 +91,7 @@ final class Upload {
   void begin(Device device, Ledger own, Fix fix) {
     ledger = own;
     deviceIndex = device.index();
+    world.pasts.pin(deviceIndex);
     tick = world.meter.tick();
     seq = fix.seq;
     behindBacklog = device.has(Device.BEHIND_BACKLOG);

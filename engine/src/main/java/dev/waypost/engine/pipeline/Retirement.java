@@ -52,8 +52,7 @@ final class Retirement {
     }
     world.meter.chargePriced(device, Meter.WAKE_WORK);
     if (judged) {
-      device.operator().retired.add(device);
-      pipeline.table.remove(device);
+      pipeline.table.retire(device);
     }
     return judged;
   }

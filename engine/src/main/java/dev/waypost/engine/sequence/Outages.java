@@ -98,6 +98,11 @@ public final class Outages {
     refresh();
   }
 
+  /// About how many are remembered.
+  public int count() {
+    return fresh.size() + dormant.size() + active.size();
+  }
+
   public boolean isEmpty() {
     return fresh.isEmpty() && dormant.isEmpty() && active.isEmpty() && retrace == null;
   }

@@ -488,6 +488,9 @@ public final class Device extends DeviceRow {
       extras = new Extras();
       rows.extras[index] = extras;
     }
+    if ((part & (LEDGER | OUTAGES)) != 0) {
+      openPast(extras);
+    }
     if (!has(part)) {
       extras.make(part);
       set(part, true);
@@ -495,8 +498,30 @@ public final class Device extends DeviceRow {
     return extras;
   }
 
+  private void openPast(Extras extras) {
+    extras.unstow(world.spill);
+    notePast();
+  }
+
+  /// Tells the [PastCache] that its past may be on the heap.
+  public void notePast() {
+    if (!world.aside) {
+      world.pasts.use(index);
+    }
+  }
+
+  void stowAsRetired() {
+    Extras extras = rows.extras[index];
+    if (extras != null) {
+      world.pasts.stowRetired(extras);
+    }
+  }
+
   /// Forgets parts of the extras.
   public void drop(int parts) {
+    if (has(parts & (LEDGER | OUTAGES))) {
+      openPast(requireNonNull(rows.extras[index]));
+    }
     if (has(parts)) {
       set(parts, false);
       requireNonNull(rows.extras[index]).clear(parts);

@@ -183,8 +183,7 @@ public final class DeviceTable {
       undecided.put(each.index, each);
     } else {
       found.operator().arrears.overdue.clear(each.index);
-      found.operator().retired.add(found);
-      remove(found);
+      retire(found);
     }
   }
 
@@ -211,14 +210,22 @@ public final class DeviceTable {
   /// Forgets a device, and leaves its row vacant.
   public void remove(Device device) {
     strikeOff(device);
+    clearRow(device);
+  }
+
+  /// The same, but it is remembered among its operator's [Retired].
+  public void retire(Device device) {
+    strikeOff(device);
+    device.operator().retired.add(device);
+    clearRow(device);
+  }
+
+  private void clearRow(Device device) {
     int index = device.index();
     Operator operator = device.operator();
     Extras extras = rows.extras[index];
     if (extras != null) {
       operator.tally.forget(extras);
-      extras.countedBytes = 0;
-      extras.countedHeld = 0;
-      extras.countedGaps = 0;
     }
     operator.tally.countDevice(device, -1);
     world.count(Counter.DEVICES, -1);

@@ -3,6 +3,8 @@ package dev.waypost.engine.state;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Outages;
+import dev.waypost.engine.storage.Locker;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.storage.ZoneNotes;
@@ -12,6 +14,23 @@ import org.jspecify.annotations.Nullable;
 /// The state that only some devices have, some of the time. A flag of [Device] stands for each
 /// part.
 public final class Extras {
+  /// A past with more runs and outages than this is long.
+  private static final int SHORT_PAST = 2;
+
+  /// With more positions than this, a past is little beside them, and slow to take out.
+  private static final int MOST_STOWED_POSITIONS = 1_024;
+
+  /// In a snapshot, it stands where 0 or 1 would say whether a ledger follows.
+  private static final int STOWED = 2;
+
+  /// Unless it is empty, it has the ledger and the outages. See [PastCache].
+  @Nullable Locker locker;
+
+  // What they hold meanwhile.
+  private int stowedHeld;
+  private int stowedGaps;
+  private int stowedLate;
+
   @Nullable Ledger ledger;
   @Nullable Pins pins;
 
@@ -54,13 +73,56 @@ public final class Extras {
   long countedBytes;
 
   int heldPositions() {
-    return (ledger == null ? 0 : ledger.heldPositions())
+    return stowedHeld
+        + (ledger == null ? 0 : ledger.heldPositions())
         + (outages == null ? 0 : outages.heldPositions());
+  }
+
+  int openGaps() {
+    return ledger == null ? stowedGaps : ledger.held.count();
+  }
+
+  int latePositions() {
+    return outages == null ? stowedLate : outages.latePositions();
+  }
+
+  /// Whether it has one on the heap that could be stowed.
+  boolean hasLongPast() {
+    int runs = ledger == null ? 0 : ledger.judged.size() + ledger.spent.size();
+    return runs + (outages == null ? 0 : outages.count()) > SHORT_PAST
+        && (long) heldPositions() + latePositions() <= MOST_STOWED_POSITIONS;
+  }
+
+  /// Puts its past away, and returns how many more bytes of the spill that took.
+  long stow(Spill spill) {
+    var past = new StateWriter();
+    past.optional(ledger, part -> part.writeTo(past));
+    past.optional(outages, part -> part.writeTo(past));
+    stowedHeld = heldPositions();
+    stowedGaps = openGaps();
+    stowedLate = latePositions();
+    ledger = null;
+    outages = null;
+    locker = locker == null ? new Locker() : locker;
+    return locker.put(past, spill);
+  }
+
+  /// Brings its past onto the heap, if it is stowed.
+  void unstow(Spill spill) {
+    if (locker != null && !locker.isEmpty()) {
+      StateReader past = locker.takeOut(spill);
+      ledger = past.optional(() -> Ledger.readFrom(past));
+      outages = past.optional(() -> Outages.readFrom(past));
+      stowedHeld = 0;
+      stowedGaps = 0;
+      stowedLate = 0;
+    }
   }
 
   /// An estimate.
   long heapBytes() {
     return 400
+        + (locker == null ? 0 : locker.heapBytes())
         + earlyRevisions.heapBytes()
         + doubtfulSteps.heapBytes()
         + (ledger == null ? 0 : ledger.heapBytes())
@@ -99,7 +161,12 @@ public final class Extras {
   }
 
   public void writeTo(StateWriter out) {
-    out.optional(ledger, part -> part.writeTo(out));
+    if (locker == null || locker.isEmpty()) {
+      out.optional(ledger, part -> part.writeTo(out));
+    } else {
+      out.bytes.u8(STOWED).varint(stowedHeld).varint(stowedGaps).varint(stowedLate);
+      locker.writeTo(out);
+    }
     out.optional(pins, part -> part.writeTo(out));
     out.optional(outages, part -> part.writeTo(out));
     out.optional(leap, part -> part.writeTo(out.bytes));
@@ -115,7 +182,15 @@ public final class Extras {
   public static Extras readFrom(StateReader in) {
     ByteReader bytes = in.bytes();
     Extras extras = new Extras();
-    extras.ledger = in.optional(() -> Ledger.readFrom(in));
+    int past = bytes.u8();
+    if (past == STOWED) {
+      extras.stowedHeld = bytes.count();
+      extras.stowedGaps = bytes.count();
+      extras.stowedLate = bytes.count();
+      extras.locker = Locker.readFrom(in);
+    } else if (past != 0) {
+      extras.ledger = Ledger.readFrom(in);
+    }
     extras.pins = in.optional(() -> Pins.readFrom(in));
     extras.outages = in.optional(() -> Outages.readFrom(in));
     extras.leap = in.optional(() -> Leap.readFrom(bytes));

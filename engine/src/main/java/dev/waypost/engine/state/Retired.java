@@ -72,6 +72,7 @@ public final class Retired {
   /// The same for a row that stands in for the device whose key has this hash.
   public void keep(long hash, Device device) {
     if (device.has(Device.STARTED)) {
+      device.stowAsRetired();
       put(
           hash,
           new End(
@@ -140,6 +141,7 @@ public final class Retired {
         standIn.rows.extras[standIn.index()] = end.extras;
         extraBytes -= end.extraBytes();
         change.accept(standIn);
+        standIn.stowAsRetired();
         extraBytes += end.extraBytes();
       }
     }

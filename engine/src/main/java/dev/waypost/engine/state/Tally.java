@@ -55,14 +55,18 @@ public final class Tally {
   void recount(Extras extras) {
     forget(extras);
     extras.countedHeld = extras.heldPositions();
-    extras.countedGaps = extras.ledger == null ? 0 : extras.ledger.held.count();
-    extras.countedLate = extras.outages == null ? 0 : extras.outages.latePositions();
+    extras.countedGaps = extras.openGaps();
+    extras.countedLate = extras.latePositions();
     extras.countedBytes = extras.heapBytes();
     add(extras, 1);
   }
 
   void forget(Extras extras) {
     add(extras, -1);
+    extras.countedHeld = 0;
+    extras.countedGaps = 0;
+    extras.countedLate = 0;
+    extras.countedBytes = 0;
   }
 
   private void add(Extras extras, long sign) {

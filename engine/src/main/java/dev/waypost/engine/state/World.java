@@ -30,6 +30,7 @@ public final class World {
   public final Operators operators;
   public final Spill spill;
   public final Rows rows;
+  public final PastCache pasts;
   public final Meter meter;
   public final LastDates lastDates;
   public final JobZones jobs;
@@ -100,6 +101,7 @@ public final class World {
     this.operators = operators;
     this.spill = spill;
     rows = new Rows(new EpisodeRows(spill, !aside), catalog.horizon().version());
+    pasts = real == null ? new PastCache(this) : real.pasts;
     meter = new Meter(this);
     late = new LatePositions(this);
     jobs = new JobZones(this);

@@ -2,8 +2,8 @@ package dev.waypost.engine.storage;
 
 import java.lang.foreign.MemorySegment;
 
-/// Where the engine puts blocks of positions that wait on a gap, and episodes for which the heap
-/// has no room. It never affects an alert.
+/// Where the engine puts blocks of positions that wait on a gap, and episodes and pasts for which
+/// the heap has no room. It never affects an alert.
 @FunctionalInterface
 public interface Spill {
   /// Keeps everything on the heap.
@@ -16,5 +16,15 @@ public interface Spill {
   /// The heap that one engine's `EpisodeCache` may take.
   default long heapBytesForEpisodes() {
     return Long.MAX_VALUE;
+  }
+
+  /// The same for its `PastCache`.
+  default long heapBytesForPasts() {
+    return Long.MAX_VALUE;
+  }
+
+  /// One whose blocks share no file with those of this.
+  default Spill apart() {
+    return this;
   }
 }

@@ -3,8 +3,13 @@ package dev.waypost.fleet.drive;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.client.HttpApi;
+import dev.waypost.engine.tick.Limits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /// Waits until a cluster has judged a load's last positions.
@@ -16,7 +21,9 @@ final class Settling {
   private static final int INTERVALS_HELD = 3;
 
   /// Of each operator that is not settled in time.
-  private static final String DEVICES_ASKED = "1000";
+  private static final int DEVICES_ASKED = 1_000;
+
+  private static final Duration SECOND_LOOK = Duration.ofSeconds(2);
 
   private static final JsonMapper JSON = new JsonMapper();
 
@@ -35,14 +42,15 @@ final class Settling {
     if (settlesWithin(patience)) {
       return;
     }
+    Duration more = Duration.ZERO;
     if (slowInterval.isPositive()) {
+      more = slowInterval.multipliedBy(INTERVALS_HELD).plusMillis(Limits.LONGEST_WAIT_MILLIS);
       for (JsonNode operator : ask("/v1/operators").required("operators")) {
         requireOnlySlowOnesToWait(operator.required("name").asText(), patience);
       }
     }
-    Duration more = slowInterval.multipliedBy(INTERVALS_HELD);
     if (!settlesWithin(more)) {
-      throw stillWaiting(patience.plus(more), ask("/v1/settled"));
+      throw stillWaiting(patience.plus(more), ask("/v1/settled") + ". " + whatIsAwaited());
     }
   }
 
@@ -58,26 +66,66 @@ final class Settling {
   }
 
   private void requireOnlySlowOnesToWait(String operator, Duration patience) throws IOException {
-    if (ask(HttpApi.path("/v1/settled", "operator", operator)).path("settled").asBoolean()) {
-      return;
-    }
-    String listing = HttpApi.path("/v1/devices", "operator", operator, "limit", DEVICES_ASKED);
-    for (JsonNode place : ask(listing).required("devices")) {
-      String path = "/v1/devices/" + HttpApi.escape(place.required("device").asText());
-      JsonNode device = ask(HttpApi.path(path, "operator", operator));
+    for (String path : devicesIfUnsettled(operator)) {
+      JsonNode device = ask(path);
       boolean slow =
           device.required("usual_interval_s").asDouble() * 2_000 > slowInterval.toMillis();
       if (!slow && !device.required("waits").isEmpty()) {
-        throw stillWaiting(patience, device);
+        throw stillWaiting(patience, device.toString());
       }
     }
+  }
+
+  /// The paths of some of an operator's devices.
+  private List<String> devicesIfUnsettled(String operator) throws IOException {
+    if (ask(HttpApi.path("/v1/settled", "operator", operator)).path("settled").asBoolean()) {
+      return List.of();
+    }
+    return ask(HttpApi.path("/v1/devices", "operator", operator, "limit", "" + DEVICES_ASKED))
+        .required("devices")
+        .valueStream()
+        .map(place -> "/v1/devices/" + HttpApi.escape(place.required("device").asText()))
+        .map(path -> HttpApi.path(path, "operator", operator))
+        .toList();
+  }
+
+  /// Tells long waits, waits that stand still and reviews apart, by a sample of the devices.
+  private String whatIsAwaited() throws IOException, InterruptedException {
+    List<String> sample = new ArrayList<>();
+    for (JsonNode operator : ask("/v1/operators").required("operators")) {
+      if (sample.size() < DEVICES_ASKED) {
+        sample.addAll(devicesIfUnsettled(operator.required("name").asText()));
+      }
+    }
+    Map<String, Integer> reasons = new TreeMap<>();
+    String example = null;
+    for (String path : sample) {
+      for (JsonNode wait : ask(path).required("waits")) {
+        reasons.merge(wait.required("reason").asText(), 1, Integer::sum);
+        example = path;
+      }
+    }
+    if (example == null) {
+      return "None of %d devices asked has a wait, so see waypost_visits_reviews_due"
+          .formatted(sample.size());
+    }
+    JsonNode before = ask(example).required("waits");
+    Thread.sleep(SECOND_LOOK);
+    return "%d devices asked have the waits %s. %s had %s, and %d s later %s"
+        .formatted(
+            sample.size(),
+            reasons,
+            example,
+            before,
+            SECOND_LOOK.toSeconds(),
+            ask(example).required("waits"));
   }
 
   private JsonNode ask(String path) throws IOException {
     return JSON.readTree(get.apply(path));
   }
 
-  private static IOException stillWaiting(Duration after, JsonNode answer) {
+  private static IOException stillWaiting(Duration after, String answer) {
     return new IOException(
         "devices are still waiting %d minutes after the last position: %s"
             .formatted(after.toMinutes(), answer));

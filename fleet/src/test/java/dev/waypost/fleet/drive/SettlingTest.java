@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 /// The cluster has one device, which waits until it has been asked about.
 class SettlingTest {
   private boolean asked;
+  private boolean settles = true;
 
   @Test
   void aSlowDeviceGetsMoreTime() throws Exception {
@@ -23,11 +24,23 @@ class SettlingTest {
         .withMessageContaining("glitch");
   }
 
+  @Test
+  void aClusterThatNeverSettlesIsAskedWhatItsDevicesWaitFor() {
+    settles = false;
+    assertThatIOException()
+        .isThrownBy(() -> withADeviceThatReportsEvery(5, Duration.ZERO).await(Duration.ZERO))
+        .withMessageContaining("{glitch=1}. /v1/devices/van?operator=acme had");
+  }
+
   private Settling withADeviceThatReportsEvery(int seconds) {
+    return withADeviceThatReportsEvery(seconds, Duration.ofSeconds(80));
+  }
+
+  private Settling withADeviceThatReportsEvery(int seconds, Duration slowInterval) {
     return new Settling(
         path ->
             switch (path.replaceAll("\\?.*", "")) {
-              case "/v1/settled" -> "{\"settled\": %b}".formatted(asked);
+              case "/v1/settled" -> "{\"settled\": %b}".formatted(asked && settles);
               case "/v1/operators" -> "{\"operators\": [{\"name\": \"acme\"}]}";
               case "/v1/devices" -> "{\"devices\": [{\"device\": \"van\"}]}";
               default -> {
@@ -36,6 +49,6 @@ class SettlingTest {
                     .formatted(seconds);
               }
             },
-        Duration.ofSeconds(80));
+        slowInterval);
   }
 }

@@ -17,9 +17,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /// The connections that all of a node's webhooks share. Safe for any thread.
 ///
-/// A request waits for another only when [#MOST_REQUESTS] are open, or a slow sink would hold up
-/// others on its host. A client's pool has a fixed size, so a request goes to the first client that
-/// has room for that host.
+/// A request waits for another only as [OpenRequests] demands, or a slow sink would hold up others
+/// on its host. A client's pool has a fixed size, so a request goes to the first client that has
+/// room for that host.
 final class WebhookClients implements AutoCloseable {
   static final int POOL_SIZE = 64;
 
@@ -45,7 +45,7 @@ final class WebhookClients implements AutoCloseable {
     @Override
     public void close() {
       free(host, number);
-      seats.release();
+      seats.end(host);
     }
   }
 
@@ -54,7 +54,7 @@ final class WebhookClients implements AutoCloseable {
   private final AtomicInteger connections = new AtomicInteger();
   private final List<HttpClient> clients = new ArrayList<>();
   private final Map<String, BitSet> takenByHost = new HashMap<>();
-  private final Semaphore seats = new Semaphore(MOST_REQUESTS, true);
+  private final OpenRequests seats = new OpenRequests(MOST_REQUESTS);
   private final Semaphore turnsToHang = new Semaphore(MOST_REQUESTS / 2, true);
   private final SpareSenders spareSenders = new SpareSenders();
 
@@ -82,13 +82,14 @@ final class WebhookClients implements AutoCloseable {
     return turnsToHang;
   }
 
+  /// @param name the receiver's host and port
   Seat seatFor(String name) throws InterruptedException {
-    seats.acquire();
-    return firstFree(name);
+    String host = name.toLowerCase(Locale.ROOT);
+    seats.begin(host);
+    return firstFree(host);
   }
 
-  private synchronized Seat firstFree(String name) {
-    String host = name.toLowerCase(Locale.ROOT);
+  private synchronized Seat firstFree(String host) {
     BitSet taken = takenByHost.computeIfAbsent(host, _ -> new BitSet());
     int number = taken.nextClearBit(0);
     if (number / POOL_SIZE == clients.size()) {

@@ -66,7 +66,7 @@ final class WebhookConnections {
       if (hasTurn) {
         clients.turnsToHang().acquire();
       }
-      try (WebhookClients.Seat seat = clients.seatFor(url.getHost())) {
+      try (WebhookClients.Seat seat = clients.seatFor(url.getHost() + ":" + port())) {
         // It may have been found to hang while this waited.
         if (hasTurn || !hangs) {
           return postTimed(seat.client, headers.now(), body);
@@ -75,6 +75,12 @@ final class WebhookConnections {
         clients.turnsToHang().release(hasTurn ? 1 : 0);
       }
     }
+  }
+
+  private int port() {
+    return url.getPort() >= 0
+        ? url.getPort()
+        : url.getScheme().equalsIgnoreCase("https") ? 443 : 80;
   }
 
   private HttpClientResponse postTimed(HttpClient client, Map<String, String> headers, byte[] body)
