@@ -11,13 +11,13 @@ export function isToCome(dated) {
 }
 
 /**
- * The revision `last`, then the one that it took over from, and so on.
- * @param {Revision[]} revisions oldest first @param {number} last
+ * The revision `last`, or else the newest, then the one that it took over from, and so on.
+ * @param {Revision[]} revisions oldest first, less those that retention has dropped @param {number} last
  */
-export function lineage(revisions, last) {
+export function lineage(revisions, last = Infinity) {
   /** @type {Revision[]} */
   const line = [];
-  for (const each of revisions.slice(0, last).reverse()) {
+  for (const each of revisions.filter(({ revision }) => revision <= last).reverse()) {
     const next = line.at(-1);
     if (!next || !each.effective_at || Date.parse(each.effective_at) < begunMillis(next)) line.push(each);
   }

@@ -1,6 +1,6 @@
 // Zones and devices by a part of their id or name, and zones by a point in them.
 
-import { devicePath, fitsInPath, hasHistory, isRefusal, json, someZones, zonePath } from "./api.js";
+import { devicePath, fitsInPath, hasHistory, isRefusal, json, revisionsOf, someZones } from "./api.js";
 import { button, element, quiet, refill, table } from "./dom.js";
 import { patiently } from "./live.js";
 import { actions, link, openPanel } from "./panel.js";
@@ -69,11 +69,7 @@ async function showNearest(point) {
 async function findZones(text, signal) {
   const { zones, more } = await someZones({ search: text }, MAX_MATCHES, signal);
   const found = zones.map((zone) => ({ id: zone.id, name: zone.properties.name }));
-  if (
-    !found.some(({ id }) => id === text) &&
-    fitsInPath(text) &&
-    (await exists(zonePath(text), { revision: 1 }, signal))
-  ) {
+  if (!found.some(({ id }) => id === text) && fitsInPath(text) && (await unlessNoId(revisionsOf(text, signal)))) {
     found.unshift({ id: text, name: undefined });
   }
   return { found, more };
@@ -84,7 +80,7 @@ async function findDevices(text, signal) {
   /** @type {{devices: Place[], more: boolean}} */
   const { devices, more } = await json("devices", { limit: SEARCHED_DEVICES }, { signal });
   const others = devices.map((place) => place.device).filter((id) => id !== text && folded(id).includes(folded(text)));
-  const whole = fitsInPath(text) && (await exists(devicePath(text), {}, signal)) ? [text] : [];
+  const whole = fitsInPath(text) && (await unlessNoId(json(devicePath(text), {}, { signal }))) ? [text] : [];
   return { found: [...whole, ...others.sort()], sampled: more };
 }
 
@@ -95,11 +91,6 @@ function folded(text) {
     .replace(/\p{M}/gu, "")
     .toLowerCase()
     .replace(/[łøđħı]/g, (letter) => "lodhi"["łøđħı".indexOf(letter)]);
-}
-
-/** @param {string} path @param {import("./api.js").Query} query @param {AbortSignal} signal */
-function exists(path, query, signal) {
-  return unlessNoId(json(path, query, { signal }));
 }
 
 /** False if the text that was asked for is nobody's id, or can be none. @param {Promise<unknown>} answer */

@@ -1,6 +1,6 @@
 // The page of visits: stays by zone or device and period, with their exact dwell.
 
-import { devicePath, download, hasHistory, isRefusal, json, pages, Refusal, session, zoneAt } from "./api.js";
+import { devicePath, download, hasHistory, isRefusal, json, pages, Refusal, revisionsOf, session } from "./api.js";
 import { button, byId, element, isAbort, onSubmit, quiet, reasonFor, table } from "./dom.js";
 import { patiently } from "./live.js";
 import { actions, link } from "./panel.js";
@@ -58,7 +58,7 @@ function recomputeAs(typed) {
 
 /** A mistyped id must not pass for one with no visits. @param {import("./api.js").Query} query @param {AbortSignal} signal */
 async function requireKnown({ zone, device }, signal) {
-  if (zone) await zoneAt(String(zone), 1, signal);
+  if (zone) await revisionsOf(String(zone), signal);
   try {
     if (device) await json(devicePath(String(device)), {}, { signal });
   } catch (error) {

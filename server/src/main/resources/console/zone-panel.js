@@ -36,7 +36,7 @@ export async function showZone(view, id, wanted) {
     const state = JSON.stringify([present?.revision, hasBegun, present?.pending?.map((each) => each.revision)]);
     if (state === drawn) return;
     if (drawn !== undefined) revisions = await revisionsOf(id, signal);
-    const line = lineage(revisions, revisions.length);
+    const line = lineage(revisions);
     const other = chosen() ?? line.find((each) => !each.deletes) ?? line[0];
     const zone = present && !chosen() ? present : await zoneAt(id, other.revision, signal);
     const isPresent = zone.revision === present?.revision;

@@ -30,20 +30,23 @@ final class FeedFlags {
       description = "Keep the cursor in this file, and if it exists go on from there.")
   private @Nullable Path cursorFile;
 
+  private boolean begun;
+
   @Nullable String start() throws IOException {
     return cursorFile != null && Files.exists(cursorFile)
         ? Files.readString(cursorFile).strip()
         : from;
   }
 
-  /// How long to wait for a page.
+  /// How long to wait for a page. The first is not awaited, so that `now` is saved as a cursor.
   Duration patience() {
-    return follow ? FOLLOW_WAIT : Duration.ZERO;
+    return follow && begun ? FOLLOW_WAIT : Duration.ZERO;
   }
 
   /// Saves a page's cursor, and returns whether to read on. Call it once the page is out, so that a
   /// crash may repeat some items but skips none.
   boolean passed(String cursor, boolean caughtUp) throws IOException {
+    begun = true;
     if (cursorFile != null) {
       byte[] bytes = cursor.getBytes(StandardCharsets.UTF_8);
       DurableFiles.write(cursorFile.toAbsolutePath(), file -> file.write(bytes));

@@ -5,7 +5,6 @@ import dev.waypost.client.HttpApi;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /// A feed that is read in pages of JSON.
@@ -22,8 +21,6 @@ record HttpFeed(String path, String member, String noun, @Nullable String types)
     try (var client = cluster.connect();
         OutputStream out = Output.open()) {
       JsonNode page;
-      // A retry would take 'now' for a later moment, so the first request never waits.
-      Duration wait = Duration.ZERO;
       do {
         String request =
             HttpApi.path(
@@ -38,14 +35,14 @@ record HttpFeed(String path, String member, String noun, @Nullable String types)
                 cursor,
                 "limit",
                 include.value() == null ? "10000" : "1000");
-        page = Answers.parse(client.http().poll(request + "&wait=" + wait.toSeconds(), request));
+        String waiting = request + "&wait=" + feed.patience().toSeconds();
+        page = Answers.parse(client.http().poll(waiting, request));
         for (JsonNode item : page.required(member)) {
           out.write((item + "\n").getBytes(StandardCharsets.UTF_8));
           printed++;
         }
         out.flush();
         cursor = page.required("cursor").asText();
-        wait = feed.patience();
       } while (feed.passed(cursor, page.required("caught_up").asBoolean()));
     }
     FeedFlags.report(printed, noun, cursor);

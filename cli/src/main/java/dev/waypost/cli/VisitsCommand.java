@@ -103,18 +103,10 @@ final class VisitsCommand implements Callable<Integer> {
     return 0;
   }
 
-  /// A mistyped zone must not pass for one that nobody visited. A deleted one still has revisions.
+  /// A mistyped zone must not pass for one that nobody visited.
   private void requireZone(String id) {
     try (var client = cluster.connect()) {
-      client
-          .http()
-          .get(
-              HttpApi.path(
-                  "/v1/zones/" + HttpApi.escape(id) + "/revisions",
-                  "operator",
-                  operator.name(),
-                  "brief",
-                  "true"));
+      ZonesCommand.requireKnown(client.http(), operator.name(), id);
     }
   }
 }

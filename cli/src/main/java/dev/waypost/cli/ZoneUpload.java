@@ -170,9 +170,8 @@ final class ZoneUpload implements Closeable {
 
   /// A key that may not read zones cannot tell.
   private boolean isNew(String operator, String id) {
-    String path = "/v1/zones/" + HttpApi.escape(id);
     try {
-      http.get(HttpApi.path(path, "operator", operator, "revision", "1"));
+      ZonesCommand.requireKnown(http, operator, id);
       return false;
     } catch (WaypostException e) {
       if (e.status() != 403 && e.status() != 404) {

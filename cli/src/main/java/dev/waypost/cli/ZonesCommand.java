@@ -62,4 +62,10 @@ final class ZonesCommand {
           .delete(HttpApi.path("/v1/zones/" + HttpApi.escape(id), "operator", operator.name()));
     }
   }
+
+  /// Throws a 404 unless the zone has a revision, as a deleted one does. Its first may be gone.
+  static void requireKnown(HttpApi http, @Nullable String operator, String id) {
+    String path = "/v1/zones/" + HttpApi.escape(id) + "/revisions";
+    http.get(HttpApi.path(path, "operator", operator, "brief", "true"));
+  }
 }

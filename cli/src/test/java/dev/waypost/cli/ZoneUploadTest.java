@@ -118,7 +118,8 @@ class ZoneUploadTest {
         Map.of());
   }
 
-  /// Returns the requests as they were saved. Asking for a zone gets `lookUpStatus`.
+  /// Returns the requests as they were saved. Asking for a zone gets `lookUpStatus`, but retention
+  /// has dropped every first revision.
   private static List<List<Zone>> uploadEntries(
       List<ZoneReader.Entry> file,
       int requestBytes,
@@ -133,7 +134,8 @@ class ZoneUploadTest {
         "/",
         exchange -> {
           if (exchange.getRequestMethod().equals("GET")) {
-            exchange.sendResponseHeaders(lookUpStatus, -1);
+            boolean dropped = exchange.getRequestURI().getQuery().contains("revision=1");
+            exchange.sendResponseHeaders(dropped ? 404 : lookUpStatus, -1);
             exchange.close();
             return;
           }

@@ -248,6 +248,7 @@ class MisreadTest {
           <|@,|@;                                          van van;           1
           <|@,|@|{'device': 'bus', 'positions': [|@|]};    van van bus;       1
           <@,|{'device': 'bus', 'positions': [@]}|@;       van bus topic;     1
+          <|@,|{'device': 'bus', 'positions': [oops]},|@|]}; van;             3 4 5
           <@,|@|@|@;                                       van topic topic topic; 1
           @|{'device': 'bus',|'positions': [|@,|@]}|@;     topic bus bus topic;
           <@]}|{'device': 'bus'|,'positions':|[@, @]};    van bus bus;
@@ -399,6 +400,30 @@ class MisreadTest {
   void aPaddedIdNamesTheDeviceThatAnEarlierReleaseStored() {
     assertThat(names("{\"device\": \"van  \", " + FIX + "}", PositionOptions.DEFAULT))
         .containsExactly("default/van");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n"})
+  void aWrapperWithinAnotherHasWhatThatOneNames(String lineEnd) {
+    String json =
+        """
+        {"operator": "acme", "device": "trailer", "positions": [
+        {FIX},
+        {"device": "van", "positions": [{FIX}]},
+        {"seq": 1, "lat": 1, "lon": 2, "positions": [{"unit": "km/h", FIX}]},
+        {"positions": [{FIX}], "device": "trailer"},
+        {FIX}
+        ]}"""
+            .replace("FIX", FIX)
+            .replace("\n", lineEnd);
+
+    assertThat(names(json, PositionOptions.DEFAULT.withDevice("truck")))
+        .hasSize(6)
+        .containsOnlyOnce("acme/van")
+        .containsOnly("acme/van", "acme/trailer");
+    assertThatThrownBy(
+            () -> names(json.replace("\"trailer\"}", "\"bus\"}"), PositionOptions.DEFAULT))
+        .hasMessageContaining("before \"positions\"");
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.model.Position;
 import dev.waypost.model.Rules;
 import dev.waypost.server.auth.Scope;
@@ -145,6 +147,28 @@ class OsmAndTest {
   }
 
   @Test
+  void aLongBatchIsReadWithTheOptionsOfItsKey() throws Exception {
+    var level = new Change();
+    Level.found(level);
+    nodes.control.commit(level);
+    String ignoring = nodes.keys.issue("acme", Scope.OF_OPERATOR, "", true).key();
+
+    assertThat(post(ignoring, "?id=van", longBatch(", \"operator\": \"Vodafone\"}")).body())
+        .contains("\"saved\":200000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, globex", "false, acme"})
+  void aFormNamesItsOperatorAsAUrlDoes(boolean admin, String operator) throws Exception {
+    String used = admin ? nodes.secret.adminKey() : key;
+    String fix = "id=van&seq=1&lat=52&lon=21&operator=globex";
+    post(used, "?" + fix, "");
+    post(used, "", fix);
+
+    assertThat(nodes.shards.saved()).hasSize(2).allMatch(row -> row.operator().equals(operator));
+  }
+
+  @Test
   void aLongBatchIsAcceptedOnlyIfEveryPartIsSaved() throws Exception {
     nodes.shards.limited = row -> row.seq() == 150_000;
     assertThat(post("?id=van", longBatch("}")).statusCode()).isEqualTo(429);
@@ -250,8 +274,12 @@ class OsmAndTest {
   }
 
   private HttpResponse<String> post(String query, String body) throws Exception {
+    return post(key, query, body);
+  }
+
+  private HttpResponse<String> post(String used, String query, String body) throws Exception {
     return http.send(
-        HttpRequest.newBuilder(URI.create(nodes.url(0) + "/v1/osmand/" + key + query))
+        HttpRequest.newBuilder(URI.create(nodes.url(0) + "/v1/osmand/" + used + query))
             .POST(HttpRequest.BodyPublishers.ofString(body))
             .build(),
         HttpResponse.BodyHandlers.ofString());

@@ -54,6 +54,9 @@ final class JsonRows implements PositionRows {
 
   private boolean inRow;
 
+  /// Whether the last object is the first thing on its line.
+  private boolean beginsLine;
+
   /// Whether the last row took several lines. If it was cut short, it may have swallowed others.
   private boolean spansLines;
 
@@ -226,7 +229,7 @@ final class JsonRows implements PositionRows {
     if (losesRow) {
       refused.accept(inRow ? refusal(LenientJson.cause(e)) : new BadRow(at, LenientJson.cause(e)));
     }
-    if (wrapper != null) {
+    if (wrapper != null && wrapper.outer == null) {
       wrapper.hasRowLines |= losesRow && (inRow ? line : at) > wrapperLine;
     }
     boolean open = !json.getParsingContext().inRoot();
@@ -243,7 +246,8 @@ final class JsonRows implements PositionRows {
     firstItem = null;
     inRow = false;
     spansLines = false;
-    if (wrapper != null && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
+    boolean mayHaveEnded = wrapper != null && wrapper.outer != null && !wrapper.hasRowLines;
+    if (wrapper != null && !mayHaveEnded && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
       JsonParser json = beginLines("{\"" + Wrapper.MEMBER + "\":[");
       while (!json.isExpectedStartArrayToken()) {
         json.nextToken();
@@ -251,7 +255,7 @@ final class JsonRows implements PositionRows {
     } else {
       byLine = true;
       resumed = false;
-      leaveWrapper(wrapper != null && wrapper.hasRowLines);
+      leaveWrapper(mayHaveEnded || (wrapper != null && wrapper.hasRowLines));
       lines = null;
       parser = null;
     }
@@ -263,7 +267,12 @@ final class JsonRows implements PositionRows {
   }
 
   /// A line after a wrapper that was cut off looks like its next row, but for the missing comma.
-  private void checkRowLine(Wrapper open, JsonLines.Sequel sequel) {
+  private void checkRowLine() throws IOException {
+    Wrapper open = wrapper;
+    if (open == null || lines == null || !beginsLine) {
+      return;
+    }
+    JsonLines.Sequel sequel = lines.afterLine();
     if (sequel == JsonLines.Sequel.ARRAY) {
       open.hasRowLines = true;
     } else if (sequel == JsonLines.Sequel.LINES) {
@@ -333,7 +342,7 @@ final class JsonRows implements PositionRows {
   /// @return whether it has a fix of its own beside its rows, which is then in `row`
   private boolean endWrapper(JsonParser json, PositionBuilder row, Consumer<BadRow> refused) {
     boolean hasFix = wrapper != null && wrapper.giveOwnFix(row);
-    wrapper = null;
+    wrapper = wrapper == null ? null : wrapper.outer;
     markUsed(json);
     if (!hasFix) {
       return false;
@@ -353,6 +362,7 @@ final class JsonRows implements PositionRows {
       throws IOException {
     long usedBefore = usedLine;
     locate(json, json.getParsingContext().getParent());
+    beginsLine = line > usedBefore;
     inRow = true;
     boolean isRow = readMembers(json, row, refused);
     inRow = false;
@@ -364,9 +374,7 @@ final class JsonRows implements PositionRows {
     if (!isRow) {
       return false;
     }
-    if (wrapper != null && lines != null && line > usedBefore) {
-      checkRowLine(wrapper, lines.afterLine());
-    }
+    checkRowLine();
     if (wrapper != null) {
       wrapper.complete(row, plainDevice);
     } else if (doubted != null && doubted.wouldChange(row, plainDevice)) {
@@ -432,14 +440,15 @@ final class JsonRows implements PositionRows {
 
   /// At the start of the array. Returns false at its end instead, if it is empty.
   private boolean enterWrapper(JsonParser json, PositionBuilder before) throws IOException {
+    wrapperLine = wrapper == null ? line : wrapperLine;
+    checkRowLine();
     Wrapper outer = wrapper;
     wrappers++;
     if (late != null && !notesLate) {
       late.of(wrappers).forEach((name, value) -> setLate(before, name, value));
     }
-    var entered = new Wrapper(wrappers, before, plainDevice, options);
+    var entered = new Wrapper(wrappers, outer, before, plainDevice, options);
     wrapper = entered; // Before the first row, which may be broken.
-    wrapperLine = outer == null ? line : wrapperLine;
     markUsed(json);
     inRow = false;
     if (json.nextToken() == JsonToken.END_ARRAY) {

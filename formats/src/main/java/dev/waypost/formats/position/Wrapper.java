@@ -2,6 +2,7 @@ package dev.waypost.formats.position;
 
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.FieldNames;
+import dev.waypost.formats.text.LenientJson;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -34,7 +35,7 @@ final class Wrapper {
 
   private final Map<PositionField, Member> tail = new EnumMap<>(PositionField.class);
 
-  /// The fields that some row took from the options.
+  /// The fields that some row took from an outer wrapper or the options.
   private final Set<PositionField> assumed = EnumSet.noneOf(PositionField.class);
 
   private final boolean plainDevice;
@@ -45,14 +46,30 @@ final class Wrapper {
   /// Which of the text's wrappers it is.
   final int number;
 
+  /// The wrapper that has this one among its rows.
+  final @Nullable Wrapper outer;
+
+  /// The parser does not bound this, since it begins anew after broken syntax.
+  private final int depth;
+
   /// Whether it has been seen to put rows on lines of their own.
   boolean hasRowLines;
 
   /// @param before the members that came before the rows
   /// @param plainDevice whether those give a device under a name that can mean nothing else
-  Wrapper(int number, PositionBuilder before, boolean plainDevice, PositionOptions options) {
+  Wrapper(
+      int number,
+      @Nullable Wrapper outer,
+      PositionBuilder before,
+      boolean plainDevice,
+      PositionOptions options) {
     this.number = number;
-    this.plainDevice = plainDevice;
+    this.outer = outer;
+    depth = outer == null ? 1 : outer.depth + 1;
+    if (depth > LenientJson.MAX_DEPTH) {
+      throw new FormatException("wrappers are nested more than " + LenientJson.MAX_DEPTH + " deep");
+    }
+    this.plainDevice = plainDevice || (outer != null && outer.plainDevice);
     this.options = options;
     for (PositionField field : PositionField.values()) {
       if (before.has(field)) {
@@ -66,7 +83,7 @@ final class Wrapper {
 
   /// One whose head is broken, and has given these fields any value.
   static Wrapper unread(Set<PositionField> named, PositionOptions options) {
-    var wrapper = new Wrapper(0, new PositionBuilder(options), false, options);
+    var wrapper = new Wrapper(0, null, new PositionBuilder(options), false, options);
     named.forEach(field -> wrapper.values.put(field, ANYONE));
     return wrapper;
   }
@@ -92,6 +109,9 @@ final class Wrapper {
         assumed.add(field);
       }
     }
+    if (outer != null) {
+      outer.complete(row, rowHasPlainDevice || plainDevice);
+    }
   }
 
   void noteAfterRows(FieldNames.Match<PositionField> name, String value) {
@@ -105,17 +125,25 @@ final class Wrapper {
   boolean giveOwnFix(PositionBuilder row) {
     tail.forEach((field, member) -> head.putIfAbsent(field, member.value()));
     head.forEach((field, value) -> row.set(field, holdsForRows(field, value) ? value : null));
-    return row.has(PositionField.LAT) && row.has(PositionField.LON);
+    boolean hasPlace = row.has(PositionField.LAT) && row.has(PositionField.LON);
+    if (hasPlace && outer != null) {
+      outer.complete(row, plainDevice);
+    }
+    return hasPlace;
   }
 
   /// Whether a row's operator or device depends on its being in this wrapper.
   boolean wouldChange(PositionBuilder row, boolean rowHasPlainDevice) {
     return (plainDevice && !rowHasPlainDevice && row.has(PositionField.DEVICE))
+        || (outer != null && outer.wouldChange(row, rowHasPlainDevice))
         || values.entrySet().stream()
             .anyMatch(own -> !row.has(own.getKey()) && !own.getValue().equals(given(own.getKey())));
   }
 
   private @Nullable String given(PositionField field) {
+    if (outer != null) {
+      return outer.values.getOrDefault(field, outer.given(field));
+    }
     return switch (field) {
       case OPERATOR -> options.operator();
       case DEVICE -> options.device();

@@ -21,7 +21,7 @@ public final class LenientJson {
   /// A little more than a zone may take when it is stored.
   public static final int MAX_STRING_CHARS = 2_000_000;
 
-  private static final int MAX_DEPTH = 64;
+  public static final int MAX_DEPTH = 64;
   public static final int SNIFFED_LINES = 4;
   public static final int SNIFFED_CHARS = 1 << 16;
 

@@ -1,9 +1,11 @@
 package dev.waypost.formats.zone;
 
+import dev.waypost.formats.value.Slice;
 import dev.waypost.formats.value.TypedIds;
 import dev.waypost.geo.zone.ZoneRules;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /// The devices that a file of zones names.
 final class TypedDevices {
@@ -16,11 +18,17 @@ final class TypedDevices {
     if (given == null) {
       return rules;
     }
-    List<String> both = TypedIds.bothSpellings(given);
+    List<String> trimmed = trimmed(given);
+    List<String> both =
+        Stream.concat(given.stream(), TypedIds.bothSpellings(trimmed).stream()).distinct().toList();
     if (both.size() <= ZoneRules.MAX_DEVICES) {
       return rules.withOnlyDevices(both);
     }
     warnings.accept("the ids in only_devices are saved with plain spaces and composed accents");
-    return rules.withOnlyDevices(given.stream().map(TypedIds::usualSpelling).toList());
+    return rules.withOnlyDevices(trimmed.stream().map(TypedIds::usualSpelling).toList());
+  }
+
+  static List<String> trimmed(List<String> ids) {
+    return ids.stream().map(id -> Slice.of(id).trim().toString()).toList();
   }
 }

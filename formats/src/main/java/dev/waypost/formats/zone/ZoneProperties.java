@@ -146,6 +146,7 @@ final class ZoneProperties {
   private static List<String> idsIn(String cell) {
     Numbers.requireAllDigits(cell, "only_devices");
     return CellLists.ids(cell)
+        .map(TypedDevices::trimmed)
         .orElseThrow(
             () ->
                 new FormatException(
@@ -154,9 +155,8 @@ final class ZoneProperties {
   }
 
   private static String deviceId(JsonNode value) {
-    Slice id = Slice.of(value.asText()).trim();
-    Numbers.requireAllDigits(id, "only_devices");
-    return FormatException.requireDecoded(id.toString(), "only_devices");
+    Numbers.requireAllDigits(Slice.of(value.asText()).trim(), "only_devices");
+    return FormatException.requireDecoded(value.asText(), "only_devices");
   }
 
   private static boolean isId(JsonNode value) {

@@ -129,6 +129,15 @@ class OnlyDevicesTest {
     assertThat(devices(json, OF_NODE)).containsExactly("WX\u00a01");
   }
 
+  @Test
+  void blanksWithinQuotesArePartOfAnId() {
+    String json =
+        "{'id':'job','properties':{'radius_m':9,'only_devices':['van  ']},'geometry':{'type':'Point','coordinates':[1,2]}}";
+    assertThat(devices(json, OF_NODE)).containsExactly("van  ");
+    assertThat(devices(json, ZoneOptions.DEFAULT)).containsExactlyInAnyOrder("van  ", "van");
+    assertThat(inCell("van  , truck")).containsExactlyInAnyOrder("van", "truck");
+  }
+
   private static @Nullable List<String> inCell(String cell) {
     return devices(table("only_devices", cell), OF_NODE);
   }

@@ -145,6 +145,10 @@ final class OsmAndQuery {
     return Double.isNaN(Numbers.orNaN(text)) ? null : text;
   }
 
+  @Nullable String operator() {
+    return parameters.get("operator");
+  }
+
   @Nullable String device() {
     return first("id", "deviceid", "aid");
   }

@@ -114,8 +114,11 @@ public final class TrackerApi {
         refused.accept(MessageReader.TOO_LARGE);
       } else {
         String userAgent = call.request().getHeader("User-Agent");
-        new OsmAndQuery(call.request().query(), new String(body, UTF_8), userAgent)
-            .writeTo(out, options, this::nowMillis);
+        var fix = new OsmAndQuery(call.request().query(), new String(body, UTF_8), userAgent);
+        // As in the URL, only the admin key names an operator. A tracker means its mobile network.
+        String named = call.caller().operator() == null ? fix.operator() : null;
+        fix.writeTo(
+            out, PositionOptions.forOperator(call.caller().actingFor(named)), this::nowMillis);
       }
     } catch (Problem ofSetUp) {
       throw ofSetUp;
@@ -152,6 +155,10 @@ public final class TrackerApi {
     }
   }
 
+  private static PositionOptions optionsOf(Call call) {
+    return PositionOptions.actingFor(call.operator(), call.caller().ignoresOperator());
+  }
+
   private static PositionOptions withDeviceInUrl(Call call, PositionOptions options) {
     return options.withDevice(new OsmAndQuery(call.request().query(), "").device());
   }
@@ -170,7 +177,7 @@ public final class TrackerApi {
 
   private Answer takeLongBatch(Call call) {
     List<String> malformed = new ArrayList<>();
-    PositionOptions options = withDeviceInUrl(call, PositionOptions.forOperator(call.operator()));
+    PositionOptions options = withDeviceInUrl(call, optionsOf(call));
     int saved =
         new LongBatch(ingest, osmAnd, call)
             .save(options, explaining(call, osmAnd, new byte[0], malformed));
@@ -195,7 +202,7 @@ public final class TrackerApi {
   }
 
   private CompletableFuture<Answer> take(Call call, WayIn way, Decoder decoder) {
-    var options = PositionOptions.actingFor(call.operator(), call.caller().ignoresOperator());
+    PositionOptions options = optionsOf(call);
     var rows = new PositionWriter(64);
     List<String> malformed = new ArrayList<>();
     return call.parse(
