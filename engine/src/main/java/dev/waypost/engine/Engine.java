@@ -9,6 +9,7 @@ import dev.waypost.engine.pipeline.Forgetting;
 import dev.waypost.engine.pipeline.Pipeline;
 import dev.waypost.engine.pipeline.Recalls;
 import dev.waypost.engine.pipeline.Schedule;
+import dev.waypost.engine.pipeline.UndecidedPositions;
 import dev.waypost.engine.query.Queries;
 import dev.waypost.engine.state.Arrears;
 import dev.waypost.engine.state.Device;
@@ -111,6 +112,11 @@ public final class Engine implements ShardEngine {
   /// See [CatalogChange#zonesOfSilentDevices].
   public int[] zonesOfSilentDevices() {
     return CatalogChange.zonesOfSilentDevices(pipeline).toIntArray();
+  }
+
+  /// See [UndecidedPositions#ageMillis].
+  public long undecidedMillis() {
+    return UndecidedPositions.ageMillis(pipeline);
   }
 
   /// The engine that goes on in the next generation. This one is of no more use.

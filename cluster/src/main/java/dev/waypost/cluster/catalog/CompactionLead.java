@@ -60,6 +60,9 @@ final class CompactionLead {
     /// not need all.
     OptionalLong neededFromMillis();
 
+    /// That time, or an earlier one if positions from before it are still undecided.
+    long withUndecided(long fromMillis);
+
     /// For each erased operator whose zones are due to leave the catalog, its last revision.
     List<Integer> erasedRevisions(ZoneCatalog zones);
 
@@ -117,9 +120,19 @@ final class CompactionLead {
 
   private Optional<Horizon> byRetention(CompactionPlan plan) {
     OptionalLong from = cluster.neededFromMillis();
-    return from.isEmpty()
-        ? Optional.empty()
-        : generations.worthwhileHorizon(from.getAsLong(), plan.forgottenMillis(from.getAsLong()));
+    if (from.isEmpty()) {
+      return Optional.empty();
+    }
+    return worthwhileFrom(from.getAsLong(), plan)
+        .flatMap(
+            next -> {
+              long millis = cluster.withUndecided(next.timeMillis());
+              return millis < next.timeMillis() ? worthwhileFrom(millis, plan) : Optional.of(next);
+            });
+  }
+
+  private Optional<Horizon> worthwhileFrom(long millis, CompactionPlan plan) {
+    return generations.worthwhileHorizon(millis, plan.forgottenMillis(millis));
   }
 
   /// Saves again each deletion that would be forgotten although its id is held. The new revision is

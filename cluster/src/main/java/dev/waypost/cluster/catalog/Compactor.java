@@ -155,6 +155,11 @@ public final class Compactor implements AutoCloseable {
     }
 
     @Override
+    public long withUndecided(long fromMillis) {
+      return needed.withUndecided(fromMillis, catalog.nowMillis());
+    }
+
+    @Override
     public List<Integer> erasedRevisions(ZoneCatalog zones) {
       return erasure.dueIn(zones);
     }

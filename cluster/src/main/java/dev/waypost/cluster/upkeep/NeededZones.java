@@ -4,6 +4,8 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.engine.Engine;
+import dev.waypost.engine.pipeline.UndecidedPositions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
@@ -16,9 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /// Finds out how much of the zones' history the shards need: that of every position and alert which
-/// they keep, and of a backlog that came with the oldest.
+/// they keep or have yet to decide, and of a backlog that came with the oldest.
 public final class NeededZones {
   private static final String QUESTION = "oldest-history";
+  private static final String UNDECIDED = "oldest-undecided/1";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /// One shard's history, in milliseconds.
@@ -35,6 +38,13 @@ public final class NeededZones {
     this.shards = shards;
     this.control = control;
     shards.serve(QUESTION, Shards.Freshness.CURRENT, (shard, _) -> answer(shard));
+    shards.serve(
+        UNDECIDED,
+        Shards.Freshness.CURRENT,
+        (shard, _) ->
+            shard.withEngine(
+                engine ->
+                    new ByteWriter().varint(((Engine) engine).undecidedMillis()).toByteArray()));
   }
 
   private static byte[] answer(Shard shard) {
@@ -62,6 +72,20 @@ public final class NeededZones {
             .map(in -> new Kept(in.varint(), in.varint()))
             .toList();
     return fromMillis(RetentionPolicy.in(control.refresh()), all, nowMillis);
+  }
+
+  /// Takes a time from [#fromMillis] back as far as [UndecidedPositions] need. The shards may have
+  /// to look at every device. It blocks, and throws unless they all answer.
+  public long withUndecided(long fromMillis, long nowMillis) {
+    if (fromMillis < nowMillis - UndecidedPositions.LONGEST_MILLIS) {
+      return fromMillis;
+    }
+    long ageMillis =
+        Peers.await(shards.askAll(SlotRange.ALL, UNDECIDED, new byte[0], TIMEOUT)).stream()
+            .mapToLong(answer -> new ByteReader(answer.bytes()).varint())
+            .reduce(0, Math::max);
+    long backlogMillis = RetentionPolicy.in(control.view()).backlogMillis();
+    return Math.min(fromMillis, nowMillis - ageMillis - backlogMillis);
   }
 
   /// Zones do not go merely because no position came in their time: retention must have passed

@@ -34,6 +34,7 @@ class CompactionLeadTest implements CompactionLead.Cluster {
   private Generations catalog;
   private long nowMillis = 1_000;
   private long neededFromMillis;
+  private long undecidedFromMillis = Long.MAX_VALUE;
   private Standing other = new Standing(0, null, Long.MAX_VALUE);
 
   @BeforeEach
@@ -58,6 +59,15 @@ class CompactionLeadTest implements CompactionLead.Cluster {
 
     assertThatThrownBy(this::step).hasMessageContaining("free disk");
     assertThat(CompactionPlan.in(control.view()).next()).isNull();
+  }
+
+  @Test
+  void noHorizonPassesAnUndecidedPosition() throws IOException {
+    undecidedFromMillis = 1_001;
+    assertThat(step().next()).isNull();
+
+    undecidedFromMillis = neededFromMillis - 4;
+    assertThat(step().next().timeMillis()).isEqualTo(undecidedFromMillis);
   }
 
   @Test
@@ -143,6 +153,11 @@ class CompactionLeadTest implements CompactionLead.Cluster {
   @Override
   public OptionalLong neededFromMillis() {
     return OptionalLong.of(neededFromMillis);
+  }
+
+  @Override
+  public long withUndecided(long fromMillis) {
+    return Math.min(fromMillis, undecidedFromMillis);
   }
 
   @Override

@@ -91,7 +91,7 @@ public final class CatalogChange {
     return zones;
   }
 
-  private static void forEachDevice(Pipeline pipeline, Consumer<Device> action) {
+  static void forEachDevice(Pipeline pipeline, Consumer<Device> action) {
     Device device = new Device(pipeline.world);
     for (int index = 0; index < pipeline.table.size(); index++) {
       if (!device.moveTo(index).has(Device.VACANT)) {
