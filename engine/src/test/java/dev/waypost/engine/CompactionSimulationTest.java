@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.Story.Trouble;
-import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.grid.IndexOptions;
@@ -15,23 +14,19 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// Seeded [Story] runs in which the catalog is compacted every minute or so. For a long run, add
 /// `-Dseeds=5000`.
 class CompactionSimulationTest {
   private static final int LAST_SECOND = Story.SECONDS + 300;
+  private static final long BACKLOG_MILLIS = 300_000;
 
   /// Job zones far from the yard come and go, so that every compaction changes the handles.
   private static Story story(long seed, Trouble trouble) {
@@ -61,16 +56,10 @@ class CompactionSimulationTest {
   }
 
   @Test
-  void longWaitsStragglersAndUndecidedLateVisitsChangeNothingElse() {
+  void norDoesItChangeLongWaitsStragglersOrUndecidedLateVisits() {
     SimulationTest.forEach(
-        LongStream.of(974, 1_023, 1_408), seed -> compareWithUncompacted(seed, true));
-  }
-
-  @Test
-  @KnownBug("compaction-hastens-late-alerts")
-  void norDoTheyChangeThemselves() {
-    SimulationTest.forEach(
-        LongStream.of(974, 1_023, 1_408), seed -> compareWithUncompacted(seed, false));
+        LongStream.of(421, 424, 974, 1_023, 1_408),
+        CompactionSimulationTest::compareWithUncompacted);
   }
 
   @Test
@@ -80,15 +69,9 @@ class CompactionSimulationTest {
     SimulationTest.forEach(Story.seeds(10), seed -> compareReplicas(seed, Trouble.EXTREMES));
   }
 
-  /// Only a long run meets the two rare differences.
-  private static void compareWithUncompacted(long seed) throws IOException {
-    compareWithUncompacted(seed, System.getProperty("seeds") != null);
-  }
-
   /// Devices report to the end, and are then silent for hours, in which the zones are redrawn
-  /// twice. If `lenient`, two things may differ: whether a straggler is mended or left to a review,
-  /// and a late visit that waits for a silent device until a compaction.
-  private static void compareWithUncompacted(long seed, boolean lenient) throws IOException {
+  /// twice. As on a cluster, the horizon stays a backlog before the oldest undecided position.
+  private static void compareWithUncompacted(long seed) throws IOException {
     Story story = story(seed, Trouble.LATENESS);
     Set<String> lasting =
         story.arrivals.stream()
@@ -109,49 +92,25 @@ class CompactionSimulationTest {
     Random random = new Random(seed);
     Replica plain = new Replica(story, IndexOptions.DEFAULT);
     Replica compacted = new Replica(story, IndexOptions.DEFAULT);
-    Set<String> mendedUnlike = new HashSet<>();
-    List<Alert> hastened = new ArrayList<>();
     for (int second = 0, step = 1; second < 4 * 3_600; second += step) {
       for (Replica replica : List.of(plain, compacted)) {
         replica.apply(
             Tick.of(Story.millis(second), 1_000L * step, replica.versionAt(second)),
             bySecond.getOrDefault(second, List.of()));
       }
-      Set<String> ours = takeMended(compacted);
-      Set<String> theirs = takeMended(plain);
-      Stream.concat(ours.stream(), theirs.stream())
-          .filter(device -> ours.contains(device) != theirs.contains(device))
-          .forEach(mendedUnlike::add);
-      long horizonMillis = Story.millis(second - 450);
+      assertThat(takeMended(compacted)).isEqualTo(takeMended(plain));
       step = second < LAST_SECOND ? 1 : 100;
-      if (second < LAST_SECOND - 100
-          && random.nextInt(60) == 0
-          && !(lenient
-              && lasting.stream()
-                  .anyMatch(device -> isHeldUpBefore(horizonMillis, plain, device)))) {
-        compacted.compact(horizonMillis, horizonMillis);
+      if (second < LAST_SECOND - 100 && random.nextInt(60) == 0) {
+        compact(compacted, second, 450_000);
       } else if (second >= 7_200 && second % 3_600 == 0) {
-        int before = compacted.log.alerts();
-        compacted.compact(Story.millis(second), Story.millis(second));
-        compacted.log.cursor().drain().stream()
-            .skip(before)
-            .filter(alert -> alert.has(Alert.LATE))
-            .forEach(hastened::add);
+        compact(compacted, second, 0);
       }
     }
     assertThat(compacted.zones.catalog().revisions().count())
         .isLessThan(plain.zones.catalog().revisions().count() / 2);
-    assertThat(mendedUnlike).hasSizeLessThan(2);
-    Predicate<Alert> comparable =
-        alert ->
-            !lenient
-                || (!hastened.contains(alert)
-                    && !mendedUnlike.contains(alert.operator() + "/" + alert.device()));
     List<Alert> alerts = compacted.finish();
     SimulationTest.checkPromises(alerts);
-    SimulationTest.assertSamePairs(
-        alerts.stream().filter(comparable).toList(),
-        plain.finish().stream().filter(comparable).toList());
+    SimulationTest.assertSamePairs(alerts, plain.finish());
   }
 
   private static Set<String> takeMended(Replica replica) {
@@ -160,18 +119,13 @@ class CompactionSimulationTest {
         .collect(toSet());
   }
 
-  /// A chain of waits can outlast this test's horizon. A real one is days old.
-  private static boolean isHeldUpBefore(long horizonMillis, Replica replica, String device) {
-    String[] names = device.split("/", 2);
-    return replica.engine.queries().device(names[0], names[1]).stream()
-        .anyMatch(status -> status.held() > 0 && undecidedSince(status) < horizonMillis);
-  }
-
-  private static long undecidedSince(DeviceStatus status) {
-    boolean nearEdge = status.waits().stream().anyMatch(wait -> wait.reason().equals("near_edge"));
-    return status.place() == null
-        ? Long.MAX_VALUE
-        : status.place().timeMillis() - (nearEdge ? 300_000 : 0);
+  private static void compact(Replica replica, int second, long ageMillis) throws IOException {
+    long undecided = replica.engine.undecidedMillis();
+    long horizonMillis =
+        Story.millis(second) - Math.max(ageMillis, undecided > 0 ? undecided + BACKLOG_MILLIS : 0);
+    if (horizonMillis >= replica.zones.catalog().horizon().timeMillis()) {
+      replica.compact(horizonMillis, horizonMillis);
+    }
   }
 
   private static String device(Arrival arrival) {

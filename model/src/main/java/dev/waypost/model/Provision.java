@@ -21,6 +21,10 @@ public enum Provision {
   /// A compaction also renumbers what is remembered of retired devices.
   RETIRED_ARE_RENUMBERED(Rules.V5),
 
+  /// Whether a straggler can be mended goes by the job zones of its own steps. Before, it could go
+  /// by those of the last straggler that the engine had tried since it was restored.
+  MENDING_MEETS_ITS_OWN_JOB_ZONES(Rules.V5),
+
   // Reviews, recomputations and imports.
 
   /// A stretch that a review gives up is noted with its own start, and with the cause.

@@ -19,6 +19,7 @@ import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Mending.Stay;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
 import java.util.List;
 
 /// A copy of a device that takes some steps from the outset of its [Retrace]. It has no clock.
@@ -67,6 +68,9 @@ final class Twin {
   /// Whether our clock might have decided something in a silence that lasted until a time and a
   /// catalog version.
   boolean mayPresumeBy(long millis, long version) {
+    if (world.has(Provision.MENDING_MEETS_ITS_OWN_JOB_ZONES)) {
+      aside.version = version;
+    }
     long silence = millis - device.timeMillis() + JITTER_MILLIS;
     view.set(version, version, Math.max(millis, device.viewTimeMillis()));
     return (device.has(Device.SUSPECTS | Device.TENTATIVE)
