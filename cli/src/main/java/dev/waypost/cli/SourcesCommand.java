@@ -1,5 +1,6 @@
 package dev.waypost.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.client.HttpApi;
@@ -8,6 +9,7 @@ import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -121,11 +123,27 @@ final class SourcesCommand {
               "operator",
               operator.name());
       try (var client = cluster.connect()) {
+        if (name == null) {
+          requireNoOtherOwner(client.http());
+        }
         byte[] body = wanted.toString().getBytes(StandardCharsets.UTF_8);
         System.out.println(
             client.http().send("PUT", path, "application/json", body).body().strip());
       }
       return 0;
+    }
+
+    /// Many operators' topics have the same name, so that alone does not say to replace a source.
+    private void requireNoOtherOwner(HttpApi http) throws IOException {
+      for (JsonNode source : Answers.parse(http.get("/v1/sources")).required("sources")) {
+        String owner = source.path("operator").textValue();
+        if (source.required("name").asText().equals(topic)
+            && !Objects.equals(owner, operator.name())) {
+          throw new IllegalArgumentException(
+              "the source '%s' is read for %s: give --name with a new name to add another, or with that one to replace it"
+                  .formatted(topic, owner == null ? "all operators" : "operator '" + owner + "'"));
+        }
+      }
     }
   }
 }
