@@ -19,10 +19,13 @@ Only the last was built.
 
 A past is written over its old place unless a snapshot shares that. For each byte of new room, a byte of the oldest room is moved, so that parked trucks keep no old files.
 
+At first there was one room for all. With 20,000 devices that all held positions, their timers then kept moving them, which took 63% of a profile. Such devices now have a room of their own, three times as large.
+
 ## Figures
 
 20,000 devices each left 60 outages, on one node of 1,200 MB and two cores. Each row is one run.
 
 | Build | Outcome | Charged | Another operator's p99 |
 |---|---|---|---|
+| Before, on one core | Refused from the 42nd outage on, and still so 100 s later with nothing held | 421 MB | 0.3 s |
 | With pasts on disk | All 7.2M positions were taken at the first try, with at most 134 files of 4 MiB in the samples | 104 MB | 0.6 s |

@@ -343,7 +343,7 @@ public final class Senders {
           : !knowsAll || operators.contains(operator)) {
         found.add(report);
       }
-      for (Sender gateway : gatewaysOf(report)) {
+      for (Sender gateway : gatewaysOf(report, nowNanos)) {
         holdUp(gateway, report.kind(), report.delayNanos(), found, nowNanos);
       }
     }
@@ -399,12 +399,16 @@ public final class Senders {
     }
     List<Holdup> found = new ArrayList<>();
     for (Sender sender : known.values()) {
-      if (!isSeenLive(sender)
-          && (!sender.isNamed() || nowNanos - sender.heardNanos > PROMPT.toNanos())) {
+      if (isUnheard(sender, nowNanos)) {
         holdUp(sender, Kind.OUTAGE, 0, found, nowNanos);
       }
     }
     return found.stream().map(Holdup::operator).collect(Collectors.toSet());
+  }
+
+  private boolean isUnheard(Sender sender, long nowNanos) {
+    return !isSeenLive(sender)
+        && (!sender.isNamed() || nowNanos - sender.heardNanos > PROMPT.toNanos());
   }
 
   /// Whether its own batches show how late its live positions are. Those of backlog do not.
@@ -426,10 +430,10 @@ public final class Senders {
     return otherNanos - oneNanos > 0 ? otherNanos : oneNanos;
   }
 
-  /// A node that cannot say which gateway waits has them all waiting, since they share its credit.
-  private Iterable<Sender> gatewaysOf(Holdup report) {
+  /// If a node cannot say which gateway waits, it may be any that this shard does not hear from.
+  private Iterable<Sender> gatewaysOf(Holdup report, long nowNanos) {
     if (report.sender() == Origin.UNNAMED_GATEWAY && report.kind() != Kind.REFUSED) {
-      return gateways;
+      return gateways.stream().filter(gateway -> isUnheard(gateway, nowNanos)).toList();
     }
     Sender sender =
         report.sender() == Origin.ANONYMOUS ? null : known.get(key(report.sender(), EVERYONE));

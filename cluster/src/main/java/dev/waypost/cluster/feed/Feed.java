@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.waypost.cluster.feed.Branches.Outlook;
 import dev.waypost.cluster.feed.ShardFeeds.Mode;
+import dev.waypost.cluster.limit.FeedRoom;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Peers;
@@ -117,8 +118,20 @@ public final class Feed {
       int limit,
       Duration wait)
       throws InterruptedException {
+    return read(subject, operator, slots, from, () -> limit, wait);
+  }
+
+  /// The same, with pages as long as there is room for when they are read.
+  public FeedPage read(
+      Subject subject,
+      @Nullable String operator,
+      SlotRange slots,
+      FeedCursor from,
+      FeedRoom room,
+      Duration wait)
+      throws InterruptedException {
     long begunStamp = nowStamp() + correctionMillis.getAsLong() * 1000;
-    FeedPage page = awaitPage(subject, operator, slots, from, limit, wait);
+    FeedPage page = awaitPage(subject, operator, slots, from, room, wait);
     return new FeedPage(
         page.groups(), page.alerts(), page.cursor().begunBy(begunStamp, slots), page.caughtUp());
   }
@@ -128,7 +141,7 @@ public final class Feed {
       @Nullable String operator,
       SlotRange slots,
       FeedCursor from,
-      int limit,
+      FeedRoom room,
       Duration wait)
       throws InterruptedException {
     boolean confirmed = wait.isZero();
@@ -149,6 +162,7 @@ public final class Feed {
         shards.branches().follow(slots);
       }
       var terms = new Pass.Terms(subject, operator, nowStamp(), mode, patience);
+      int limit = room.take();
       Reading reading =
           large
               ? readInRounds(ranges, terms, cursor, limit)
@@ -180,6 +194,7 @@ public final class Feed {
             .page();
       }
       boolean polls = large && shards.branches().outlook(operator, cursor, ranges) != Outlook.QUIET;
+      room.leave();
       news =
           signal.await(
               Math.min(left, polls ? POLL_NANOS_PER_SHARD * ranges.size() : LOOK_NANOS),

@@ -109,7 +109,12 @@ public final class MemoryBudget {
   /// What nobody holds of the room for a use. It is below 0 if more was charged than fits.
   public synchronized long spareBytes(Use use) {
     long spare = spareOfPart(use.stays);
-    return use == Use.ANSWERS ? Math.min(spare, passingBytes / 2 - heldBytes(use)) : spare;
+    return use == Use.ANSWERS ? Math.min(spare, answerBytes() - heldBytes(use)) : spare;
+  }
+
+  /// The most that all answers together may hold.
+  long answerBytes() {
+    return passingBytes / 2;
   }
 
   private long spareOfPart(boolean staying) {

@@ -44,11 +44,18 @@ public final class Readers {
     return new Reader(name, pageBytes);
   }
 
+  /// Lets in a reader that waits between pages, with room for a short one. See [Reader#pages].
+  public Reader openFeed(@Nullable String operator, long bytesPerItem) {
+    return open(operator, Math.min(SHORTEST_PAGE * bytesPerItem, OVERHEAD_BYTES / 4));
+  }
+
   /// How many items, up to `wanted`, a reader that can do with shorter pages should ask for at
   /// once. Pages shrink as an operator's readers multiply, so that more of them fit.
   public int pageSize(@Nullable String operator, int wanted, long bytesPerItem) {
     String name = Objects.requireNonNullElse(operator, MemoryBudget.NO_OPERATOR);
-    long fitting = memory.roomBytes(name, Use.ANSWERS) / PAGES_IN_ROOM / bytesPerItem;
+    // An operator's room is half of what is spare, so the last quarter is left to short pages.
+    long roomBytes = memory.roomBytes(name, Use.ANSWERS) - memory.answerBytes() / 8;
+    long fitting = roomBytes / PAGES_IN_ROOM / bytesPerItem;
     return Math.clamp(fitting, Math.min(wanted, SHORTEST_PAGE), wanted);
   }
 
@@ -87,6 +94,25 @@ public final class Readers {
       boolean room = memory.tryReserve(operator, Use.ANSWERS, more);
       extraBytes += room ? more : 0;
       return room;
+    }
+
+    /// Room for pages of up to `wanted` items.
+    public FeedRoom pages(int wanted, long bytesPerItem) {
+      return new FeedRoom() {
+        @Override
+        public int take() {
+          leave();
+          int items = pageSize(operator, wanted, bytesPerItem);
+          return tryHold(items * bytesPerItem)
+              ? items
+              : Math.clamp(reservedBytes / bytesPerItem, 1, wanted);
+        }
+
+        @Override
+        public void leave() {
+          hold(0);
+        }
+      };
     }
 
     /// Waits for the turn that work of this length has used, for work that writes little.

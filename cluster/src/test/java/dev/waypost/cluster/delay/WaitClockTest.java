@@ -268,7 +268,6 @@ class WaitClockTest {
 
   /// Requests and MQTT connections of over 64 operators report under that id.
   @Test
-  @KnownBug("wide-or-unnamed-gateway-holds-up-others")
   void anUnnamedGatewayThatIsLateHoldsUpNoOperatorOfAnother() {
     carry(Origin.UNNAMED_GATEWAY, rowsOf("slow", 2), false, 0);
     long stuckSince = nowMillis;
@@ -279,6 +278,16 @@ class WaitClockTest {
         };
     run(2_000, all);
     assertThat(counted("prompt1", run(5_000, all))).isEqualTo(5_000);
+  }
+
+  /// The first frame on its new connection waits under no name.
+  @Test
+  void butAGatewayThatHasFallenSilentMayBeThatOne() {
+    run(1_000, () -> carry(GATEWAY, rowsOf("back", 2), false, 0));
+    long stuckSince = nowMillis;
+    WaitTime time =
+        run(5_000, () -> report(Kind.LATE, Origin.UNNAMED_GATEWAY, nowMillis - stuckSince));
+    assertThat(counted("back1", time)).isLessThanOrEqualTo(500);
   }
 
   /// Its readers keep no common order, so a prompt batch of one says nothing of another's lag.

@@ -4,8 +4,14 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
+import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.limit.FeedRoom;
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.limit.ReadTurns;
+import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
@@ -83,6 +89,26 @@ class FeedTest {
                   shards.logged.stream()
                       .filter(alert -> operator == null || alert.operator().equals(operator))
                       .toList()));
+    }
+  }
+
+  @Test
+  void aReaderThatWaitsHoldsNoRoomForALongPage() throws Exception {
+    start(2);
+    var memory = new MemoryBudget(1 << 30);
+    var readers = new Readers(new OperatorLimits(new MemoryControl()), memory, new ReadTurns(1));
+    try (var reader = readers.openFeed(null, 64)) {
+      FeedRoom room = reader.pages(10_000, 64);
+      assertThat(room.take()).isEqualTo(10_000);
+      var page =
+          new FutureTask<>(
+              () ->
+                  feed.read(
+                      Subject.ALERTS, null, SlotRange.ALL, FeedCursor.START, room, LONG_WAIT));
+      Thread.startVirtualThread(page);
+      await().until(() -> memory.heldBytes(MemoryBudget.Use.ANSWERS) < 50_000);
+      logSome(30);
+      assertThat(page.get().alerts()).isPositive();
     }
   }
 

@@ -27,6 +27,15 @@ class SharesTest {
   private final MemoryBudget memory = new MemoryBudget(2_048 * MB);
 
   @Test
+  void longPagesOfManyOperatorsLeaveRoomForOthersShortOnes() {
+    var readers = new Readers(limits, memory, new ReadTurns(1));
+    for (int i = 0; i < 1_000; i++) {
+      var _ = readers.open("op" + i, 64L * readers.pageSize("op" + i, 120_000, 64));
+    }
+    assertThat(memory.tryReserve("reader", Use.ANSWERS, MB)).isTrue();
+  }
+
+  @Test
   void otherOperatorsUploadsLeaveRoomForAnswers() {
     for (String uploader : List.of("acme", "globex")) {
       memory.reserve(uploader, Use.REQUESTS, memory.roomBytes(uploader, Use.REQUESTS));

@@ -18,13 +18,14 @@ public final class PastCache {
   private final Spill ofLive;
   private final Spill ofRetired;
 
-  /// The bytes of each long past on the heap, by device, least recently used first.
-  private final Int2LongLinkedOpenHashMap listed = new Int2LongLinkedOpenHashMap(0);
+  private final Shelf resting = new Shelf(1);
+
+  /// Devices that hold positions have more room, since their timers keep bringing them back.
+  private final Shelf waiting = new Shelf(3);
 
   /// The devices that may have room in [#ofLive], oldest first.
   private final IntLinkedOpenHashSet housed = new IntLinkedOpenHashSet(0);
 
-  private long bytes;
   private long roomBytes;
   private int inUse = NONE;
   private int pinned = NONE;
@@ -48,27 +49,47 @@ public final class PastCache {
       inUse = device;
       Extras extras = before == NONE ? null : world.rows.extras[before];
       if (extras != null && extras.hasLongPast()) {
-        bytes -= listed.remove(before);
-        trim();
-        long size = extras.heapBytes();
-        listed.put(before, size);
-        bytes += size;
+        resting.remove(before);
+        waiting.remove(before);
+        (extras.heldPositions() > 0 ? waiting : resting).add(before, extras.heapBytes());
       }
     }
   }
 
-  private void trim() {
-    if (bytes <= roomBytes || !world.has(Provision.LONG_PASTS_ARE_STOWED)) {
-      return;
+  private final class Shelf {
+    private final int rooms;
+
+    /// The bytes of each long past on the heap, by device, least recently used first.
+    private final Int2LongLinkedOpenHashMap listed = new Int2LongLinkedOpenHashMap(0);
+
+    private long bytes;
+
+    Shelf(int rooms) {
+      this.rooms = rooms;
     }
-    roomBytes = world.spill.heapBytesForPasts();
-    for (int left = listed.size(); left > 0 && bytes > roomBytes; left--) {
-      int device = listed.firstIntKey();
-      if (device == inUse || device == pinned) {
-        listed.getAndMoveToLast(device);
-      } else {
-        bytes -= listed.removeFirstLong();
-        stow(device);
+
+    void remove(int device) {
+      bytes -= listed.remove(device);
+    }
+
+    void add(int device, long size) {
+      if (bytes / rooms > roomBytes && world.has(Provision.LONG_PASTS_ARE_STOWED)) {
+        trim();
+      }
+      listed.put(device, size);
+      bytes += size;
+    }
+
+    private void trim() {
+      roomBytes = world.spill.heapBytesForPasts();
+      for (int left = listed.size(); left > 0 && bytes / rooms > roomBytes; left--) {
+        int device = listed.firstIntKey();
+        if (device == inUse || device == pinned) {
+          listed.getAndMoveToLast(device);
+        } else {
+          remove(device);
+          stow(device);
+        }
       }
     }
   }

@@ -10,6 +10,8 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.cluster.feed.FeedPage;
+import dev.waypost.cluster.feed.Subject;
+import dev.waypost.cluster.limit.FeedRoom;
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.limit.Readers.Reader;
 import dev.waypost.formats.alert.AlertJson;
@@ -52,10 +54,8 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
         Scope.READ,
         call -> {
           String operator = call.operatorOrAll();
-          int limit =
-              readers.pageSize(
-                  operator, call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE), BYTES_PER_ALERT);
-          try (var reader = readers.open(operator, limit * BYTES_PER_ALERT)) {
+          int limit = call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE);
+          try (var reader = readers.openFeed(operator, BYTES_PER_ALERT)) {
             if (call.prefers("sse", "text/event-stream", "json")) {
               streamEvents(call, reader, limit);
             } else {
@@ -72,10 +72,10 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
       @Nullable String cursor,
       Duration wait,
       AlertTypes types) {
-    int limit = readers.pageSize(operator, BINARY_PAGE, BYTES_PER_ALERT);
-    try (var _ = readers.open(operator, limit * BYTES_PER_ALERT)) {
+    try (var reader = readers.openFeed(operator, BYTES_PER_ALERT)) {
+      FeedRoom room = reader.pages(BINARY_PAGE, BYTES_PER_ALERT);
       var wanted = new WantedAlerts(operator, slots, Set.of(), types);
-      FeedPage page = read(wanted, _ -> {}, resolve(feed, cursor, slots), limit, wait);
+      FeedPage page = read(wanted, _ -> {}, resolve(feed, cursor, slots), room, wait);
       return new Message.Alerts(page.cursor().toString(), page.caughtUp(), page.groups());
     }
   }
@@ -159,7 +159,8 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
     String operator = devices.isEmpty() ? call.operatorOrAll() : call.operator();
     var wanted =
         new WantedAlerts(operator, SlotRange.ALL, devices, AlertTypes.named(call.params("types")));
-    return read(wanted, reader::hold, from, limit, Duration.ofSeconds(waitSeconds));
+    FeedRoom room = reader.pages(limit, BYTES_PER_ALERT);
+    return read(wanted, reader::hold, from, room, Duration.ofSeconds(waitSeconds));
   }
 
   /// Reads on past alerts that are not wanted, for as long as the reader would wait. A page that is
@@ -167,7 +168,7 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
   ///
   /// @param held is told the bytes of each page
   private FeedPage read(
-      WantedAlerts wanted, IntConsumer held, FeedCursor from, int limit, Duration wait) {
+      WantedAlerts wanted, IntConsumer held, FeedCursor from, FeedRoom room, Duration wait) {
     long endNanos =
         System.nanoTime()
             + (wait.isPositive() ? wait : Duration.ofSeconds(KEEP_ALIVE_SECONDS)).toNanos();
@@ -176,7 +177,9 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
       Duration left =
           Duration.ofNanos(wait.isPositive() ? Math.max(1, endNanos - System.nanoTime()) : 0);
       FeedPage page =
-          blocking(() -> feed.read(wanted.operator(), wanted.slots(), cursor, limit, left));
+          blocking(
+              () ->
+                  feed.read(Subject.ALERTS, wanted.operator(), wanted.slots(), cursor, room, left));
       held.accept(page.groups().length);
       FeedPage kept = wanted.among(page);
       boolean atEnd = page.alerts() == 0 || (page.caughtUp() && !wait.isPositive());

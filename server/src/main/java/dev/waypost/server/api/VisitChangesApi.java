@@ -39,10 +39,8 @@ public record VisitChangesApi(
   private void changes(Call call) throws IOException {
     ZoneDetails details = Params.included(call, zones);
     String operator = call.operatorOrAll();
-    int limit =
-        readers.pageSize(
-            operator, call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE), BYTES_PER_VISIT);
-    try (var reader = readers.open(operator, limit * BYTES_PER_VISIT)) {
+    int limit = call.intParam("limit", DEFAULT_PAGE, 1, MAX_PAGE);
+    try (var reader = readers.openFeed(operator, BYTES_PER_VISIT)) {
       FeedPage page =
           FeedPolls.await(
               call,
@@ -55,7 +53,7 @@ public record VisitChangesApi(
                               operator,
                               SlotRange.ALL,
                               from,
-                              limit,
+                              reader.pages(limit, BYTES_PER_VISIT),
                               Duration.ofSeconds(seconds))));
       List<Object> visits = new ArrayList<>();
       for (var group = AlertCursor.over(page.groups()); group.next(); ) {
