@@ -68,8 +68,8 @@ final class NodeFlags {
       names = "--rest",
       paramLabel = "WHEN",
       description =
-          "When a standby copies its owner's state in place of judging: auto (where that is cheaper; the default), never, or always (for tests).")
-  private Rest rest = Rest.AUTO;
+          "When a standby copies its owner's state in place of judging: never (the default), auto (where that is cheaper), or always (for tests).")
+  private Rest rest = Rest.NEVER;
 
   @Option(
       names = "--initial-nodes",

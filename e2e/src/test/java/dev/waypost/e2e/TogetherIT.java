@@ -67,7 +67,7 @@ class TogetherIT {
             0,
             true,
             null,
-            List.of("--initial-shards", "8"));
+            List.of("--initial-shards", "8", "--rest", "auto"));
     try (var softly = new AutoCloseableSoftAssertions();
         var store = new FaultyStore(folder.resolve("store"));
         var bed = new TestBed(design)) {

@@ -44,6 +44,17 @@ public record NodeConfig(
 
   public static NodeConfig of(Address listen, List<Address> join, JoinSecret secret) {
     return new NodeConfig(
-        listen, listen, join, secret, "", 1, 0, DEFAULT_REBUILD_AFTER, Rest.AUTO, null, null, null);
+        listen,
+        listen,
+        join,
+        secret,
+        "",
+        1,
+        0,
+        DEFAULT_REBUILD_AFTER,
+        Rest.NEVER,
+        null,
+        null,
+        null);
   }
 }
