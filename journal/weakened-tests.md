@@ -12,7 +12,7 @@ A reader of the 427 commits between those releases, a model, found 17 such chang
 | The fault test's figures | `late` alerts were left out of the slowest | It also prints `slowest_gap_alert_ms`, which has them |
 | `ManyNodesIT` | A round under way could be saved without a quorum | A fresh position for that very shard must also be refused, and be saved once the quorum is back |
 | `ReplayedWaitsTest` | A miss of 10 ms became one of 60 ms | Both are there, and the first is [expected to fail](bugs/replay-takes-a-near-miss-as-in-time.md) |
-| `CompactionSimulationTest` | Three seeds were compared leniently | They are also compared exactly, which is [expected to fail](bugs/compaction-hastens-late-alerts.md). Long runs are still lenient |
+| `CompactionSimulationTest` | Three seeds were compared leniently | All seeds are compared exactly, since [their faults](bugs/compaction-hastens-late-alerts.md) are mended |
 | `ManoeuvreTest`, `JitterTest`, `YardTest` | Four tests of known bugs gave way to rates | The four are back beside the rates, and are expected to fail |
 | `CompactionIT` | A round was tried again if its kill came too late | There is no retry. The test had waited for one node's start while the compaction went on, and now watches meanwhile |
 | `WaitsSimulationTest` | A recovery could take 30 s | Each trouble has the worst of its 300 seeds as its limit, from 3 to 20 s. The first limit of 8 s is met only by kills, freezes and the means |

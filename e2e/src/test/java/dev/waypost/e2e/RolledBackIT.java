@@ -110,6 +110,41 @@ class RolledBackIT {
     assertThat(cluster.status().path("problems").toString()).contains("state/not-restored");
   }
 
+  @Test
+  void alsoIfItRestoredTheBackupThatItsClusterBeganFrom() throws Exception {
+    cluster = LocalCluster.onFreePorts(folder.resolve("first"), 1, 1);
+    cluster.withNodeArguments(_ -> List.of("--initial-shards", "3")).start().awaitHealthy();
+    putZone(A, "old", 100);
+    done(A, "POST", "positions", "device,seq,lat,lon\nbefore,1,52,21\n");
+    new Shell(folder.resolve("shell")).use(cluster).lines("waypost backup saved");
+    cluster.close();
+    List<String> restore = List.of("--restore", folder.resolve("shell/saved").toString());
+    cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3);
+    cluster.withNodeArguments(_ -> restore).start().awaitHealthy();
+    putZone(A, "old", 101);
+    cluster.close();
+    DurableFiles.deleteTree(cluster.node(A).dataFolder());
+
+    int port = URI.create(cluster.node(A).url().toString()).getPort();
+    LocalCluster.at(folder.resolve("cluster"), 1, port)
+        .withNodeArguments(_ -> restore)
+        .start()
+        .awaitHealthy();
+    putZone(A, "new", 102);
+    done(A, "POST", "positions", "device,seq,lat,lon\nalone,1,52,21\n");
+    cluster.start(B, C);
+
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .untilAsserted(() -> done(B, "GET", "devices/alone", ""));
+    cluster.awaitHealthy();
+    assertThat(radiusOf(B, "old")).isEqualTo(101);
+    assertThat(radiusOf(B, "new")).isEqualTo(102);
+    assertThat(send(B, cluster.adminKey(), "GET", "positions", "").body())
+        .containsOnlyOnce("before");
+  }
+
   private void putZone(int node, String id, int radius) throws Exception {
     String circle =
         """

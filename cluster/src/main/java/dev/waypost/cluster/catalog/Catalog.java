@@ -237,9 +237,10 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     return forks.found();
   }
 
-  /// Leaves all zones and settings to be saved again, by the catalog that will open in that folder.
-  public void keepAllFor(Path folder) throws IOException {
-    new LostEdits(folder).keep(copy.store(), 0);
+  /// Leaves the edits after a version to be made again, by the catalog that will open in that
+  /// folder.
+  public void keepFor(Path folder, long afterVersion) throws IOException {
+    new LostEdits(folder).keep(copy.store(), afterVersion);
   }
 
   LostEdits lostEdits() {

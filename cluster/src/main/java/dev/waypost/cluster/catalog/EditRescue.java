@@ -49,6 +49,10 @@ public final class EditRescue {
     this.geoJson = geoJson;
   }
 
+  public static boolean hasWorkIn(Path stateFolder) throws IOException {
+    return !LostEdits.filesIn(stateFolder).isEmpty();
+  }
+
   /// To be called every second or so. It blocks.
   public void runOnce() throws IOException {
     for (Path file : catalog.lostEdits().files()) {

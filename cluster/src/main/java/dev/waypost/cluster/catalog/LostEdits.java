@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 /// catalog-set-aside/  the last such copy
 /// ```
 final class LostEdits {
+  private static final String WAITING = "lost-edits";
   private static final String SUFFIX = ".edits";
   private static final int FILE_BYTES = 4 << 20;
 
@@ -50,7 +51,7 @@ final class LostEdits {
   LostEdits(Path copyFolder) {
     copy = copyFolder;
     forked = copy.resolveSibling("catalog-forked");
-    waiting = copy.resolveSibling("lost-edits");
+    waiting = copy.resolveSibling(WAITING);
     aside = copy.resolveSibling("catalog-set-aside");
   }
 
@@ -131,7 +132,11 @@ final class LostEdits {
 
   /// Each holds a [Lot]. Whoever has seen to one deletes it.
   List<Path> files() throws IOException {
-    return DurableFiles.list(waiting).stream()
+    return filesIn(waiting.resolveSibling(""));
+  }
+
+  static List<Path> filesIn(Path stateFolder) throws IOException {
+    return DurableFiles.list(stateFolder.resolve(WAITING)).stream()
         .filter(file -> file.toString().endsWith(SUFFIX))
         .toList();
   }

@@ -86,19 +86,26 @@ public final class LostRows {
     }
   }
 
+  public static boolean isAnyIn(Path stateFolder) throws IOException {
+    return !new LostRows(stateFolder).files().isEmpty();
+  }
+
+  private List<Path> files() throws IOException {
+    return DurableFiles.list(folder).stream()
+        .filter(file -> file.toString().endsWith(SUFFIX))
+        .toList();
+  }
+
   /// Each step may be repeated.
   void restoreTo(Control control) throws IOException {
-    for (Path file : DurableFiles.list(folder)) {
-      if (file.toString().endsWith(SUFFIX)) {
-        Lot lot = CheckedFile.read(file, Lot.class).orElseThrow();
-        control.refresh();
-        List<Row> left =
-            lot.rows.stream().filter(row -> !restore(row, lot.shared, control)).toList();
-        if (!left.isEmpty()) {
-          notRestored.keep(file.getFileName() + ".json", out -> out.write(Json.write(left)));
-        }
-        Files.delete(file);
+    for (Path file : files()) {
+      Lot lot = CheckedFile.read(file, Lot.class).orElseThrow();
+      control.refresh();
+      List<Row> left = lot.rows.stream().filter(row -> !restore(row, lot.shared, control)).toList();
+      if (!left.isEmpty()) {
+        notRestored.keep(file.getFileName() + ".json", out -> out.write(Json.write(left)));
       }
+      Files.delete(file);
     }
   }
 

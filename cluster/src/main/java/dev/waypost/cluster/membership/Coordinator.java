@@ -97,8 +97,14 @@ final class Coordinator {
           .ifUnchanged(view, GroupPlacement.TABLE, placement.group())
           .put(GroupPlacement.TABLE, placement.group(), placement);
     }
-    for (Member member : view.members()) {
-      if (member.state() == Member.State.LEAVING && !holders.contains(member.id())) {
+    List<Member> emptied =
+        members.stream()
+            .filter(
+                member -> member.state() == Member.State.LEAVING && !holders.contains(member.id()))
+            .toList();
+    for (Member member : emptied) {
+      NodeReport report = census.reports().get(member.id());
+      if (report == null || !report.mayHaveOnlyCopy()) {
         String key = member.id().text();
         change
             .ifUnchanged(view, Member.TABLE, key)
@@ -107,7 +113,8 @@ final class Coordinator {
             .delete(Slowness.TABLE, key);
       }
     }
-    idleAtVersion = change.isEmpty() && scope == Scope.BALANCE ? view.version() : 0;
+    idleAtVersion =
+        change.isEmpty() && emptied.isEmpty() && scope == Scope.BALANCE ? view.version() : 0;
     if (!change.isEmpty() && control.commit(change)) {
       plan.forEach(Coordinator::announce);
     }

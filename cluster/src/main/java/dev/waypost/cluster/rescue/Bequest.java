@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.LostRows;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.restore.RestoredCatalog;
 import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
@@ -27,7 +28,8 @@ public record Bequest(Path stateFolder, RaftHost raft, Catalog catalog, Control 
         DroppedRows.keepAll(raft, replica, draft.resolve(raft.directory().getFileName()));
       }
     }
-    catalog.keepAllFor(draft.resolve(catalogFolder.getFileName()));
+    long restored = RestoredCatalog.in(stateFolder).map(RestoredCatalog::version).orElse(0L);
+    catalog.keepFor(draft.resolve(catalogFolder.getFileName()), restored);
     LostRows.keepUnrestored(control.view(), foundedAt, draft);
     DurableFiles.move(draft, stateFolder.resolve(DataFolder.BEQUEST));
   }

@@ -97,6 +97,7 @@ public final class Restore {
     Path passing = node.stateFolder().resolve("restoring");
     DurableFiles.deleteTree(passing);
     long catalogVersion = seedCatalog(backup, store, passing, catalogFolder);
+    new RestoredCatalog(catalogVersion).saveIn(node.stateFolder());
     for (GroupPlacement placement : founding.placements()) {
       if (placement.group().equals(GroupPlacement.CATALOG) && placement.replicas().contains(self)) {
         Catalog.found(node.raft(), founders(placement), Voter.founder(self), catalogVersion);

@@ -167,6 +167,22 @@ class MembershipTest {
   }
 
   @Test
+  void aNodeIsNotRemovedWhileItHasDroppedPositionsToSave() throws Exception {
+    cluster.start(0, 1, 2).start(3).awaitHealthy();
+    RaftHost raft = cluster.node(0).foothold().raft();
+    Path dropped = Files.createDirectories(raft.directory().resolve("dropped"));
+    Path rows = Files.createFile(dropped.resolve("some.rows"));
+    var removed = cluster.node(0).membership().removed();
+
+    cluster.admin(3).setState(cluster.id(0).text(), Member.State.LEAVING);
+    await().atMost(Duration.ofSeconds(90)).until(() -> raft.groups().isEmpty());
+    await().during(Duration.ofSeconds(2)).until(() -> !removed.isDone());
+
+    Files.delete(rows);
+    removed.get(60, TimeUnit.SECONDS);
+  }
+
+  @Test
   void allNodesMayComeBackAtNewAddresses() throws IOException {
     cluster.start(0, 1, 2).write();
     NodeId first = cluster.id(0);

@@ -88,7 +88,7 @@ public record Foothold(
       discovery.refuseOldMembers();
       CompletableFuture<Void> refused = new CompletableFuture<>();
       parts.add(new Chore("look for old releases", LOOK_AGAIN, () -> watch(discovery, refused)));
-      var second = new SecondCluster(peers, mirror, discovery.firstView());
+      var second = new SecondCluster(peers, mirror, discovery.firstView(), folder.state());
       parts.add(
           new Chore(
               "look for this node's first cluster",

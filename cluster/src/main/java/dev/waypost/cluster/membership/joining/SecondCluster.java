@@ -6,9 +6,11 @@ import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.restore.RestoredCatalog;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,9 +23,11 @@ final class SecondCluster {
   private final Peers peers;
   private final Mirror mirror;
   private final FirstView views;
+  private final Path stateFolder;
   private final CompletableFuture<String> claimed = new CompletableFuture<>();
 
-  SecondCluster(Peers peers, Mirror mirror, FirstView views) {
+  SecondCluster(Peers peers, Mirror mirror, FirstView views, Path stateFolder) {
+    this.stateFolder = stateFolder;
     this.peers = peers;
     this.mirror = mirror;
     this.views = views;
@@ -59,9 +63,9 @@ final class SecondCluster {
     if (isAloneAsFounded(mirror.view())
         && Peers.await(peers.callAt(caller, NodeReport.ASK, true, TIMEOUT)).replicas().stream()
             .anyMatch(NodeReport.Replica::current)
-        && views.fetchFrom(caller).hasMemberAt(peers.self().address())) {
+        && isFirstCluster(views.fetchFrom(caller))) {
       claimed.complete(
-          "it began empty while the cluster of "
+          "it began anew while the cluster of "
               + caller
               + ", which has a member at this address, was out of reach");
     }
@@ -69,7 +73,15 @@ final class SecondCluster {
 
   private boolean isAloneAsFounded(ControlView view) {
     return view.members().size() == 1
-        && view.versionOf(Member.TABLE.name(), peers.self().id().text()) == Founding.VERSION
-        && Founding.of(view).backupId() == null;
+        && view.versionOf(Member.TABLE.name(), peers.self().id().text()) == Founding.VERSION;
+  }
+
+  /// A restore of any other backup than that cluster's own was meant, and is not the usual command.
+  private boolean isFirstCluster(ControlView theirs) throws IOException {
+    String backupId = Founding.of(mirror.view()).backupId();
+    return theirs.hasMemberAt(peers.self().address())
+        && (backupId == null
+            || (backupId.equals(Founding.of(theirs).backupId())
+                && RestoredCatalog.in(stateFolder).isPresent()));
   }
 }

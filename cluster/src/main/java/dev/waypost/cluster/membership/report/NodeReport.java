@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /// @param keepsLostChanges it has files of changes that were not restored
 /// @param awaited the nodes without whose word it does not vote; absent from release 0.4.0
 /// @param unwritable its disk refuses writes
+/// @param rescuing it has overruled entries to save again
 public record NodeReport(
     Address listen,
     String version,
@@ -41,7 +42,8 @@ public record NodeReport(
     List<SlotRange> missedHalves,
     boolean keepsLostChanges,
     Set<NodeId> awaited,
-    boolean unwritable) {
+    boolean unwritable,
+    boolean rescuing) {
 
   public static final Method<Boolean, NodeReport> ASK =
       new Method<>("node.report", Boolean.class, NodeReport.class);
@@ -72,6 +74,14 @@ public record NodeReport(
 
   public long shardsOwned() {
     return replicas.stream().filter(r -> r.owner() && GroupPlacement.isShard(r.group())).count();
+  }
+
+  /// Whether its removal must wait. A replica is searched for overruled entries as it is deleted.
+  public boolean mayHaveOnlyCopy() {
+    return !unwritable
+        && (rescuing
+            || replicas.stream()
+                .anyMatch(r -> r.log() != null && GroupPlacement.isShard(r.group())));
   }
 
   /// The control and catalog groups go on in the reserve.

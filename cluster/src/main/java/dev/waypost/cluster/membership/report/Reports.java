@@ -14,6 +14,7 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
+import dev.waypost.cluster.rescue.Unrescued;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.model.Causes;
 import dev.waypost.model.SlotRange;
@@ -178,7 +179,16 @@ public final class Reports {
         missedHalves(),
         new NotRestored(folder).hasAny(),
         awaited.get(),
-        identity.isUnwritable());
+        identity.isUnwritable(),
+        isRescuing());
+  }
+
+  private boolean isRescuing() {
+    try {
+      return Unrescued.isAnyIn(folder, raft);
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   private List<SlotRange> missedHalves() {

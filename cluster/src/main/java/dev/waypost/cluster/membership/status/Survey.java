@@ -245,6 +245,13 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
           "Node %s has changes that the cluster lost, in state/%s."
               .formatted(name(node), NotRestored.FOLDER));
     }
+    for (NodeId node : members(NodeReport::rescuing)) {
+      if (view.member(node).orElseThrow().state() == Member.State.LEAVING) {
+        problems.add(
+            "Node %s leaves once it has saved what the cluster may lack; its log says what that waits for."
+                .formatted(name(node)));
+      }
+    }
     problems.addAll(oldReleases());
     Map<String, List<String>> byTrouble = new LinkedHashMap<>();
     for (Group group : groups) {

@@ -22,7 +22,7 @@ class CensusTest {
   private static final NodeReport REPORT =
       new NodeReport(
           ANYWHERE, "", 0, 0, false, false, 0, false, 0, 0, List.of(), List.of(), List.of(), false,
-          Set.of(), false);
+          Set.of(), false, false);
 
   private final Set<NodeId> down = new HashSet<>();
   private final Census census =
@@ -57,7 +57,8 @@ class CensusTest {
             List.of(),
             false,
             Set.of(),
-            true);
+            true,
+            false);
 
     assertThat(pass(15).full()).hasSize(100);
     assertThat(pass(30).dead()).isEmpty();
@@ -85,6 +86,7 @@ class CensusTest {
             List.of(),
             false,
             Set.of(),
+            false,
             false);
     assertThat(pass(5).full()).isEmpty();
     assertThat(pass(10).full()).hasSize(100);

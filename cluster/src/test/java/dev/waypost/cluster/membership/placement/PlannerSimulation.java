@@ -143,6 +143,7 @@ final class PlannerSimulation {
               List.of(),
               false,
               Set.of(),
+              false,
               false));
     }
     Change change = new Change();

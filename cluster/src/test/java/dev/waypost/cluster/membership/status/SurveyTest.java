@@ -224,6 +224,7 @@ class SurveyTest {
         List.of(),
         false,
         Set.of(),
+        false,
         false);
   }
 
