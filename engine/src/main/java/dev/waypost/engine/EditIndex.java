@@ -82,6 +82,35 @@ public final class EditIndex {
     return Long.MAX_VALUE;
   }
 
+  /// Whether a revision up to a version was saved too late for some of a period that it may govern.
+  public boolean hasBackdated(
+      String operator, String device, long version, long fromMillis, long toMillis) {
+    EditLog edits = of(operator, device);
+    for (long next = edits.after(catalog.versionAt(fromMillis, version));
+        next <= version;
+        next = edits.after(next)) {
+      long untilMillis = Math.min(toMillis, catalog.editTimeMillis(next));
+      for (EditedOperator edit : edits.at(next)) {
+        for (long dateMillis : edit.effectiveMillis()) {
+          if (dateMillis < untilMillis) {
+            return true;
+          }
+        }
+      }
+    }
+    Revisions revisions = catalog.revisions();
+    return catalog
+        .jobs()
+        .concerning(DeviceKey.of(operator, device), version)
+        .anyMatch(
+            job -> {
+              long savedMillis = catalog.editTimeMillis(revisions.version(job));
+              return revisions.dated(job)
+                  && savedMillis > fromMillis
+                  && revisions.effectiveMillis(job) < Math.min(toMillis, savedMillis);
+            });
+  }
+
   private static long firstAfter(long version, long[] sorted, int count) {
     int found = Arrays.binarySearch(sorted, 0, count, version + 1);
     int next = found < 0 ? ~found : found;

@@ -25,7 +25,7 @@ public final class ExitLookUp {
                 Math.max(0, question.sinceMillis() - SLACK_MILLIS) * 1000);
     long sinceStamp = Math.max(1, question.sinceMillis()) * 1000;
     boolean whole =
-        history.alerts().oldest(question.operator()).stamp() <= sinceStamp
+        history.alerts().wholeAfterStamp(question.operator()) < sinceStamp
             && history.erased().of(DeviceKey.of(question.operator(), question.device()), 0).stream()
                 .noneMatch(erasure -> erasure.stamp() >= sinceStamp);
     return whole ? question.narrowedTo(left) : question;

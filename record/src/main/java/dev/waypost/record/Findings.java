@@ -87,13 +87,25 @@ final class Findings {
   }
 
   private boolean differ(Visit a, Visit b) {
-    return differInTime(a, b)
+    return (differInTime(a, b) && !isOnlySeenLonger(a, b))
         || (renews && a.exitedAtMillis() != null && b.revision() > a.revision());
   }
 
+  /// An edit can end a stay while its last position is still in doubt, or just after that has been
+  /// believed. The second knows more.
+  private static boolean isOnlySeenLonger(Visit a, Visit b) {
+    return (b.flags() & Alert.ZONE_EDIT) != 0
+        && a.lastInsideAtMillis() > b.lastInsideAtMillis()
+        && !differInDwell(a, b);
+  }
+
   static boolean differInTime(Visit a, Visit b) {
+    return differInDwell(a, b)
+        || (a.exitedAtMillis() != null && a.lastInsideAtMillis() != b.lastInsideAtMillis());
+  }
+
+  private static boolean differInDwell(Visit a, Visit b) {
     return !haveSameTimes(a, b)
-        || (a.exitedAtMillis() != null && a.lastInsideAtMillis() != b.lastInsideAtMillis())
         || Math.abs(a.unobservedMillis() - b.unobservedMillis()) > ROUNDING_MILLIS;
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
@@ -35,8 +36,12 @@ final class HindsightRun {
   /// The latest time that the job knew of when it began.
   private long knownMillis;
 
+  private boolean isAllKept;
   private boolean hasFault;
   private boolean hasImports;
+  private boolean hasLive;
+  private boolean beginsImported;
+  private long unobservedMillis;
   private Rules oldestRules = Rules.CURRENT;
   private long positions;
 
@@ -68,7 +73,7 @@ final class HindsightRun {
   /// @param keptFromMillis retention may have dropped what is older
   TrueVisits judge(int rowsAtOnce, long nowMillis, long keptFromMillis)
       throws IOException, UnreviewableException {
-    boolean isAllKept = keptFromMillis == Long.MIN_VALUE;
+    isAllKept = keptFromMillis == Long.MIN_VALUE;
     List<Selection> parts = parts(rowsAtOnce);
     Window whole = null;
     if (Present.judgedMillis(present.status()) < keptFromMillis) {
@@ -83,14 +88,14 @@ final class HindsightRun {
       long faultMillis = Long.MIN_VALUE;
       for (SavedTrack sound : SoundStretches.of(archive, window, null)) {
         if (sound.beginsAtFault()) {
-          endRun(TrueVisits.Edge.FAULT, nowMillis, isAllKept);
+          endRun(TrueVisits.Edge.FAULT, nowMillis);
           noteFault(faultMillis, sound.soundFromMillis());
         }
         play(isControl ? sound.asHeard() : sound);
         faultMillis = sound.soundUntilMillis();
       }
     }
-    endRun(track.isToEnd() ? TrueVisits.Edge.WHOLE : TrueVisits.Edge.CUT, nowMillis, isAllKept);
+    endRun(track.isToEnd() ? TrueVisits.Edge.WHOLE : TrueVisits.Edge.CUT, nowMillis);
     return new TrueVisits(
         track.device(),
         stretches,
@@ -178,14 +183,17 @@ final class HindsightRun {
     knownMillis = Math.max(knownMillis, job.lastMillisOf(sound.rows()));
     warmUp += sound.countBefore(job.fromMillis());
     hasImports |= sound.rows().stream().anyMatch(SavedRow::isImported);
+    hasLive |= !sound.rows().stream().allMatch(SavedRow::isImported);
+    beginsImported |= positions == 0 && sound.rows().getFirst().isImported();
     positions += sound.rows().size();
   }
 
-  private void endRun(TrueVisits.Edge end, long nowMillis, boolean isAllKept) {
+  private void endRun(TrueVisits.Edge end, long nowMillis) {
     if (run == null || last == null) {
       return;
     }
     TimelyRun found = end(run, end == TrueVisits.Edge.WHOLE, nowMillis);
+    unobservedMillis += run.unobservedMillis();
     run = null;
     if (found.lastDoubtMillis() != Long.MIN_VALUE) {
       noteFault(firstMillis, found.lastDoubtMillis());
@@ -224,8 +232,20 @@ final class HindsightRun {
     return !hasFault
         && !oldestRules.isBeforeV4()
         && erased.holes().isEmpty()
-        && (!isCold()
-            || stretches.stream().allMatch(each -> each.start() == TrueVisits.Edge.WHOLE));
+        && (!isCold() || (isAllKept && track.isFromStart()));
+  }
+
+  /// All the time between its positions in which the device was not heard.
+  long unobservedMillis() {
+    return unobservedMillis;
+  }
+
+  /// Whether imported positions at an end of the track may fill a gap between live ones, and only
+  /// those could tell which zones they meet.
+  boolean mayEndInAGap() {
+    DeviceStatus status = present.status();
+    return (beginsImported || (last != null && last.isImported()))
+        && (status == null ? hasLive : !status.keepsTime());
   }
 
   long positions() {

@@ -2,6 +2,7 @@ package dev.waypost.record;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
@@ -14,6 +15,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A window's rows in order of arrival, but with the overtaken ones in the gaps that they left.
@@ -43,11 +46,44 @@ final class Redelivery {
               || millis < after.timeMillis() - before.timeMillis());
     }
 
+    /// By the counter, unless that has restarted within it.
+    Comparator<SavedRow> order() {
+      Comparator<SavedRow> byTime = Comparator.comparingLong(SavedRow::timeMillis);
+      Comparator<SavedRow> bySeq = Comparator.comparingLong(SavedRow::seq);
+      boolean restarts = after.seq() - before.seq() <= filling.size();
+      return restarts ? byTime.thenComparing(bySeq) : bySeq.thenComparing(byTime);
+    }
+
+    private boolean spans(long millis) {
+      return millis >= before.arrivalMillis() && millis <= after.arrivalMillis();
+    }
+
+    /// Whether the clock leapt within it, and a row may have been taken before that or after.
+    boolean fitsBothClocks(SavedRow row) {
+      return after.leadMillis() - before.leadMillis() > Limits.CLOCK_TOLERANCE_MILLIS
+          && spans(row.timeMillis() - before.leadMillis())
+          && spans(row.timeMillis() - after.leadMillis());
+    }
+
+    /// Whether that leaves it open where the clock leapt, since more than one step is long enough.
+    boolean hidesALeap() {
+      long leapMillis = after.leadMillis() - before.leadMillis() - SavedRow.JITTER_MILLIS;
+      long[] times =
+          Stream.concat(Stream.of(before, after), filling.stream())
+              .mapToLong(SavedRow::timeMillis)
+              .sorted()
+              .toArray();
+      return filling.stream().anyMatch(this::fitsBothClocks)
+          && IntStream.range(1, times.length)
+                  .filter(i -> times[i] - times[i - 1] > leapMillis)
+                  .count()
+              > 1;
+    }
+
     long arrivalOf(SavedRow row) {
       long millis = row.timeMillis() - before.leadMillis();
-      boolean fits = millis >= before.arrivalMillis() && millis <= after.arrivalMillis();
       return Math.clamp(
-          fits ? millis : row.timeMillis() - after.leadMillis(),
+          spans(millis) ? millis : row.timeMillis() - after.leadMillis(),
           before.arrivalMillis(),
           Math.max(before.arrivalMillis(), after.arrivalMillis()));
     }
@@ -134,6 +170,13 @@ final class Redelivery {
     return placed.contains(row);
   }
 
+  /// Whether some of these rows, which all have places, may belong to either of two clocks.
+  boolean guessesTheClockOf(List<SavedRow> rows) {
+    Set<SavedRow> asked = Set.copyOf(rows);
+    return gaps.values().stream()
+        .anyMatch(gap -> gap.filling.stream().anyMatch(asked::contains) && gap.hidesALeap());
+  }
+
   /// All rows, of which the overtaken ones come in their turn unless they are to be `late`.
   List<SavedRow> with(Predicate<SavedRow> late) {
     List<SavedRow> rows = new ArrayList<>();
@@ -145,7 +188,7 @@ final class Redelivery {
       if (gap != null) {
         gap.filling.stream()
             .filter(late.negate())
-            .sorted(Comparator.comparingLong(SavedRow::seq).thenComparingLong(SavedRow::timeMillis))
+            .sorted(gap.order())
             .forEach(each -> rows.add(inTurn(each, gap)));
       }
     }

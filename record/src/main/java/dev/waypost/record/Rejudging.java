@@ -231,6 +231,11 @@ public final class Rejudging implements AutoCloseable {
       TrueVisits truth = visitsOf(run);
       var comparison = truth.compare(job, archive, present);
       comparison.needsEarlier |= comparison.size() > 0 && run.isCold();
+      if (run.mayEndInAGap() && reachMillis < Limits.LATE_BACKLOG_MILLIS) {
+        comparison.needsEarlier = true;
+        comparison.needsLater = true;
+      }
+      noteLostSleep(truth, run, comparison);
       if (widens(track, comparison)) {
         return;
       }
@@ -239,6 +244,7 @@ public final class Rejudging implements AutoCloseable {
         int before = comparison.size();
         truth = truth.controlledBy(visitsOf(control));
         comparison = truth.compare(job, archive, present);
+        noteLostSleep(truth, run, comparison);
         if (comparison.size() < before
             && run.knowsAll()
             && present.isSettled()
@@ -247,9 +253,6 @@ public final class Rejudging implements AutoCloseable {
               "Some visits of {} stay as they were judged live, though judging the same input again gives others",
               device);
         }
-      }
-      if (comparison.beforeTrack != null && keptFromMillis != Long.MIN_VALUE) {
-        comparison.unjudged.add(comparison.beforeTrack);
       }
       List<Difference> differences = comparison.findings.differences();
       if (!differences.isEmpty()) {
@@ -266,6 +269,34 @@ public final class Rejudging implements AutoCloseable {
     } catch (IllegalStateException e) {
       LOG.error("The visits of {} stay as they are, because judging it failed", device, e);
       giveUp(track.device(), Unjudged.Cause.FAILED);
+    }
+  }
+
+  /// Names the time before a device's first kept position, if it slept then and a revision has been
+  /// dated back to there. Retention has dropped the place at which it stood. A visit shows that it
+  /// was there at all, and so does a silence that the engine has counted and the track lacks.
+  private void noteLostSleep(TrueVisits truth, HindsightRun run, TrueVisits.Comparison comparison) {
+    if (keptFromMillis == Long.MIN_VALUE || truth.stretches().isEmpty()) {
+      return;
+    }
+    String device = truth.device();
+    TrueVisits.Stretch first = truth.stretches().getFirst();
+    long sleptMillis = first.firstMillis() - job.fromMillis();
+    if (first.start() == TrueVisits.Edge.FAULT
+        || !(comparison.hasVisitBeforeTrack
+            || (sleptMillis > Limits.MINUTE
+                && host.betweenEntries(now -> now.engine().unobservedMillis(job.operator(), device))
+                    >= run.unobservedMillis() + sleptMillis - Limits.SECOND))) {
+      return;
+    }
+    Unjudged sleep =
+        job.unjudged(device, job.fromMillis(), first.firstMillis(), Unjudged.Cause.NOT_KEPT);
+    if (host.archive()
+        .edits()
+        .hasBackdated(
+            job.operator(), device, job.catalogVersion(), sleep.fromMillis(), sleep.toMillis())) {
+      comparison.unjudged.add(sleep);
+      comparison.needsLater = true; // That silence may lie in the rest of the track.
     }
   }
 

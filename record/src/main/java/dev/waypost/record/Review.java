@@ -49,7 +49,7 @@ final class Review {
   private final Present present;
   private final Dossier dossier;
   private final Window window;
-  private final boolean mayStayCold;
+  private final long reachMillis;
   private final long liveMillis;
   private final SavedTrack track;
   private final Ending ending;
@@ -162,7 +162,7 @@ final class Review {
         window = Window.read(archive, period, present.leadMillis());
       } catch (UnreviewableException tooLong) {
         ReviewVerdict best =
-            last == null ? null : new Review(archive, present, last.asLongest(), true).verdict();
+            last == null ? null : new Review(archive, present, last.asLongest(), reach).verdict();
         if (best != null) {
           return best;
         }
@@ -183,11 +183,18 @@ final class Review {
       }
       last = mayGoBack ? window : window.asLongest();
       reachBack = back;
-      ReviewVerdict verdict = new Review(archive, present, last, reach >= WARM_UP_MILLIS).verdict();
+      ReviewVerdict verdict = new Review(archive, present, last, reach).verdict();
       if (verdict != null) {
         return verdict;
       }
     }
+  }
+
+  /// A backlog can change what the filter has learnt, so its review looks beyond a night's sleep.
+  private static long warmUpMillis(Dossier dossier) {
+    boolean hasBacklog =
+        dossier.stragglers().isEmpty() && !dossier.latecomers().equals(Latecomers.NONE);
+    return hasBacklog ? REACH_GROWTH * WARM_UP_MILLIS : WARM_UP_MILLIS;
   }
 
   private static long firstReachMillis(@Nullable DeviceStatus status) {
@@ -200,12 +207,12 @@ final class Review {
     return REMEMBERED_POSITIONS * status.usualIntervalMillis() * 9 / 8;
   }
 
-  private Review(Archive archive, Present present, Window read, boolean mayStayCold)
+  private Review(Archive archive, Present present, Window read, long reachMillis)
       throws UnreviewableException {
     this.archive = archive;
     this.present = present;
 
-    this.mayStayCold = mayStayCold;
+    this.reachMillis = reachMillis;
     dossier = present.dossier();
     ClockDoubts.Doubt doubt = present.doubt();
     // A wild time shows in the track itself.
@@ -286,7 +293,7 @@ final class Review {
     boolean isWarm = track.countBefore(after) > REMEMBERED_POSITIONS;
     int since = rows.size() - track.countBefore(dossier.toMillis() + 1);
     if (rows.isEmpty()
-        || (canGoBack && !isWarm && !mayStayCold)
+        || (canGoBack && !isWarm && reachMillis < warmUpMillis(dossier))
         || (canGoOn && since < REMEMBERED_POSITIONS + 2 * DATED_BACK_POSITIONS)) {
       return null;
     }
@@ -301,8 +308,8 @@ final class Review {
           Unjudged.Cause.CLOCK,
           Math.max(dossier.fromMillis(), run.lastDoubtMillis()) + DATED_BACK_MILLIS);
     }
-    long until = lastCompared(run);
     List<Correction> versions = versions(archive, present, window);
+    long until = lastCompared(run, versions);
     ErasedStretches erased = ErasedStretches.in(archive, window.period()).along(track);
     List<Visit> standing = erased.without(published(archive, present, window.period(), versions));
     Map<String, List<Visit>> published = byZone(standing);
@@ -342,7 +349,7 @@ final class Review {
       rightUntil = Math.min(rightUntil, splice.untilMillis());
       findings.replace(splice.replaced(), joinery.visitsOf(splice));
     }
-    if (canGoBack && (!mayStayCold || !isWarm) && findings.movesAnyVisit()) {
+    if (canGoBack && (reachMillis < WARM_UP_MILLIS || !isWarm) && findings.movesAnyVisit()) {
       return null; // Few reviews get here, so these can afford to be surer of the filter's state.
     }
     return conclude(findings, since, until, rightUntil);
@@ -376,7 +383,7 @@ final class Review {
   }
 
   /// Up to when both engines have decided.
-  private long lastCompared(TimelyRun run) {
+  private long lastCompared(TimelyRun run, List<Correction> versions) {
     long runMillis = Present.judgedMillis(run.status());
     if (track.endsAtFault()) {
       return Math.min(track.rows().getLast().timeMillis(), run.decidedMillis());
@@ -390,14 +397,21 @@ final class Review {
     }
     boolean isDecided =
         ending == Ending.END_OF_FILE
-            || (ending == Ending.SILENCE && Present.isDecided(run.status()) && !awaitsSweep());
+            || (ending == Ending.SILENCE
+                && Present.isDecided(run.status())
+                && !awaitsSweep(versions));
     return isDecided ? Splice.PRESENT : Math.min(liveMillis, runMillis);
   }
 
   /// Whether what follows the last position is best left to the live engine, which may yet get more
-  /// of a backlog.
-  private boolean awaitsSweep() {
-    return Present.awaitsEdit(present.status()) && !Dossier.diverge(dossier.stays());
+  /// of a backlog. It is not, once the record has been taken beyond that position.
+  private boolean awaitsSweep(List<Correction> versions) {
+    return Present.awaitsEdit(present.status())
+        && !Dossier.diverge(dossier.stays())
+        && versions.stream()
+            .filter(version -> version.kind() == Correction.Kind.STANDS)
+            .map(Correction::visit)
+            .noneMatch(visit -> visit.amended() && visit.endMillis() > liveMillis);
   }
 
   /// The newest of each closed visit in a window.

@@ -41,6 +41,9 @@ final class ReviewAcrossFaults {
                 > Review.REMEMBERED_POSITIONS;
         ReviewVerdict verdict =
             isWarm || window.isLongest() ? verdict(archive, present, window, rows) : null;
+        if (verdict != null && rows.guessesTheClockOf(late)) {
+          return verdict.leaving(dossier.fromMillis(), dossier.toMillis(), Unjudged.Cause.CLOCK);
+        }
         if (verdict != null || window.isLongest()) {
           return verdict;
         }

@@ -194,6 +194,7 @@ public final class Reviewer {
             || left.cause() != Unjudged.Cause.CLOCK
             || status == null
             || status.late() > 0
+            || verdict.corrections > 0
         ? verdict
         : verdict.namingUpTo(
             Math.max(0, Present.judgedMillis(status)) - Limits.LATE_BACKLOG_MILLIS);

@@ -9,6 +9,7 @@ import dev.waypost.model.ClusterEvent;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// When each position of a track is played, and which revisions it meets. Whatever the live engine
@@ -95,7 +96,8 @@ final class Timetable {
     boolean isLive = soonest != null && keepPace(live, soonest, isOurs ? 2 : LIVE_POSITIONS);
     hasOwnClock =
         soonest != null && isLive && !isOurs && !(keepsTime && timekeeping.wasKnownAt(soonest));
-    leadMillis = hasOwnClock || (isLive && isOurs) ? lead : Math.max(0, lead);
+    leadMillis =
+        hasOwnClock || (isLive && isOurs && comeSingly(live, lead)) ? lead : Math.max(0, lead);
   }
 
   /// The row whose time was furthest ahead of ours, up to any leap. A clock has leapt if it has
@@ -133,6 +135,17 @@ final class Timetable {
             .distinct()
             .summaryStatistics();
     return arrivals.getCount() >= moments && arrivals.getMax() - arrivals.getMin() > JITTER_MILLIS;
+  }
+
+  /// Whether two rows in a row had this lead. If only the last of each batch has it, it is no trait
+  /// of the clock or the link, and would hold each position back until a date has overtaken it.
+  private static boolean comeSingly(List<SavedRow> rows, long leadMillis) {
+    return IntStream.range(1, rows.size())
+        .anyMatch(
+            i ->
+                Math.abs(rows.get(i).leadMillis() - leadMillis) <= JITTER_MILLIS
+                    && rows.get(i).keepsPaceWith(rows.get(i - 1))
+                    && rows.get(i).arrivalMillis() > rows.get(i - 1).arrivalMillis());
   }
 
   /// To be asked for each position in turn.

@@ -115,6 +115,10 @@ final class TrackRun {
     }
   }
 
+  long unobservedMillis() {
+    return run.unobservedMillis();
+  }
+
   /// Whether some position met revisions that the catalog may no longer have.
   boolean lacksZones() {
     return lacksZones;
@@ -160,6 +164,9 @@ final class TrackRun {
     if (!before.isRecorded()) {
       pass(due, 0, turn.millis(), turn.version());
       return;
+    }
+    if (due.isEmpty() && !run.hasUndatedEditsBetween(run.version(), turn.version())) {
+      return; // A date has its moment in the recording, whichever pause it was saved in.
     }
     long lagMillis = before.cameMillis() - before.millis();
     long cameMillis = turn.cameInOrder() ? turn.row().arrivalMillis() : turn.cameMillis();

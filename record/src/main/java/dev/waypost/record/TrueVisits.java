@@ -114,8 +114,8 @@ record TrueVisits(
 
     boolean needsLater;
 
-    /// The part of the period before the first position, if a whole visit lies in it.
-    @Nullable Unjudged beforeTrack;
+    /// Whether a whole visit lies in the part of the period before the first position.
+    boolean hasVisitBeforeTrack;
 
     private Comparison(Findings findings) {
       this.findings = findings;
@@ -168,17 +168,14 @@ record TrueVisits(
     Map<String, List<Visit>> mended = new TreeMap<>(published);
     mended.keySet().removeIf(zone -> !job.hasZone(zone));
     Stretch first = stretches.getFirst();
-    if (first.start != Edge.FAULT
-        && standing.stream()
+    outcome.hasVisitBeforeTrack =
+        standing.stream()
             .anyMatch(
                 visit ->
                     job.hasZone(visit.zone())
                         && visit.endMillis() < first.firstMillis
                         && visit.endMillis() >= job.fromMillis()
-                        && visit.enteredAtMillis() < job.toMillis())) {
-      outcome.beforeTrack =
-          job.unjudged(device, job.fromMillis(), first.firstMillis, Unjudged.Cause.NOT_KEPT);
-    }
+                        && visit.enteredAtMillis() < job.toMillis());
     var unobserved = new UnobservedTime(archive, present);
     List<Visit> sifted =
         sifted(

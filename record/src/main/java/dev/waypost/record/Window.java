@@ -30,8 +30,7 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
     PositionArchive positions = archive.history().positions();
     long keptStamp =
         Math.max(
-            positions.oldestStamp(),
-            archive.history().alerts().oldest(period.operator()).stamp() - 1);
+            positions.oldestStamp(), archive.history().alerts().wholeAfterStamp(period.operator()));
     // A restore may also lack positions that are newer than the oldest.
     long wholeMillis = archive.keptFromMillis().applyAsLong(period.operator());
     for (long lead = Math.max(0, leadMillis); ; ) {
@@ -47,8 +46,11 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
               .max()
               .orElse(lead);
       if (stamp <= keptStamp || period.fromMillis() < wholeMillis) {
-        // Late rows say nothing of when those came that have been dropped.
-        long keptFrom = Math.max(wholeMillis, keptStamp / 1000 + shown + CLOCK_TOLERANCE_MILLIS);
+        // Late rows say nothing of when those came that have been dropped. But none of those was
+        // further ahead than this device's clock, whatever the operator's other devices have sent.
+        long cameMillis = keptStamp / 1000 + CLOCK_TOLERANCE_MILLIS;
+        long latestMillis = keptStamp == 0 ? wholeMillis : cameMillis + Math.max(lead, shown);
+        long keptFrom = Math.max(Math.min(wholeMillis, latestMillis), cameMillis + shown);
         long from = Math.clamp(keptFrom, period.fromMillis(), period.toMillis());
         return new Window(period.between(from, period.toMillis()), keptStamp, true, rows);
       }
@@ -107,15 +109,24 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
     return row.isIn(period);
   }
 
-  /// Whether the last row came alone, with no counter, and is timed before the first or drives on.
-  /// Only what comes next can tell if it is late or its clock is wrong.
+  /// Whether the last row came alone, and is timed too early for its counter, or with no counter
+  /// for its place or the window. Only what comes next can tell if it is late or its clock is
+  /// wrong.
   boolean endsInQuestion() {
     return rows.size() > 1
-        && rows.getLast().seq() == Position.ABSENT
         && rows.getLast().hasFix()
         && !rows.getLast().isImported()
-        && (rows.getLast().timeMillis() < rows.getFirst().timeMillis() || drivesOn())
+        && (rows.getLast().seq() == Position.ABSENT
+            ? rows.getLast().timeMillis() < rows.getFirst().timeMillis() || drivesOn()
+            : countsOnBackInTime())
         && rows.getLast().arrivalMillis() - rows.get(rows.size() - 2).arrivalMillis() >= SECOND;
+  }
+
+  private boolean countsOnBackInTime() {
+    SavedRow previous = rows.get(rows.size() - 2);
+    return previous.isPosition()
+        && rows.getLast().seq() > previous.seq()
+        && rows.getLast().timeMillis() < previous.timeMillis();
   }
 
   /// Whether the last row lies nearer to the one that came before it than to the one timed before.

@@ -48,6 +48,7 @@ final class LoneShard implements Reviewer.Host {
   Reviewer reviewer;
   boolean reviewing = true;
   boolean sparing;
+  long keptFromMillis = Long.MIN_VALUE;
 
   private final Engine engine;
   private final AlertWriter alerts = new AlertWriter();
@@ -55,7 +56,6 @@ final class LoneShard implements Reviewer.Host {
   private final PositionBatch batch = new PositionBatch();
   private long nowMillis = Town.START_MILLIS;
   private long reviewedMillis;
-  private long keptFromMillis = Long.MIN_VALUE;
 
   LoneShard(CatalogWriter zones, Path folder) throws IOException {
     this.zones = zones;

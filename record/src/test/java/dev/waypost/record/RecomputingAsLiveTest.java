@@ -15,7 +15,6 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -310,7 +309,6 @@ class RecomputingAsLiveTest extends WithVan {
   }
 
   @Test
-  @KnownBug("recompute-skips-sleeper-after-retention")
   void soIsASleepThatOnlyLacksAVisit() throws IOException {
     van.drive(trip(10, 0));
     shard.passUntil(minute(100));
@@ -319,6 +317,32 @@ class RecomputingAsLiveTest extends WithVan {
     shard.edit(DOCK.withEffectiveAt(minute(210)).withEffectiveUntil(minute(330)));
     assertThat(Jobs.preview(shard, Jobs.begin(shard, minute(200), minute(500))))
         .isNotEqualTo(Jobs.Preview.NOTHING);
+  }
+
+  @Test
+  void aNewDeviceIsNoSleeper() throws IOException {
+    shard.send(List.of(Position.of(OPERATOR, "other", 1, minute(0), 10, 10)));
+    shard.passUntil(minute(100));
+    shard.dropPositions(minute(90));
+    van.drive(trip(420).subList(410, 420));
+    shard.edit(DOCK.withEffectiveAt(minute(210)).withEffectiveUntil(minute(330)));
+    assertThat(Jobs.preview(shard, Jobs.begin(shard, minute(200), minute(500))))
+        .isEqualTo(Jobs.Preview.NOTHING);
+  }
+
+  @Test
+  void aVisitFromBeforeThePeriodAndTheKeptTrackNamesNobody() throws IOException {
+    shard.edit(DOCK);
+    shard.edit(Zone.of(OPERATOR, "gate", Town.box(-50, -50, 50, 50)));
+    van.drive(trip(120, 5, 15));
+    // A visit that was lengthened into the period is looked up at its old times, with the gate's.
+    Zone wide = Zone.of(OPERATOR, "dock", Town.box(-100, -100, 600, 100));
+    shard.edit(wide.withEffectiveAt(minute(10)).withEffectiveUntil(minute(100)));
+    assertThat(van.recompute()).isEmpty();
+    assertThat(van.visits()).containsExactly("5 to 100", "5 to 15");
+    shard.dropPositions(minute(40));
+    assertThat(Jobs.preview(shard, Jobs.begin(shard, minute(50), minute(200))))
+        .isEqualTo(Jobs.Preview.NOTHING);
   }
 
   @Test

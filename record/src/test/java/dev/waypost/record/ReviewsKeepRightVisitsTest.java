@@ -368,6 +368,40 @@ class ReviewsKeepRightVisitsTest extends WithVan {
   }
 
   @Test
+  void aBacklogFromAfterTheLossIsJudgedThoughTheLostTimesAreKnownOnlyToTheHour()
+      throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(70, 30, 40, 45, 55);
+    van.drive(without(rows, 35, 50));
+    shard.dropPositions(minute(20));
+    shard.keptFromMillis = minute(60);
+    shard.send(rows.subList(35, 50)).settle();
+    assertThat(van.visits()).containsExactly("30 to 40", "45 to 55");
+    assertThat(Unjudged.since(shard.record.notes, null, 0)).isEmpty();
+  }
+
+  @Test
+  void aReviewThatLacksTheNoisyPastLeavesAnExitThatItsPositionsDoNotChange() throws IOException {
+    shard.edit(DOCK);
+    var random = new Random(1);
+    List<Position> rows = new ArrayList<>();
+    for (int i = 0; i < 330; i++) {
+      // It stands in the dock for 20 minutes, waits 20 m outside it, and drives off.
+      double way = 20 * Math.clamp(i - 260, 0, 3) + 40 * Math.clamp(i - 275, 0, 10);
+      double east = 60 + way + (i < 240 ? 8 * random.nextGaussian() : 0);
+      double north = i < 240 ? 8 * random.nextGaussian() : 0;
+      long millis = START_MILLIS + 5_000L * i;
+      rows.add(Position.of(OPERATOR, Story.DEVICE, i + 1, millis, Town.lat(north), Town.lon(east)));
+    }
+    van.drive(without(rows, 305, 315));
+    List<Visit> right = shard.settle().visits();
+    shard.dropPositions(minute(20));
+    shard.send(rows.subList(305, 315)).settle();
+    assertThat(shard.reviews).containsOnlyKeys(Reviewer.Outcome.JUDGED);
+    assertThat(shard.visits()).hasSize(1).isEqualTo(right);
+  }
+
+  @Test
   void aLoneWrongTimeIsNoLatePosition() throws IOException {
     shard.edit(DOCK);
     shard.passUntil(minute(200));

@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -33,6 +35,10 @@ final class Story {
   /// Stories from this seed on are of every [Kind], and have longer sleeps. Their recordings come
   /// in more files, up to a day apart, and may have no `floor`.
   static final int FIRST_WIDE = 10_000;
+
+  /// Those from this seed on may also report only every few minutes, revise one zone at several
+  /// dates, and save dated revisions on the way.
+  static final int FIRST_WIDER = 100_000;
 
   enum Kind {
     LIVE,
@@ -64,6 +70,7 @@ final class Story {
   final Random random;
   private final List<Act> acts = new ArrayList<>();
   private final List<Integer> sleeps = new ArrayList<>();
+  private final Map<Position, Long> heldUntil = new HashMap<>();
   private final long pauseMillis;
   private final long quietMillis;
   private final boolean hasFloors;
@@ -75,9 +82,13 @@ final class Story {
         isWide && seed % 3 > 0
             ? Kind.values()[random.nextInt(Kind.values().length)]
             : random.nextInt(2) == 1 ? Kind.RECORDING : seed % 4 == 0 ? Kind.SLOW_CLOCK : Kind.LIVE;
-    drive();
+    drive(seed >= FIRST_WIDER && random.nextBoolean());
     for (int i = random.nextInt(4); i > 0; i--) {
       dated.add(datedZone(i));
+    }
+    if (seed >= FIRST_WIDER) {
+      moveTheDock();
+      planJobs();
     }
     for (int i = random.nextInt(4); i > 0; i--) {
       edit();
@@ -97,20 +108,59 @@ final class Story {
     hasFloors = !isWide || random.nextBoolean();
   }
 
-  private void drive() {
-    List<Position> trip = Town.trip(DEVICE, random);
+  private void drive(boolean isSparse) {
+    List<Position> trip = isSparse ? thinned(Town.trip(DEVICE, random)) : Town.trip(DEVICE, random);
     long sleptMillis = kind == Kind.FAST_CLOCK ? 2 * HOUR : 0;
     for (int i = 0; i < trip.size(); i++) {
       Position was = trip.get(i);
       if (i > 8
           && i + 8 < trip.size()
-          && isNear(trip.get(i - 6), was)
-          && random.nextInt(trip.size()) < 3) {
+          && isNear(trip.get(i - (isSparse ? 2 : 6)), was)
+          && random.nextInt(trip.size()) < (isSparse ? 8 : 3)) {
         sleptMillis += random.nextLong(10 * MINUTE, (isWide ? 14 : 5) * HOUR);
         sleeps.add(i - 1);
       }
       positions.add(copy(was, was.seq(), was.timeMillis() + sleptMillis));
     }
+  }
+
+  /// Some 30 to 60 of its positions.
+  private static List<Position> thinned(List<Position> trip) {
+    int step = Math.max(1, trip.size() / 30);
+    return IntStream.range(0, trip.size() / step)
+        .mapToObj(
+            i -> {
+              Position was = trip.get(i * step);
+              return copy(was, was.seq() == Position.ABSENT ? was.seq() : i + 1, was.timeMillis());
+            })
+        .toList();
+  }
+
+  private void moveTheDock() {
+    for (int index :
+        IntStream.generate(this::anyPlace).limit(random.nextInt(4)).sorted().distinct().toArray()) {
+      dated.add(Zone.of(OPERATOR, "dock", round(index)).withEffectiveAt(momentAfter(index)));
+    }
+  }
+
+  /// Each is saved after one position, and begins after a later one.
+  private void planJobs() {
+    for (int i = random.nextInt(3); i > 0; i--) {
+      int index = anyPlace();
+      if (index > 0 && (kind == Kind.LIVE || kind == Kind.RECORDING)) {
+        long millis = momentAfter(index);
+        Zone job =
+            Zone.of(OPERATOR, "plan-" + i, round(index))
+                .withEffectiveAt(millis)
+                .withEffectiveUntil(millis + random.nextLong(MINUTE, 10 * HOUR));
+        int after = random.nextInt(index);
+        acts.add(new Act(after, waitAfter(after), "save " + job.id(), shard -> shard.edit(job)));
+      }
+    }
+  }
+
+  private long momentAfter(int index) {
+    return positions.get(index).timeMillis() + random.nextLong(stepAfter(index));
   }
 
   private static boolean isNear(Position one, Position other) {
@@ -149,7 +199,7 @@ final class Story {
 
   private Zone datedZone(int number) {
     int index = anyPlace();
-    long millis = positions.get(index).timeMillis() + random.nextLong(stepAfter(index));
+    long millis = momentAfter(index);
     String known = List.of("depot", "customer", "toll").get(number - 1);
     Zone fresh = Zone.of(OPERATOR, "job-" + number, round(index));
     Zone job =
@@ -209,6 +259,20 @@ final class Story {
     acts.forEach(act -> chosen.clear(Math.max(0, act.after - 10), act.after + 10));
     chosen.clear(positions.size() - 10, Integer.MAX_VALUE);
     return chosen.stream().mapToObj(positions::get).toList();
+  }
+
+  /// From now on, each of these positions comes just before or after the next that is not among
+  /// them, as after an outage.
+  void holdUp(List<Position> some) {
+    long offsetMillis = random.nextBoolean() ? -100 : 500;
+    long millis = 0;
+    for (Delivery each : Delivery.timely(positions).reversed()) {
+      if (some.contains(each.position())) {
+        heldUntil.put(each.position(), millis + offsetMillis);
+      } else {
+        millis = each.millis();
+      }
+    }
   }
 
   /// Tells it to a new shard, but for some positions.
@@ -274,7 +338,11 @@ final class Story {
     } else {
       shard.deliver(
           Delivery.timely(rows).stream()
-              .map(each -> new Delivery(each.position(), arrivalOf(each.millis())))
+              .map(
+                  each ->
+                      new Delivery(
+                          each.position(),
+                          arrivalOf(heldUntil.getOrDefault(each.position(), each.millis()))))
               .toList());
     }
   }

@@ -4,6 +4,7 @@ import static dev.waypost.engine.tick.Limits.DAY;
 import static dev.waypost.engine.tick.Limits.HOUR;
 import static dev.waypost.engine.tick.Limits.MINUTE;
 import static dev.waypost.record.Town.START_MILLIS;
+import static java.util.stream.Gatherers.windowFixed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.zone.Zone;
@@ -13,6 +14,7 @@ import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -41,6 +43,12 @@ class TwinsTest {
     671, 735, 1013, 1033, 1247, 10_001, 10_060, 10_417, 10_467, 10_494, 10_726
   };
 
+  /// In these, a date passes while a batch is on its way or within a long sleep, the filter has
+  /// learnt its noise before a night, or an import fills a gap that reaches beyond a job's period.
+  private static final int[] RAREST = {
+    11_116, 20_365, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080, 100_341
+  };
+
   @TempDir Path folder;
 
   private final AtomicInteger namedAfterAStep = new AtomicInteger();
@@ -66,6 +74,17 @@ class TwinsTest {
   }
 
   @Test
+  void norOnceRetentionHasDroppedSomeOfTheTrack() {
+    hold(
+        "dropped",
+        wider(),
+        (story, twin) -> {
+          twin.dropPositions(story.random.nextLong(START_MILLIS, story.lastMillis()));
+          return found(twin, 0, twin.nowMillis() + DAY);
+        });
+  }
+
+  @Test
   void norAfterFaultsOfTheClockOrTheCounter() {
     hold("garbled", (story, _) -> afterFaults(story));
   }
@@ -77,9 +96,20 @@ class TwinsTest {
   }
 
   @Test
+  void alsoIfTheCounterRestartsAmidThemOrTheClockGoesBackIntoASleep() {
+    hold("restarted", IntStream.of(84, 114, 270), (story, _) -> afterStep(story));
+    assertThat(namedAfterAStep).hasValue(0);
+  }
+
+  @Test
+  void aStepThatMayLieInEitherOfTwoSleepsIsNamed() {
+    hold("hidden", IntStream.of(74, 83), (story, _) -> afterStep(story));
+  }
+
+  @Test
   @KnownBug("clock-steps-amid-late-positions")
   void alsoIfItStepsAmidThem() {
-    hold("amid", IntStream.of(1, 74, 83, 84, 167), (story, _) -> afterStep(story));
+    hold("amid", IntStream.of(1, 134, 167), (story, _) -> afterStep(story));
   }
 
   private List<String> afterStep(Story story) throws IOException {
@@ -140,6 +170,37 @@ class TwinsTest {
   }
 
   @Test
+  void soDoBacklogsThatComeAsTheirOutagesEnd() {
+    hold(
+        "outage",
+        wider(),
+        (story, twin) -> {
+          story.holdUp(story.someStretches());
+          return differences(story.tell(folder, story.dated, List.of()), twin);
+        });
+  }
+
+  @Test
+  void soDoLatePositionsThatComeInPiecesAfterRetentionHasDroppedOlderOnes() {
+    hold("pieces", wider(), this::afterRetention);
+  }
+
+  private List<String> afterRetention(Story story, LoneShard twin) throws IOException {
+    List<Position> late = story.someStretches();
+    LoneShard shard = story.tell(folder, story.dated, late);
+    if (!late.isEmpty() && story.kind == Story.Kind.LIVE) {
+      shard.dropPositions(late.getFirst().timeMillis() - 15 * HOUR - story.random.nextLong(HOUR));
+    }
+    List<List<Position>> pieces =
+        new ArrayList<>(late.stream().gather(windowFixed(late.size() / 3 + 1)).toList());
+    Collections.shuffle(pieces, story.random);
+    for (List<Position> piece : pieces) {
+      shard.send(piece).passUntil(shard.nowMillis() + story.random.nextLong(10 * MINUTE));
+    }
+    return differences(shard, twin);
+  }
+
+  @Test
   void soDoImportsThatOverlapLivePositionsAlsoIfTheyThenComeLive() {
     hold("imported", this::afterImport);
   }
@@ -147,7 +208,7 @@ class TwinsTest {
   @Test
   @KnownBug("rare-stories-differ-from-their-twins")
   void alsoInTheRarestStories() {
-    hold("rarest", IntStream.of(661, 11_116), this::afterImport);
+    hold("rarest", IntStream.of(661, 21_814), this::afterImport);
   }
 
   private List<String> afterImport(Story story, LoneShard twin) throws IOException {
@@ -215,7 +276,8 @@ class TwinsTest {
   }
 
   private static List<String> found(LoneShard shard, long from, long to) throws IOException {
-    Jobs.Preview preview = Jobs.preview(shard, Jobs.begin(shard, from, to));
+    long kept = shard.archive().keptFromMillis().applyAsLong(Town.OPERATOR);
+    Jobs.Preview preview = Jobs.preview(shard, Jobs.begin(shard, Math.max(from, kept), to));
     return Stream.concat(
             preview.differences().stream()
                 .map(
@@ -254,10 +316,19 @@ class TwinsTest {
         + (visit.exitedAtMillis() == null ? "" : " r" + visit.revision());
   }
 
+  private static IntStream wider() {
+    int first = Math.max(FIRST, Story.FIRST_WIDER);
+    return IntStream.range(first, first + Integer.getInteger("waypost.trips", 50));
+  }
+
   private void hold(String name, Law law) {
     hold(
         name,
-        Stream.of(IntStream.range(FIRST, FIRST + TRIPS), IntStream.of(RARE), IntStream.of(RARER))
+        Stream.of(
+                IntStream.range(FIRST, FIRST + TRIPS),
+                IntStream.of(RARE),
+                IntStream.of(RARER),
+                IntStream.of(RAREST))
             .flatMapToInt(seeds -> seeds)
             .distinct(),
         law);

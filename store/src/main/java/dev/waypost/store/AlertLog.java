@@ -239,6 +239,16 @@ public final class AlertLog {
     return oldest(series.view(), operator);
   }
 
+  /// Every alert of an operator after this stamp is kept, and no restore has left a hole after it.
+  public long wholeAfterStamp(String operator) {
+    SegmentSeries.View<AlertHead> view = series.view();
+    return view.segments().stream()
+        .map(Segment::id)
+        .filter(SegmentId::isHole)
+        .mapToLong(SegmentId::lastStamp)
+        .reduce(oldest(view, operator).stamp() - 1, Math::max);
+  }
+
   /// The operators with alerts after a stamp, unless that stamp is 0 or too long ago to tell
   /// quickly.
   public Optional<Set<String>> alertedAfter(long stamp) {

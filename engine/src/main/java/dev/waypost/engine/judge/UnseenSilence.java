@@ -10,7 +10,7 @@ import dev.waypost.model.Provision;
 
 /// A backlog may hold a silence that our clock never saw. Had it come in time, something might have
 /// been presumed from that silence, so the position that ends it is reported as late.
-final class UnseenSilence {
+public final class UnseenSilence {
   private static final long JITTER_MILLIS = 2 * Limits.SECOND;
 
   /// A silence with more dates than this is reviewed without a look at each.
@@ -43,21 +43,43 @@ final class UnseenSilence {
   /// For any position that is believed. A zone may have begun and ended since the last, so that
   /// neither of the two meets it.
   static void amidDates(World world, Device device, Fix fix, Edits edits) {
-    if (device.has(Device.BEHIND_BACKLOG | Device.RECORDED)
-        && fix.timeMillis - device.believedTimeMillis() > Limits.SWEEP_GRACE_MILLIS
+    long gracedMillis = fix.timeMillis - Limits.SWEEP_GRACE_MILLIS;
+    if (gracedMillis > device.believedTimeMillis()
+        && fix.ownTime
         && device.has(Device.PLACED)
-        && world.has(Provision.ZONES_WITHIN_UNSEEN_SILENCES_ARE_REVIEWED)
-        && mayHaveMetZone(world, device, fix.timeMillis, edits)) {
+        && (isDelayed(device)
+            ? mayHaveMetZone(world, device, fix.timeMillis, edits)
+            : device.isBehindEdits() && mayHaveMetZone(world, device, gracedMillis, edits))) {
+      world.late.addBeforeSilence(device);
       world.late.addAfterSilence(device, fix);
     }
   }
 
+  /// For a device that is about to be reclassified after a long silence. A date that passed while
+  /// its last position was on the way would have reached it at once.
+  public static void beforeSweep(World world, Device device, Edits edits) {
+    long cameMillis = world.wallMillis - (device.now() - device.heardAt());
+    long recentMillis = device.believedTimeMillis() + Limits.RECENTLY_HEARD_MILLIS;
+    if (device.has(Device.KEEPS_TIME)
+        && mayHaveMetZone(world, device, Math.min(cameMillis, recentMillis), edits)) {
+      world.late.addBeforeSilence(device);
+    }
+  }
+
+  private static boolean isDelayed(Device device) {
+    return device.has(Device.BEHIND_BACKLOG | Device.RECORDED);
+  }
+
   private static boolean mayHaveMetZone(World world, Device device, long untilMillis, Edits edits) {
+    if (!world.has(Provision.ZONES_WITHIN_UNSEEN_SILENCES_ARE_REVIEWED)) {
+      return false;
+    }
     long millis = untilMillis;
     for (int tried = 0; device.mayMeetDateBy(millis); tried++, millis--) {
       millis = device.lastDateBy(millis);
       var then = new ZoneView().set(world.version, device.viewUndatedVersion(), millis);
-      if (tried == MOST_DATES || edits.touch(device, then)) {
+      if (tried == MOST_DATES
+          || (edits.touch(device, then) && (isDelayed(device) || isUnswept(device, edits, then)))) {
         return true;
       }
     }
@@ -68,6 +90,10 @@ final class UnseenSilence {
   /// position before a live one came in a backlog.
   private static boolean hasMissedSweep(Device device, Fix fix, Edits edits, ZoneView view) {
     return device.mayMeetDateBy(fix.timeMillis - Limits.SWEEP_GRACE_MILLIS)
-        && edits.planInPlace(device, view).changes().stream().anyMatch(edits::sweepActsOn);
+        && isUnswept(device, edits, view);
+  }
+
+  private static boolean isUnswept(Device device, Edits edits, ZoneView view) {
+    return edits.planInPlace(device, view).changes().stream().anyMatch(edits::sweepActsOn);
   }
 }

@@ -36,6 +36,12 @@ public interface EngineQuestions {
 
   boolean has(String operator, String name);
 
+  /// All the time in which a device was not heard, up to its last believed position. The engine of
+  /// releases before 0.4.0 does not tell.
+  default long unobservedMillis(String operator, String name) {
+    return 0;
+  }
+
   /// Where a device was last believed to be.
   Optional<DevicePlace> place(String operator, String name);
 

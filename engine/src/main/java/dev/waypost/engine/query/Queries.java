@@ -155,6 +155,7 @@ public final class Queries implements EngineQuestions {
     return world.operators.select(null).stream().map(each -> each.name).toList();
   }
 
+  @Override
   public long unobservedMillis(String operator, String name) {
     return find(operator, name) ? 100L * device.believedUnobservedDs() : 0;
   }

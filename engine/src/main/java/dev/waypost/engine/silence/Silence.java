@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.engine.edit.Edits;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.judge.UnseenSilence;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
@@ -89,6 +90,7 @@ public final class Silence {
   private long awaitEdits(Device device) {
     long silence = device.now() - device.heardAt();
     if (silence >= LONG_SILENCE_MILLIS) {
+      UnseenSilence.beforeSweep(world, device, edits);
       reclassify(device, world.version, world.wallMillis);
       return NEVER;
     }

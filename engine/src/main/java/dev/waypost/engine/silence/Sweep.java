@@ -226,7 +226,7 @@ public final class Sweep {
             clock + lagMillis + SWEEP_GRACE_MILLIS,
             at,
             at,
-            world.version,
+            world.undatedBy(world.version),
             wallMillis,
             Reach.DEEP));
   }

@@ -95,6 +95,14 @@ public final class LatePositions {
     }
   }
 
+  /// For the last believed position, if the silence after it is not judged as if it had come in
+  /// time.
+  public void addBeforeSilence(Device device) {
+    if (wanted) {
+      add(device, device.believedTimeMillis(), List.of());
+    }
+  }
+
   /// For a position whose time seems wrong. If it came before one that was put ahead of it, the
   /// order may be what is wrong.
   public void addIfOutOfTurn(Device device, Fix fix) {
