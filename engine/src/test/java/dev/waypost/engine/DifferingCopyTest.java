@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A copy with another place is not judged, however the device goes on.
 class DifferingCopyTest {
@@ -53,6 +55,44 @@ class DifferingCopyTest {
         .seconds(100)
         .seconds(4_000)
         .expect();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, 10_000})
+  void norIfItComesBesideTheRestartFromAPlaceOnTheWay(long stepMillis) {
+    Trip recorder = Trip.nearA();
+    recorder.stepMillis = stepMillis;
+    List<Position> track = new ArrayList<>();
+    for (int i = 0; i < 24; i++) {
+      recorder.seq = i == 12 ? 1 : recorder.seq;
+      track.addAll(recorder.record(OUT.east(25 * i), 1));
+    }
+    List<String> wanted = throughAZoneAtEachPlace(track);
+    for (int copied = 0; copied < 8; copied++) {
+      Position old = track.get(copied);
+      for (int sent = 9; sent < 20; sent++) {
+        for (int near = sent - 2; near <= sent + 2; near += 2) {
+          List<Position> copying = new ArrayList<>(track);
+          copying.add(sent, Trip.at(OUT.east(25 * near - 12), old.seq(), old.timeMillis()));
+          assertThat(throughAZoneAtEachPlace(copying))
+              .as("a copy of %d after %d, near %d", copied, sent, near)
+              .isEqualTo(wanted);
+        }
+      }
+    }
+  }
+
+  private static List<String> throughAZoneAtEachPlace(List<Position> track) {
+    Trip van = Trip.nearA().strict();
+    for (int i = 0; i < 24; i++) {
+      double lon = OUT.east(25 * i).lon();
+      van.edit(Trip.zone("Z" + i, Shape.box(lon - 5e-5, 49.9, lon + 5e-5, 50.1)));
+    }
+    track.forEach(position -> van.pass(Duration.ofMillis(500)).send(position));
+    List<String> lines = van.seconds(100).alerts().stream().map(Trip::line).toList();
+    assertThat(lines).hasSizeGreaterThan(24);
+    assertThat(van.status().held()).isZero();
+    return lines;
   }
 
   @Test

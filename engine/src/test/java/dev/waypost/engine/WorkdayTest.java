@@ -44,29 +44,30 @@ class WorkdayTest {
     assertThat(wrong(Fault.NONE, Story.seeds(300))).isEmpty();
   }
 
-  /// Its gap is too short to notice.
+  /// In turn: a gap that is too short to notice, a counter that skips beside whole minutes, and a
+  /// shuffled batch that comes before its counter's stride is known.
   @Test
   void soIsOneWhoseGapsAreHidden() {
-    assertThat(wrong(Fault.NONE, LongStream.of(111_545))).isEmpty();
+    assertThat(wrong(Fault.NONE, LongStream.of(111_545, 1_118, 107_185))).isEmpty();
   }
 
-  /// Beside whole minutes, and in a shuffled batch that comes before the stride is known.
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "118271, a position that overtakes others nearly on the beat",
+    "119709, another",
+    "230709, a third after intervals that were nearly even",
+    "201016, an outage just after it has set off",
+    "200232, a skipped number on the beat",
+    "205350, a gap that was chained over before the stride was known",
+    "208831, a backlog that leads up to the second of two held positions",
+    "216723, a shuffled batch that was chained wrongly",
+  })
+  void soIsOneWith(long seed, String trap) {
+    assertThat(wrong(Fault.NONE, LongStream.of(seed))).as(trap).isEmpty();
+  }
+
   @ParameterizedTest
-  @KnownBug("sound-trackers-still-misjudged")
-  @CsvSource({"1118", "107185"})
-  void soIsOneWhoseCounterSkips(long seed) {
-    assertThat(wrong(Fault.NONE, LongStream.of(seed))).isEmpty();
-  }
-
-  /// A position overtakes others, and falls on the usual beat by chance.
-  @Test
-  @KnownBug("sound-trackers-still-misjudged")
-  void soIsEveryOther() {
-    assertThat(wrong(Fault.NONE, LongStream.of(118_271, 119_709))).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"REBOOT, 7", "CLOCK, 4", "REBOOT_AND_CLOCK, 5", "DIFFERING_COPY, 2"})
+  @CsvSource({"REBOOT, 2", "CLOCK, 2", "REBOOT_AND_CLOCK, 2", "DIFFERING_COPY, 2"})
   void fewWithAFaultAreMisjudged(Fault fault, int mostPercent) {
     assertThat(wrong(fault, Story.seeds(200)))
         .hasSizeLessThanOrEqualTo((int) Story.seeds(200).count() * mostPercent / 100);
@@ -78,12 +79,33 @@ class WorkdayTest {
     assertThat(wrong(fault, LongStream.of(seed))).isEmpty();
   }
 
+  @ParameterizedTest(name = "{2}")
+  @CsvSource({
+    "REBOOT, 100292, no times",
+    "REBOOT, 200276, no times and batches that are newest first",
+    "REBOOT, 200186, no times and shuffled batches",
+    "REBOOT, 201072, no times and a counter that goes by tens",
+    "REBOOT, 201697, no times and a slow rate",
+    "REBOOT, 201705, no times and a first place with the hash of the old",
+    "REBOOT, 201332, no times and a retry of the first numbers",
+    "REBOOT, 201501, no times and the old count still held",
+    "REBOOT, 200204, whole minutes",
+    "CLOCK, 100164, a run that was chained across a mistimed position",
+    "CLOCK, 200666, mistimed positions whose time then comes",
+    "REBOOT_AND_CLOCK, 100049, both in one batch",
+    "REBOOT_AND_CLOCK, 200719, a clock that is right again in a slow batch",
+    "REBOOT_AND_CLOCK, 200326, a clock that is right again after a change of rate",
+  })
+  void aFaultIsFollowedDespite(Fault fault, long seed, String trap) {
+    assertThat(wrong(fault, LongStream.of(seed))).as(trap).isEmpty();
+  }
+
   @ParameterizedTest
   @KnownBug("faulty-trackers-still-misjudged")
   @CsvSource({
-    "REBOOT, 100292",
-    "CLOCK, 100164",
-    "REBOOT_AND_CLOCK, 100049",
+    "REBOOT, 200706",
+    "CLOCK, 201907",
+    "REBOOT_AND_CLOCK, 200638",
     "DIFFERING_COPY, 100722"
   })
   void noneWithAFaultIs(Fault fault, long seed) {

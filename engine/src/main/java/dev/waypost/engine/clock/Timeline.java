@@ -287,9 +287,20 @@ public final class Timeline {
     long behindMillis = -device.clockErrorMillis();
     return behindMillis > 0
         && undoesLastStep(device, fix, missing)
-        && (isLive(device) || wasJustSetBack(device, fix))
+        && (isLive(device) || wasJustSetBack(device, fix) || isBeyondSetBackClock(device, fix))
         && (!world.hasTrueClock
             || Pace.slowerMillis(device.pace(), paceOf(device, fix)) > behindMillis / 2);
+  }
+
+  /// Whether a clock that was set back from our time cannot have got to a position's time yet.
+  private static boolean isBeyondSetBackClock(Device device, Fix fix) {
+    return device.has(Device.LEDGER)
+        && fix.timeMillis > device.wallAt(fix) + device.clockErrorMillis() + GUESSED_MILLIS
+        && device.ledger().judged.stream()
+            .anyMatch(
+                run ->
+                    run.toMillis > device.timeMillis()
+                        && Pace.isOurs(run.pace, CLOCK_TOLERANCE_MILLIS));
   }
 
   /// Whether its newest position came as it was taken, by our own clock. A device that sends in
@@ -375,7 +386,7 @@ public final class Timeline {
     if (missing > 0 || Unobserved.isSilence(device, step)) {
       Unobserved.add(device, fix.timeMillis, step);
     }
-    if (step >= 1 && (missing == 0 || fix.byTime)) {
+    if (step >= 1 && (missing == 0 || fix.byTime || Habits.measuresGapsByTime(device))) {
       device.setIntervals(Intervals.push(device.intervals(), step));
     }
     Unobserved.stamp(device, fix);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
+import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.storage.Spill;
@@ -50,7 +51,36 @@ final class Copies {
         && position.firstSeq < front.lastSeq
         && source.fromPlace != Run.NOWHERE
         && !source.startsAt(position)
-        && Trail.isInReach(front, position, costs.rhythm().intervalMillis());
+        && Trail.isInReach(
+            front,
+            position,
+            Math.max(costs.rhythm().intervalMillis(), position.cameAfterMillis(front)));
+  }
+
+  /// Whether a run with no time has numbers that a new count can reach in one request. The rest of
+  /// that may bring the count's first number, so it is no copy until then.
+  static boolean mayBeOfNewCount(Run run, Costs costs) {
+    return run.timeless
+        && !run.byTime
+        && costs.hasArrivals()
+        && costs.rhythm().rules().has(Provision.COUNTS_WITHOUT_TIMES_ARE_TOLD_APART)
+        && run.firstSeq <= Recent.MOST * Succession.longestRise(costs.rhythm());
+  }
+
+  /// Those of such runs that have proved to be copies, as nothing new has come with them.
+  static List<Run> ofNoNewCount(Ledger ledger, List<Run> runs, Costs costs) {
+    Run front = ledger.front();
+    if (front == null || runs.stream().anyMatch(run -> !run.seen && run.firstSeq <= 1)) {
+      return List.of();
+    }
+    return runs.stream()
+        .filter(run -> run.seen && mayBeOfNewCount(run, costs))
+        .filter(
+            run -> {
+              Run source = source(ledger, run);
+              return source != null && fitsInto(source, run, front, costs.rhythm());
+            })
+        .toList();
   }
 
   /// Whether a position may be a copy of one that is held.

@@ -201,7 +201,7 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
     return link.kind() == Link.Kind.COUNTS_ON && link.stepMillis() > 0 && isInRhythm(link);
   }
 
-  private boolean isInOurFuture(Run run) {
+  boolean isInOurFuture(Run run) {
     return hasArrivals && run.toMillis > wallMillis + TIME_ZONE_MILLIS;
   }
 

@@ -35,7 +35,10 @@ final class Hearing {
         || ledger.hasJudgedAfter(turnsBefore)
         || (unheard.alone == Patience.RELAPSE_POSITIONS && !unheard.fixes.isEmpty())
         || Tracker.isUnusable(device, fix)
-        || front.endsWith(Run.of(fix, true))) {
+        || front.endsWith(Run.of(fix, true))
+        || (device.follows(Provision.COUNTS_WITHOUT_TIMES_ARE_TOLD_APART)
+            && !fix.ownTime
+            && unheard.has(fix))) {
       return false;
     }
     long gapMillis = device.wallAt(fix) - unheard.heardMillis;

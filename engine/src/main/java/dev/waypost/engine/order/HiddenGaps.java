@@ -1,16 +1,19 @@
 package dev.waypost.engine.order;
 
+import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.Provision;
 import org.jspecify.annotations.Nullable;
 
-/// Tells when positions may be missing though no gap shows. With no `seq`, only a steady beat rules
-/// that out. Any other position waits as for a small gap.
+/// Tells when positions may be missing though no gap shows. Any number that a counter skips
+/// unevenly may be one. With no `seq`, only a steady beat rules that out. Such a position waits as
+/// for a small gap.
 final class HiddenGaps {
   /// A step is on the beat if it is right to one part in so many.
   private static final int BEAT_PARTS = 8;
@@ -21,53 +24,85 @@ final class HiddenGaps {
   private HiddenGaps() {}
 
   /// Marks a position that has just come, if others may lie between it and the run before.
-  static void note(Device device, @Nullable Run before, Run position, Costs costs) {
-    if (before != null && mayLieBetween(device, before, position, costs)) {
+  static void note(Device device, Ledger ledger, @Nullable Run before, Run position, Costs costs) {
+    boolean hadSetOff = ledger.setOff;
+    ledger.setOff = false;
+    if (before == null
+        || !costs.hasArrivals()
+        || position.firstSeq <= before.lastSeq + 1
+        || before.isBlind()
+        || position.isBlind()
+        || !device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED)) {
+      return;
+    }
+    long stepMillis = position.fromMillis - before.toMillis;
+    double meters = before.metersTo(position);
+    ledger.setOff =
+        position.byTime
+            && setsOff(device, meters)
+            && (ledger.held.isEmpty() || ledger.held.last() == before);
+    // Noise can hide the first step of a slow start.
+    boolean mayHurry =
+        meters > Trail.JITTER_METERS
+            && (hadSetOff || (ledger.setOff && meters <= Rhythm.REST_METERS));
+    if (!position.byTime
+        || ((mayHurry || !keepsBeat(device, stepMillis))
+            && isWatched(device, stepMillis, position.cameAfterMillis(before)))) {
       position.hiddenGapAt = position.arrivedAt;
     }
   }
 
-  private static boolean mayLieBetween(Device device, Run before, Run position, Costs costs) {
-    return position.byTime
-        && costs.hasArrivals()
-        && position.firstSeq > before.lastSeq + 1
-        && !before.isBlind()
-        && !position.isBlind()
-        && mayLieIn(
-            device, position.fromMillis - before.toMillis, position.cameAfterMillis(before));
-  }
-
-  private static boolean isOnBeat(long stepMillis, long beatMillis) {
-    return beatMillis == 0 || Math.abs(stepMillis - beatMillis) <= beatMillis / BEAT_PARTS;
-  }
-
-  /// For a step with no `seq` that took so long by the device's clock, and by ours. The rows of a
-  /// recording or a batch come faster than they were taken, and only the first of them waits.
-  static boolean mayLieIn(Device device, long stepMillis, long seenMillis) {
-    long beatMillis = Intervals.shortestMillis(device.intervals());
-    long storedMillis = seenMillis - stepMillis;
-    boolean keepsBeat =
-        isOnBeat(stepMillis, device.usualIntervalMillis())
-            && (isOnBeat(stepMillis, beatMillis)
-                || isOnBeat(stepMillis, Intervals.newestMillis(device.intervals(), false)));
-    return !keepsBeat
-        && (4 * stepMillis > 7 * beatMillis
-            || 4 * stepMillis < 3 * beatMillis
-            || storedMillis > Math.min(beatMillis, Limits.SECOND)
-            || !device.has(Device.MOVING))
-        && 2 * seenMillis > stepMillis
-        && device.usualIntervalMillis() > 0
+  /// Whether a position with no `seq`, so long after the last, has anything to be noted.
+  static boolean mayLieBefore(Device device, Fix fix, long stepMillis) {
+    return ((!keepsBeat(device, stepMillis)
+                && isWatched(device, stepMillis, fix.arrivedAt - device.heardAt()))
+            || (!device.has(Device.MOVING)
+                && setsOff(
+                    device, Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7))))
         && device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED);
   }
 
-  /// Whether joining a held run would cut a position's own wait short.
-  static boolean needsOwnWait(Ledger ledger, Neighbours near, Run position) {
+  private static boolean setsOff(Device device, double meters) {
+    return !device.has(Device.MOVING) && meters > Trail.JITTER_METERS;
+  }
+
+  /// For a step that took so long by the device's clock, and by ours. The rows of a recording or a
+  /// batch come faster than they were taken, and only the first of them waits.
+  private static boolean isWatched(Device device, long stepMillis, long seenMillis) {
+    return 2 * seenMillis > stepMillis && device.usualIntervalMillis() > 0;
+  }
+
+  /// Whether a run has to wait for them. A counter with a stride shows any gap that is outside it.
+  static boolean areAwaited(Run run, Rhythm rhythm) {
+    return run.mayHideGap()
+        && (run.byTime
+            || rhythm.stride() == 0
+            || (run.loose
+                && (!rhythm.skips()
+                    || run.lastSeq - run.firstSeq > (run.size - 1L) * rhythm.stride())));
+  }
+
+  private static boolean keepsBeat(Device device, long stepMillis) {
+    return isOnBeat(stepMillis, device.usualIntervalMillis())
+        && ((isOnBeat(stepMillis, Intervals.shortestMillis(device.intervals()))
+                && isOnBeat(stepMillis, Intervals.longestMillis(device.intervals())))
+            || Math.abs(stepMillis - Intervals.newestMillis(device.intervals(), false))
+                <= stepMillis / 100);
+  }
+
+  static boolean isOnBeat(long stepMillis, long beatMillis) {
+    return Math.abs(stepMillis - beatMillis) <= beatMillis / BEAT_PARTS;
+  }
+
+  /// Whether a position is kept apart from a held run, whose wait it would put off again and again.
+  static boolean needsOwnWait(
+      Device device, Ledger ledger, Neighbours near, Run position, Rhythm rhythm) {
     Run held = near.below();
     return held != null
         && near.above() == null
-        && position.mayHideGap()
+        && areAwaited(position, rhythm)
         && position.arrivedAt - held.firstArrivedAt >= Rhythm.BURST_MILLIS
-        && ledger.waitEnd <= position.arrivedAt + Limits.SMALL_GAP_WAIT_MILLIS
+        && ledger.waitEnd <= device.waitStart(position.arrivedAt) + Limits.SMALL_GAP_WAIT_MILLIS
         && !held.seen
         && ledger.held.count() < MOST_RUNS;
   }

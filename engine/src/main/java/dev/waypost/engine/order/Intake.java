@@ -173,8 +173,11 @@ final class Intake {
     Run last = ledger.interrupted == null ? ledger.front() : null;
     Neighbours near = Neighbours.of(position, ledger.held, rhythm);
     boolean unmeasured = position.byTime && !rhythm.measured();
-    if (unmeasured) {
-      near = near.only(other -> !isHeldBetween(ledger, other, position));
+    if (position.byTime || (rhythm.skips() && position.isTimed())) {
+      near =
+          near.only(
+              other ->
+                  !((unmeasured || other.mayHideGap()) && isHeldBetween(ledger, other, position)));
     }
     if (last != null && unmeasured) {
       near =
@@ -207,14 +210,18 @@ final class Intake {
             && StatedOrder.overtakes(ledger, last, position))
         && !Doubts.holdsBack(ledger, position, costs)
         && prefersFront(ledger, position, near, costs)) {
-      HiddenGaps.note(device, last, position, costs);
-      if (!position.mayHideGap()) {
+      HiddenGaps.note(device, ledger, last, position, costs);
+      if (!HiddenGaps.areAwaited(position, rhythm)) {
         return judge(device, ledger, fix, position, position.firstSeq == last.lastSeq);
       }
+      position.seen = false; // It would have been judged, but for that wait.
       near = near.withBelow(null);
     } else {
-      HiddenGaps.note(device, near.below() == null ? last : near.below(), position, costs);
-      near = HiddenGaps.needsOwnWait(ledger, near, position) ? near.withBelow(null) : near;
+      HiddenGaps.note(device, ledger, near.below() == null ? last : near.below(), position, costs);
+      near =
+          HiddenGaps.needsOwnWait(device, ledger, near, position, rhythm)
+              ? near.withBelow(null)
+              : near;
     }
     if (near.around() != null && Copies.isStranger(ledger, near.around(), position)) {
       near = near.withAround(null);
@@ -227,6 +234,7 @@ final class Intake {
     if (!near.countsOn(position)
         && source != null
         && Copies.fitsInto(source, position, ledger.front(), rhythm)
+        && !Copies.mayBeOfNewCount(position, costs)
         && !Past.countsOnFromLate(device, position, rhythm)) {
       if (!lookedUp) {
         vetting.noteDismissed(ledger, fix, position, costs);
@@ -258,7 +266,7 @@ final class Intake {
   }
 
   /// Until a device with no `seq` has an interval, positions are chained by arriving together. That
-  /// must not pass over one that is held.
+  /// must not pass over one that is held, and nor must a chain to a run with a wait of its own.
   private static boolean isHeldBetween(Ledger ledger, Run run, Run position) {
     long fromMillis = Math.min(run.toMillis, position.toMillis);
     long toMillis = Math.max(run.fromMillis, position.fromMillis);

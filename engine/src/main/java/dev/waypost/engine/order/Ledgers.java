@@ -14,6 +14,7 @@ import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Halves;
+import dev.waypost.model.Provision;
 import java.util.List;
 
 /// Moves a device's front between its row, which is all that ordinary positions keep up, and its
@@ -48,7 +49,8 @@ public final class Ledgers {
     run.fromMillis = run.timeless ? Run.NO_TIME : Trait.FIRST_SECONDS.of(device) * Limits.SECOND;
     run.firstSeq = run.byTime ? run.fromMillis : device.firstSeq();
     run.fromSeq = run.firstSeq;
-    run.fromPlace = Run.outlineOf(device.firstPlace());
+    int fineBits = run.timeless ? (int) Trait.FIRST_SECONDS.of(device) : 0;
+    run.fromPlace = Run.outlineOf(fineBits != 0 ? fineBits : device.firstPlace());
     return run;
   }
 
@@ -99,6 +101,7 @@ public final class Ledgers {
             && ledger.unheard.fixes.isEmpty()
             && ledger.wary == 0
             && ledger.unruly == 0
+            && !ledger.setOff
             && ledger.replayed == null
             && !ledger.ignoresCounter;
     if (!idle || (front != null && !isInRow(front, device))) {
@@ -139,7 +142,8 @@ public final class Ledgers {
 
   /// Writes a device's only run into its row, and returns whether that holds it.
   private static boolean fold(Run run, Device device) {
-    long seconds = run.timeless ? 0 : Math.floorDiv(run.fromMillis, Limits.SECOND);
+    long seconds =
+        run.timeless ? fineBits(run, device) : Math.floorDiv(run.fromMillis, Limits.SECOND);
     long firstSeq = Math.min(run.firstSeq, Device.LAST_FIRST_SEQ);
     Trait.FIRST_SECONDS.set(device, seconds);
     Trait.TIMELESS.set(device, run.timeless ? 1 : 0);
@@ -151,6 +155,17 @@ public final class Ledgers {
     return Trait.FIRST_SECONDS.of(device) == seconds
         && run.judgedEpoch == device.epoch()
         && (run.epoch == ABSENT || run.epoch == device.epoch());
+  }
+
+  /// With no time, only the first place tells a new count from a replay. More of it is kept, in the
+  /// room of that time.
+  private static int fineBits(Run run, Device device) {
+    if (!device.follows(Provision.COUNTS_WITHOUT_TIMES_ARE_TOLD_APART)) {
+      return 0;
+    }
+    int bits =
+        Halves.low(Run.isKnown(run.fromPlace) ? Run.fineOutline(run.fromPlace) : run.fromPlace);
+    return bits >= 1 << Run.OUTLINE_BITS ? bits : 0;
   }
 
   /// Enough of a sender's epoch to see that it has changed.
@@ -175,6 +190,10 @@ public final class Ledgers {
           }
         }
         if (run.outage == 0 && --spare < 0) {
+          if (before.epoch != run.epoch && device.follows(Provision.STATED_ORDER_IS_KEPT)) {
+            before.epoch = ABSENT; // The run that they become must match the epochs of both.
+            run.epoch = ABSENT;
+          }
           shorten(runs, i);
         }
       }

@@ -54,6 +54,28 @@ final class Past {
   /// left out. `arriving` is the run of a position that has just come, which others may follow at
   /// once. If the runs are in disorder, the ledger is then left unsettled.
   List<Run> sort(Device device, Ledger ledger, long now, @Nullable Run arriving) {
+    Run copy =
+        world.has(Provision.STRAYS_BEGIN_NO_EPOCH) && !ledger.held.isEmpty()
+            ? DifferingCopy.inTheWay(ledger)
+            : null;
+    if (copy == null) {
+      return lineUpWithoutRepeats(device, ledger, now, arriving);
+    }
+    long end = copy.arrivedAt + device.operator().outageWaitMillis;
+    if (now >= end || isLeftBehind(ledger, ledger.judged.getLast(), copy)) {
+      copy.seen = true;
+      drop(device, ledger, copy);
+      return lineUpWithoutRepeats(device, ledger, now, arriving);
+    }
+    ledger.held.remove(copy);
+    List<Run> line = lineUpWithoutRepeats(device, ledger, now, arriving);
+    ledger.held.add(copy);
+    ledger.letGoAt = Math.min(ledger.letGoAt, end);
+    return line;
+  }
+
+  private List<Run> lineUpWithoutRepeats(
+      Device device, Ledger ledger, long now, @Nullable Run arriving) {
     while (true) {
       List<Run> line = lineUp(device, ledger, now, arriving);
       List<Run> strays =
@@ -84,7 +106,7 @@ final class Past {
       Costs costs = costs(device, ledger);
       boolean doubted = Doubts.areInDoubt(ledger, runs, costs.rhythm());
       boolean mayGoOn = arriving != null && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS;
-      if (!doubted && arePlain(ledger.front(), runs, costs)) {
+      if (!doubted && (arePlain(ledger.front(), runs, costs) || areAllPlain(ledger, costs))) {
         if (mayGoOn && Doubts.awaitRest(ledger, costs.rhythm())) {
           leaveUnsettled(ledger, unsettledAt, now);
         }
@@ -114,10 +136,14 @@ final class Past {
                 || Succession.of(ledger, costs, true) == null
                 || mayMislead(device, ledger, requireNonNull(arriving), costs))) {
           leaveUnsettled(ledger, unsettledAt, now);
+          return succession;
         }
-        return succession;
+        return dropOthers(device, ledger, succession);
       }
-      List<Run> procession = Procession.of(ledger, runs, costs);
+      List<Run> procession =
+          trusting && StatedOrder.areTrips(ledger, runs, costs)
+              ? runs
+              : Procession.of(ledger, runs, costs);
       if (procession != null && trusting && StatedOrder.holds(ledger, runs, costs)) {
         procession = runs;
       }
@@ -146,6 +172,15 @@ final class Past {
         }
         ledger.unsettledAt = Limits.NEVER;
         continue;
+      }
+      List<Run> copies = Copies.ofNoNewCount(ledger, runs, costs);
+      if (!copies.isEmpty()) {
+        copies.forEach(run -> drop(device, ledger, run));
+        continue;
+      }
+      List<Run> recut = trusting && !combed ? recut(device, ledger, now) : null;
+      if (recut != null) {
+        return recut;
       }
       List<Run> strays =
           world.has(Provision.STRAYS_BEGIN_NO_EPOCH)
@@ -199,6 +234,39 @@ final class Past {
     }
   }
 
+  /// Where runs are left out of the middle, the counter can seem to leap there.
+  private boolean areAllPlain(Ledger ledger, Costs costs) {
+    return world.has(Provision.STATED_ORDER_IS_KEPT)
+        && !ledger.held.areFew()
+        && ledger.held.count() <= Recent.MOST
+        && arePlain(ledger.front(), ledger.held.all(), costs);
+  }
+
+  /// The same as a [Succession] of the held runs, where only their single positions make one.
+  private @Nullable List<Run> recut(Device device, Ledger ledger, long now) {
+    if (ledger.held.positions() > Recent.MOST || Inquiries.isAwaited(device)) {
+      return null;
+    }
+    world.meter.chargeWork(device, (long) Effort.OF_TAKING_APART * ledger.held.positions());
+    Pieces pieces = new Pieces(device, ledger.held, world.spill);
+    long end = ledger.held.all().stream().mapToLong(run -> run.arrivedAt).max().orElseThrow();
+    Costs costs = costs(device, ledger);
+    List<Run> line = Succession.ofPositions(ledger, pieces.positions, costs);
+    if (line == null || now >= end + Limits.HOUR) {
+      return null;
+    }
+    ledger.letGoAt = end + Limits.HOUR;
+    return dropOthers(device, ledger, pieces.putBack(line, costs.rhythm()));
+  }
+
+  /// Drops what a [Succession] has left out as mistimed, which would mislead any later search.
+  private List<Run> dropOthers(Device device, Ledger ledger, List<Run> line) {
+    ledger.held.all().stream()
+        .filter(run -> !run.seen && !line.contains(run))
+        .forEach(run -> drop(device, ledger, run));
+    return line;
+  }
+
   /// Whether some runs may be repeats, and would mislead the search for a place for the others.
   private static boolean awaitsLookUp(Ledger ledger, List<Run> runs, long now) {
     for (Run run : runs) {
@@ -245,8 +313,8 @@ final class Past {
   /// there was one.
   private boolean takeStragglers(Device device, Ledger ledger, List<Run> runs, Costs costs) {
     for (Run run : world.has(Provision.STATED_ORDER_IS_KEPT) ? runs : List.<Run>of()) {
-      Slot hole = run.seen ? null : Stragglers.holeOf(ledger, run, costs);
-      if (hole != null && Stragglers.isLeftBehind(ledger, run, costs)) {
+      Slot hole = run.seen ? null : Stragglers.sureHoleOf(ledger, run, costs);
+      if (hole != null) {
         takeLate(device, ledger, run, hole);
         return true;
       }
@@ -281,19 +349,8 @@ final class Past {
           && run.follows == Run.NOWHERE;
     }
     return apart
-        && run.size == 1
         && front.lastTurn - run.lastTurn >= Patience.RELAPSE_POSITIONS
-        && ledger.judged.stream().anyMatch(judged -> isOnBeatOf(judged, run));
-  }
-
-  /// Whether a counted run had a position's number at about its time.
-  private static boolean isOnBeatOf(Run run, Run position) {
-    if (run.byTime || !run.isTimed() || run.toSeq <= run.fromSeq || !run.spans(position)) {
-      return false;
-    }
-    double stepMillis = (double) (run.toMillis - run.fromMillis) / (run.toSeq - run.fromSeq);
-    double dueMillis = (position.firstSeq - run.fromSeq) * stepMillis;
-    return Math.abs(position.fromMillis - run.fromMillis - dueMillis) < stepMillis / 2;
+        && DifferingCopy.mayBe(ledger, run);
   }
 
   private static boolean followsOneAhead(Ledger ledger, Run run, Costs costs) {
@@ -304,7 +361,9 @@ final class Past {
   /// Whether the rest of a batch may yet change what the held runs seem to be. A live position
   /// comes alone, and one that is next is judged whatever its time unless there is a hole for it.
   private static boolean mayMislead(Device device, Ledger ledger, Run arriving, Costs costs) {
-    if (ledger.held.count() >= DISORDER) {
+    if (ledger.held.count() >= DISORDER
+        || ledger.held.all().stream()
+            .anyMatch(run -> run.seen && Copies.mayBeOfNewCount(run, costs))) {
       return true;
     }
     boolean next =

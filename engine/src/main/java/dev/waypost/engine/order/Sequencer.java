@@ -85,7 +85,7 @@ public final class Sequencer {
         && step > 0
         && step <= Limits.HOUR
         && Habits.isTimely(device, step)
-        && !HiddenGaps.mayLieIn(device, step, fix.arrivedAt - device.heardAt())
+        && !HiddenGaps.mayLieBefore(device, fix, step)
         && !(step >= Limits.SMALL_GAP_SPAN_MILLIS
             && Habits.hasRested(device)
             && Ground.meters(device.lonE7(), device.latE7(), fix.lonE7, fix.latE7)
@@ -220,7 +220,7 @@ public final class Sequencer {
       if (ledger.interrupted != null
           || run.seen
           || !ledger.held.contains(run)
-          || !run.mayHideGap()
+          || !HiddenGaps.areAwaited(run, Habits.rhythm(device))
           || !Habits.rhythm(device).adjoins(ledger.judged.getLast(), run)) {
         continue;
       }

@@ -45,6 +45,41 @@ final class StatedOrder {
                     || drivesOnInTurn(ledger, runs, costs.rhythm()))));
   }
 
+  /// Whether held runs, in the order of their times, are later than all that was judged by a clock
+  /// that has not gone wrong, and the counter restarts between some of them.
+  static boolean areTrips(Ledger ledger, List<Run> runs, Costs costs) {
+    Run before = ledger.front();
+    int restarts = 0;
+    long counted = Patience.RELAPSE_POSITIONS;
+    for (Run run : runs) {
+      if (before == null || run.seen || run.byTime || costs.runsAhead(before, run)) {
+        return false;
+      }
+      Link link = costs.rhythm().link(before, run);
+      boolean begins =
+          link.kind() == Link.Kind.RESTARTS
+              && run.firstSeq <= Limits.RESET_POSITIONS
+              && counted >= Patience.RELAPSE_POSITIONS;
+      boolean countsOn =
+          link.isPlain()
+              && link.missing()
+                  <= (counted < Patience.RELAPSE_POSITIONS
+                      ? 0
+                      : costs.rhythm().missingIn(2 * link.stepMillis()));
+      if (link.stepMillis() <= 0
+          || link.stepMillis() > Limits.WILD_TIME_MILLIS
+          || !(begins || countsOn)) {
+        return false;
+      }
+      restarts += begins ? 1 : 0;
+      counted = (begins ? 0 : counted) + run.size;
+      before = run;
+    }
+    return restarts > 0
+        && !costs.isInOurFuture(runs.getLast())
+        && ledger.judged.stream().allMatch(run -> run.toMillis < runs.getFirst().fromMillis);
+  }
+
   /// Whether the counter and the clock agree on every step from the front on.
   private static boolean keepStep(@Nullable Run front, List<Run> runs, Rhythm rhythm) {
     return front != null
@@ -145,11 +180,13 @@ final class StatedOrder {
   }
 
   /// Whether a position came well before both of its neighbours, and does not lie between them. It
-  /// was live, by a clock that is behind that of the backlog.
+  /// was live, by a clock that is behind that of the backlog, unless the next has kept its pace.
   private static boolean cutsIn(Run before, Run position, Run after) {
     return Math.min(before.arrivedAt, after.arrivedAt) - position.arrivedAt >= Rhythm.BURST_MILLIS
-        && before.metersTo(position) > Trail.JITTER_METERS
-        && !Trail.liesOnTheWay(before, position, after);
+        && Math.min(before.metersTo(position), position.metersTo(after)) > Trail.JITTER_METERS
+        && !Trail.liesOnTheWay(before, position, after)
+        && Math.abs(after.beatAfterMillis(position) - (after.fromMillis - position.toMillis))
+            >= Limits.SECOND;
   }
 
   /// Where only times show a gap, a position that belongs between two others of a held run may

@@ -1,8 +1,11 @@
 package dev.waypost.engine.order;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.engine.order.Placement.Slot;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.sequence.Times;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +42,51 @@ final class Stragglers {
     return null;
   }
 
+  /// The same, if the run cannot be the present by another clock: the device has gone on without
+  /// it, it just fills the hole, or it took longer than we have waited for it.
+  static @Nullable Slot sureHoleOf(Ledger ledger, Run run, Costs costs) {
+    Slot hole = holeOf(ledger, run, costs);
+    if (!wasStored(run, costs)) {
+      return hole != null && (isLeftBehind(ledger, run, costs) || fillsOutOfTurn(hole, run, costs))
+          ? hole
+          : null;
+    }
+    Run first = ledger.judged.getFirst();
+    boolean earliest =
+        first.isTimed()
+            && costs.rhythm().link(run, first).isPlain()
+            && !Times.isWild(first.fromMillis, run.toMillis)
+            && ledger.judged.stream().allMatch(judged -> judged.fromMillis > run.toMillis);
+    return hole == null && earliest ? new Slot(null, first) : hole;
+  }
+
+  private static boolean fillsOutOfTurn(Slot hole, Run run, Costs costs) {
+    long beatMillis = costs.rhythm().intervalMillis();
+    return hole.before != null
+        && hole.after != null
+        && costs.hasArrivals()
+        && HiddenGaps.isOnBeat(run.fromMillis - hole.before.toMillis, beatMillis)
+        && HiddenGaps.isOnBeat(hole.after.fromMillis - run.toMillis, beatMillis)
+        && !HiddenGaps.isOnBeat(run.beatAfterMillis(requireNonNull(costs.front())), beatMillis);
+  }
+
+  /// Whether a run came apart from the front, and sooner after it than it can have been taken.
+  private static boolean wasStored(Run run, Costs costs) {
+    Run front = costs.front();
+    return front != null
+        && costs.hasArrivals()
+        && run.isTimed()
+        && run.firstArrivedAt > front.arrivedAt
+        && run.toMillis - run.fromMillis
+            > run.beatAfterMillis(front) + run.beatsMillis() + costs.rhythm().reachMillis();
+  }
+
   private static boolean isInReach(Run before, Run after) {
     return Trail.isInReach(before, after, after.fromMillis - before.toMillis);
   }
 
   /// Whether a position has come since a run did, and was live by the front's clock.
-  static boolean isLeftBehind(Ledger ledger, Run run, Costs costs) {
+  private static boolean isLeftBehind(Ledger ledger, Run run, Costs costs) {
     Run front = ledger.judged.getLast();
     return (front.lastTurn > run.lastTurn && costs.isCurrent(front))
         || ledger.nearest().stream()

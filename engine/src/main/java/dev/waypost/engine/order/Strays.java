@@ -58,9 +58,11 @@ final class Strays {
     Run front = costs.front();
     if (front != null
         && !after.byTime
-        && before.size < Limits.RESET_POSITIONS
         && before.lastSeq <= front.lastSeq
-        && countsOnPast(front, before, after, costs.rhythm())) {
+        && (after.firstSeq
+                > Math.max(front.lastSeq, before.lastSeq + Succession.longestRise(costs.rhythm()))
+            || (before.size < Limits.RESET_POSITIONS
+                && countsOnPast(front, before, after, costs.rhythm())))) {
       return true;
     }
     boolean fewOrApart =

@@ -1,12 +1,17 @@
 package dev.waypost.engine.order;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.tick.Limits;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,25 +30,23 @@ record Succession(Run front, Costs costs) {
       Comparator.comparingLong((Run run) -> run.firstArrivedAt)
           .thenComparingLong(run -> run.arrivedAt);
 
+  private static final Comparator<Run> AS_STATED =
+      Comparator.comparingLong((Run run) -> run.fromMillis).thenComparingLong(run -> run.firstSeq);
+
   /// The runs that are ahead of the front in that order, or null if they are no succession.
   ///
   /// @param whole whether the latest request has ended
   static @Nullable List<Run> of(Ledger ledger, Costs costs, boolean whole) {
     Run front = costs.front();
-    List<Run> news = ledger.nearest().stream().filter(run -> !run.seen).toList();
+    List<Run> news = unseen(ledger.nearest());
     if (front == null
         || !costs.hasArrivals()
         || !costs.rhythm().measured()
         || news.isEmpty()
         || !ledger.held.areFew()
         || Past.arePlain(front, news, costs)
-        || news.stream()
-            .anyMatch(
-                run ->
-                    run.isBlind()
-                        || run.byTime != front.byTime
-                        || Stragglers.holeOf(ledger, run, costs) != null
-                        || beginsOutage(ledger.judged, run, costs.rhythm()))) {
+        || (front.timeless && news.size() < ledger.held.count())
+        || !mayAllBeAhead(ledger, news, costs)) {
       return null;
     }
     Succession succession = new Succession(front, costs);
@@ -54,6 +57,71 @@ record Succession(Run front, Costs costs) {
         .findFirst()
         .map(succession::withoutStrays)
         .orElse(null);
+  }
+
+  /// The same for single positions, whose requests have all ended. A counter that joins them up
+  /// needs no break for that. With no times, it also shows those with judged numbers to be new.
+  static @Nullable List<Run> ofPositions(Ledger ledger, List<Run> positions, Costs costs) {
+    Run front = costs.front();
+    if (front == null
+        || !costs.hasArrivals()
+        || (front.byTime && !costs.rhythm().measured())
+        || !mayAllBeAhead(ledger, unseen(positions), costs)) {
+      return null;
+    }
+    Succession succession = new Succession(front, costs);
+    List<Run> line = new ArrayList<>();
+    var requests =
+        positions.stream().collect(groupingBy(run -> run.arrivedAt, TreeMap::new, toList()));
+    for (List<Run> request : requests.values()) {
+      Run last = line.isEmpty() ? front : line.getLast();
+      List<Run> part = front.timeless ? succession.arrange(last, request) : null;
+      part = part == null ? succession.arrange(last, unseen(request)) : part;
+      if (part == null) {
+        return null;
+      }
+      line.addAll(part);
+    }
+    int breaks = succession.breaks(front, line);
+    boolean holds =
+        breaks == 0
+            ? !line.isEmpty() && !front.byTime && (front.timeless || costs.rhythm().skips())
+            : breaks <= MOST_BREAKS
+                && (line.stream().anyMatch(costs::isInOurFuture)
+                    || !Past.arePlain(front, line.stream().sorted(AS_STATED).toList(), costs))
+                && succession.fillsOurTime(line, true);
+    return holds ? succession.withoutStrays(line) : null;
+  }
+
+  private static List<Run> unseen(List<Run> runs) {
+    return runs.stream().filter(run -> !run.seen).toList();
+  }
+
+  private static boolean mayAllBeAhead(Ledger ledger, List<Run> runs, Costs costs) {
+    return runs.stream()
+        .noneMatch(
+            run ->
+                run.isBlind()
+                    || run.byTime != ledger.judged.getLast().byTime
+                    || Stragglers.holeOf(ledger, run, costs) != null
+                    || beginsOutage(ledger.judged, run, costs.rhythm()));
+  }
+
+  /// The order of one request's positions that needs the fewest breaks, or null if none joins up.
+  private @Nullable List<Run> arrange(Run last, List<Run> request) {
+    Comparator<Run> stated =
+        Comparator.comparing((Run run) -> beginsAfresh(last, run))
+            .thenComparingLong(run -> run.firstSeq);
+    return Stream.of(Procession.BY_ARRIVAL, Procession.BY_ARRIVAL.reversed(), stated)
+        .map(order -> request.stream().sorted(order).toList())
+        .min(Comparator.comparingInt(line -> breaks(last, line)))
+        .filter(line -> breaks(last, line) <= MOST_BREAKS)
+        .orElse(null);
+  }
+
+  /// The furthest that a counter goes with one position.
+  static long longestRise(Rhythm rhythm) {
+    return rhythm.stride() > 0 ? rhythm.stride() : LONGEST_SKIP;
   }
 
   /// Whether a run is timed just after the start of an outage that our clock saw.
@@ -86,31 +154,41 @@ record Succession(Run front, Costs costs) {
   }
 
   private boolean joinsUp(List<Run> line) {
+    int breaks = breaks(front, line);
+    return breaks > 0 && breaks <= MOST_BREAKS;
+  }
+
+  /// How many a line needs after a run, which is far too many if it does not join up.
+  private int breaks(Run last, List<Run> line) {
     int breaks = 0;
-    Run before = front;
+    Run before = last;
     for (Run run : line) {
       if (run.firstArrivedAt < before.arrivedAt || !follows(before, run)) {
-        return false;
+        return Integer.MAX_VALUE;
       }
       breaks += isBreak(before, run) ? 1 : 0;
       before = run;
     }
-    return breaks > 0 && breaks <= MOST_BREAKS;
+    return breaks;
   }
 
   private boolean follows(Run before, Run run) {
     Rhythm rhythm = costs.rhythm();
     long rise = run.firstSeq - before.lastSeq;
     boolean counts =
-        run.byTime
-            || restarts(before, run)
-            || (rise > 0 && rise <= (rhythm.stride() > 0 ? rhythm.stride() : LONGEST_SKIP));
+        run.byTime || restarts(before, run) || (rise > 0 && rise <= longestRise(rhythm));
     double meters = before.metersTo(run);
+    long passedMillis =
+        run.isTimed() && !leaps(before, run) ? stepMillis(before, run) : run.cameAfterMillis(front);
+    Rhythm slowest = rhythm.at(Math.max(rhythm.intervalMillis(), run.byTime ? 0 : passedMillis));
     return counts
         && before.epoch == run.epoch
         && (leaps(before, run) || stepMillis(before, run) >= 0)
         && (!isBreak(before, run)
-            || (meters >= 0 && meters <= Trail.NOISE_METERS + 2 * Trail.ordinaryMeters(rhythm)));
+            || (meters >= 0
+                && meters
+                    <= Trail.NOISE_METERS
+                        + Limits.QUIET_INTERVALS * Trail.ordinaryMeters(slowest)));
   }
 
   private boolean isBreak(Run before, Run run) {
@@ -118,7 +196,7 @@ record Succession(Run front, Costs costs) {
   }
 
   private static boolean restarts(Run before, Run run) {
-    return !run.byTime && run.firstSeq <= 1 && run.firstSeq < before.lastSeq;
+    return !run.byTime && !run.seen && run.firstSeq <= 1 && run.firstSeq < before.lastSeq;
   }
 
   private boolean leaps(Run before, Run run) {
@@ -132,6 +210,9 @@ record Succession(Run front, Costs costs) {
 
   /// Whether none came before it can have been taken, and the last came soon after.
   private boolean fillsOurTime(List<Run> line, boolean whole) {
+    if (front.timeless && line.stream().allMatch(run -> run.timeless)) {
+      return true;
+    }
     Rhythm rhythm = costs.rhythm();
     long leadMillis = line.getFirst().firstArrivedAt - front.arrivedAt;
     long sinceMillis = line.getFirst().firstDatedMillis - front.toMillis;

@@ -199,16 +199,8 @@ final class Tangle {
                   copies += home == ledger.held ? 1 : 0;
                   return;
                 }
-                Run position = Front.runOf(device, fix, fix.serial);
-                position.epoch = run.epoch;
-                position.seen =
-                    home == ledger.held && run.seen && Copies.source(ledger, position) != null;
-                position.loose = run.loose;
-                position.reported = run.reported;
-                position.lookedUp = run.lookedUp;
-                position.floor = run.floor;
-                position.gap = run.gap;
-                position.keep(fix.copy(), world.spill);
+                Run position = Pieces.of(device, run, fix, world.spill);
+                position.seen &= home == ledger.held && Copies.source(ledger, position) != null;
                 positions.add(position);
                 origins.put(position, origin);
                 world.meter.chargeWork(device, Effort.OF_TAKING_APART);

@@ -57,6 +57,14 @@ public final class Intervals {
     return shortest;
   }
 
+  public static long longestMillis(long word) {
+    long longest = 0;
+    for (long rest = word; rest != 0; rest >>>= Short.SIZE) {
+      longest = Math.max(longest, millis(rest));
+    }
+    return longest;
+  }
+
   /// How many positions are missing between two so far apart. None, if the interval is 0.
   public static long missingIn(long intervalMillis, long spanMillis) {
     return intervalMillis == 0

@@ -5,6 +5,7 @@ import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ public final class Ledger {
 
   /// For how many more requests it is remembered that one was not in order. At most 31.
   public int unruly;
+
+  /// Its last position, with no `seq`, left a standstill. It may report more often from then on.
+  public boolean setOff;
 
   /// The rest of a run that was being judged when the operator's credit ran out.
   public @Nullable Run interrupted;
@@ -174,14 +178,20 @@ public final class Ledger {
     if (interrupted != null) {
       runs.add(interrupted);
     }
-    return runs.stream()
-        .filter(
-            run ->
-                run.isTimed()
-                    && !run.seen
-                    && Math.abs(run.firstArrivedAt - arrivedAt) < Rhythm.BURST_MILLIS)
-        .mapToLong(run -> Math.max(0, run.toMillis - run.fromMillis - run.comingMillis()))
-        .sum();
+    runs.removeIf(
+        run ->
+            !run.isTimed()
+                || run.seen
+                || Math.abs(run.firstArrivedAt - arrivedAt) >= Rhythm.BURST_MILLIS);
+    runs.sort(Comparator.comparingLong(run -> run.fromMillis));
+    long millis = 0;
+    for (int i = 0; i < runs.size(); i++) {
+      Run run = runs.get(i);
+      long stepMillis = i == 0 ? 0 : Math.max(0, run.fromMillis - runs.get(i - 1).toMillis);
+      millis += stepMillis < Limits.LONGEST_WAIT_MILLIS ? stepMillis : 0;
+      millis += Math.max(0, run.toMillis - run.fromMillis - run.comingMillis());
+    }
+    return millis;
   }
 
   /// The held runs that matter now. See [Runs#outermost].
@@ -243,7 +253,7 @@ public final class Ledger {
         .varint(untangledTurns)
         .signed(filledAt - Limits.LONG_AGO)
         .signed(fillMillis)
-        .bool(mayBeLate)
+        .u8((mayBeLate ? 1 : 0) | (setOff ? 2 : 0))
         .bool(ofRetired);
     out.bytes.u8(unruly << AWAITED_BITS | awaited.ordinal()).signed(awaitedSeq);
     out.bytes
@@ -285,7 +295,9 @@ public final class Ledger {
     ledger.untangledTurns = bytes.varint();
     ledger.filledAt = bytes.signed() + Limits.LONG_AGO;
     ledger.fillMillis = bytes.signed();
-    ledger.mayBeLate = bytes.bool();
+    int flags = bytes.u8();
+    ledger.mayBeLate = (flags & 1) != 0;
+    ledger.setOff = (flags & 2) != 0;
     ledger.ofRetired = bytes.bool();
     int waits = bytes.u8();
     ledger.awaited = Awaited.values()[waits % (1 << AWAITED_BITS)];

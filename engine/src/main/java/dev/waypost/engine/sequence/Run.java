@@ -241,7 +241,9 @@ public final class Run {
 
   /// Whether a position has the place of its first.
   public boolean startsAt(Run position) {
-    return fromPlace == position.fromPlace || fromPlace == outline(position.fromPlace);
+    return fromPlace == position.fromPlace
+        || fromPlace == outline(position.fromPlace)
+        || fromPlace == fineOutline(position.fromPlace);
   }
 
   /// Whether a position has the `seq` and the time of its last.
@@ -259,6 +261,11 @@ public final class Run {
   /// What stands for a place of which only a few bits of a hash are kept.
   public static long outline(long place) {
     return outlineOf((int) ((place * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - OUTLINE_BITS)));
+  }
+
+  /// The same with 30 bits, above a bit that tells it from an [#outline].
+  public static long fineOutline(long place) {
+    return outlineOf(1 << 30 | (int) ((place * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - 30)));
   }
 
   public static long outlineOf(int bits) {

@@ -40,9 +40,13 @@ public final class Unheard {
 
   /// Takes note of a position that has proved to be a copy. If it is among them, they show nothing.
   public void endAtCopy(Fix copy) {
-    if (fixes.stream().anyMatch(fix -> Recent.hash(fix) == Recent.hash(copy))) {
+    if (has(copy)) {
       fixes.clear();
     }
+  }
+
+  public boolean has(Fix copy) {
+    return fixes.stream().anyMatch(fix -> Recent.hash(fix) == Recent.hash(copy));
   }
 
   void writeTo(StateWriter out) {

@@ -171,7 +171,10 @@ public final class Vigil {
     if (!pulse.doubted) {
       return Limits.LONG_AGO;
     }
-    long provenAt = pulse.aliveAt + limit + PROOF_POSITIONS * device.usualIntervalMillis();
+    boolean unmeasured =
+        device.usualIntervalMillis() == 0 && device.follows(Provision.ANY_STEADY_CLOCK_SHOWS_LIFE);
+    long stepMillis = unmeasured ? limit : device.usualIntervalMillis();
+    long provenAt = pulse.aliveAt + limit + PROOF_POSITIONS * stepMillis;
     long endsAt = Math.min(pulse.unsureAt, provenAt) + limit;
     if (device.heardAt() >= pulse.unsureAt) {
       return endsAt;

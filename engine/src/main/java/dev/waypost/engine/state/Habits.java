@@ -81,6 +81,14 @@ public final class Habits {
     return Trait.SKIPS.of(device) == HABITUAL_SKIPS;
   }
 
+  /// Whether it skips unevenly. Each of its steps then counts as an interval, or one that seemed to
+  /// be a gap could never become the usual one.
+  public static boolean measuresGapsByTime(Device device) {
+    return skips(device)
+        && device.follows(Provision.HIDDEN_GAPS_ARE_AWAITED)
+        && !(device.has(Device.LEDGER) && device.ledger().stride() > 0);
+  }
+
   /// Whether an outage of which nothing has come gets an outage's wait. With no counter, a silence
   /// is as likely a sleep.
   public static boolean expectsBacklog(Device device) {

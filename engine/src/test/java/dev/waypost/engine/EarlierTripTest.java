@@ -1,0 +1,96 @@
+package dev.waypost.engine;
+
+import static dev.waypost.model.Position.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Round trips from a depot are uploaded, so each begins where any other ends.
+class EarlierTripTest {
+  private static final int POSITIONS = 80;
+
+  @ParameterizedTest
+  @CsvSource({"true, 10", "true, 20", "true, 021", "false, 10", "false, 021"})
+  void anEarlierOneIsLateAndNoNewClock(boolean counted, String order) {
+    Trip trip = Trip.nearA();
+    for (char number : order.substring(0, order.length() - 1).toCharArray()) {
+      trip.send(roundTrip(counted, number - '0')).seconds(70);
+    }
+    List<Alert> before = trip.alerts();
+    trip.send(roundTrip(counted, order.charAt(order.length() - 1) - '0')).seconds(4).seconds(200);
+    assertThat(trip.alerts().stream().filter(alert -> !alert.has(Alert.LATE))).isEqualTo(before);
+    assertThat(trip.count(Counter.LATE)).isEqualTo(POSITIONS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "200"})
+  void tripsThatEachCountFromOneAreJudgedByTheirClock(int secondsApart) {
+    Trip trip = Trip.nearA().strict();
+    for (int number = -2; number < 3; number++) {
+      trip.send(fromOne(roundTrip(true, number))).seconds(secondsApart);
+    }
+    List<Alert> alerts = trip.seconds(4).seconds(200).alerts();
+    assertThat(alerts).hasSize(11).noneMatch(alert -> alert.has(Alert.LATE));
+    assertThat(alerts.stream().map(Alert::timeMillis).toList()).isSorted();
+  }
+
+  @Test
+  void oneThatIsSentAgainAfterFortyMoreIsHarmless() {
+    Trip trip = Trip.nearA().strict();
+    for (int epoch = 0; epoch < 42; epoch++) {
+      trip.send(ofEpoch(epoch)).seconds(70);
+    }
+    List<Alert> before = trip.alerts();
+    assertThat(trip.send(ofEpoch(1)).seconds(4).seconds(200).alerts()).isEqualTo(before);
+  }
+
+  @Test
+  void anHourlyPositionThatFillsItsGapIsNotHeldForHours() {
+    Trip trip = Trip.nearA();
+    trip.stepMillis = Limits.HOUR;
+    List<Position> taken = new ArrayList<>(trip.record(Trip.IN, 12));
+    taken.replaceAll(Trip::withoutSeq);
+    Position late = taken.remove(7);
+    trip.live(taken).seconds(30).send(late).seconds(4).seconds(60);
+    assertThat(trip.waits()).isEmpty();
+    assertThat(trip.count(Counter.LATE)).isOne();
+  }
+
+  private static List<Position> fromOne(List<Position> positions) {
+    long before = positions.getFirst().seq() - 1;
+    return positions.stream().map(p -> Trip.with(p, p.seq() - before, p.timeMillis())).toList();
+  }
+
+  /// These follow each other with no pause.
+  private static List<Position> ofEpoch(int epoch) {
+    long shiftMillis = (epoch - 42) * 30_000L * POSITIONS;
+    return roundTrip(true, 0).stream()
+        .map(
+            p ->
+                Trip.with(p, p.seq() - 2 * POSITIONS, p.timeMillis() + shiftMillis)
+                    .withEpoch(epoch))
+        .toList();
+  }
+
+  private static List<Position> roundTrip(boolean counted, int number) {
+    long startMillis = Trip.START_MILLIS + (number - 3) * 5 * Limits.HOUR;
+    return IntStream.range(0, POSITIONS)
+        .mapToObj(
+            i ->
+                Trip.at(
+                    Trip.IN.east(
+                        300 * Math.max(0, 30 - Math.abs(i - 40)) + (i + number + 2) % 13 / 9.0),
+                    counted ? POSITIONS * (number + 2L) + i + 1 : ABSENT,
+                    startMillis + 30_000L * i))
+        .toList();
+  }
+}
