@@ -82,7 +82,7 @@ class EarlierTripTest {
   }
 
   private static List<Position> roundTrip(boolean counted, int number) {
-    long startMillis = Trip.START_MILLIS + (number - 3) * 5 * Limits.HOUR;
+    long startMillis = Trip.START_MILLIS + (number - 3) * 5L * Limits.HOUR;
     return IntStream.range(0, POSITIONS)
         .mapToObj(
             i ->

@@ -2,17 +2,13 @@ package dev.waypost.engine;
 
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OUT;
-import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.engine.recall.KeptTracks;
-import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Delay;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.shape.Shape;
-import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.Position;
@@ -58,22 +54,6 @@ class OpenOrderBugsTest {
       trip.pass(Duration.ofMillis(250));
     }
     return trip.alerts().stream().map(Trip::line).toList();
-  }
-
-  @Test
-  @KnownBug("replay-after-retention-judged-again")
-  void aRoundThatIsSentAgainAtItsOwnPaceIsHarmlessOnceItsTrackIsDropped() {
-    Road road = new Road().zone("dock", 250, 350, ZoneRules.DEFAULT);
-    List<Position> round = new ArrayList<>();
-    for (int i = 0; i < 30; i++) {
-      round.add(road.at(ABSENT, i, 150 * (1 - Math.cos(Math.PI * i / 15))));
-      road.arrives(i, round.getLast());
-    }
-    road.play().engine.recalls().answerFrom(new KeptTracks(Spill.HEAP));
-    for (int i = 3; i < 30; i++) {
-      road.arrives(60.0 + i, round.get(i));
-    }
-    assertThat(road.visited()).containsExactly("dock");
   }
 
   @Test

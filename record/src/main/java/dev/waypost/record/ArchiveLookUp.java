@@ -90,7 +90,7 @@ public final class ArchiveLookUp {
         break;
       }
     }
-    return comparison.answer();
+    return comparison.answer(archive.oldestStamp() / 1000);
   }
 
   private static void show(PositionArchive.Page page, Consumer<Sighting> taker) {

@@ -67,20 +67,12 @@ final class Copies {
         && run.firstSeq <= Recent.MOST * Succession.longestRise(costs.rhythm());
   }
 
-  /// Those of such runs that have proved to be copies, as nothing new has come with them.
-  static List<Run> ofNoNewCount(Ledger ledger, List<Run> runs, Costs costs) {
-    Run front = ledger.front();
-    if (front == null || runs.stream().anyMatch(run -> !run.seen && run.firstSeq <= 1)) {
-      return List.of();
-    }
-    return runs.stream()
-        .filter(run -> run.seen && mayBeOfNewCount(run, costs))
-        .filter(
-            run -> {
-              Run source = source(ledger, run);
-              return source != null && fitsInto(source, run, front, costs.rhythm());
-            })
-        .toList();
+  /// Whether such a run is a copy after all, as no first number has come with it.
+  static boolean isOfNoNewCount(Ledger ledger, Run run, Costs costs) {
+    Run source = run.seen && mayBeOfNewCount(run, costs) ? source(ledger, run) : null;
+    return source != null
+        && fitsInto(source, run, ledger.front(), costs.rhythm())
+        && ledger.nearest().stream().noneMatch(other -> !other.seen && other.firstSeq <= 1);
   }
 
   /// Whether a position may be a copy of one that is held.

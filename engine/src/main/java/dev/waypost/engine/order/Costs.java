@@ -408,7 +408,7 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
 
   /// Whether a run's positions came one at a time, from one of the first few turns that a live run
   /// has missed. That shows them to be live even if their clock sticks.
-  private boolean cameInTurn(Run live, Run run) {
+  boolean cameInTurn(Run live, Run run) {
     long intervalMillis = rhythm.intervalMillis();
     if (!hasArrivals || intervalMillis == 0 || !isCurrent(live)) {
       return false;

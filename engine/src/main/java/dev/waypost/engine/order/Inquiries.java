@@ -139,7 +139,9 @@ public final class Inquiries {
       ask(device, inquiry, next);
     }
     review(device, ledger);
-    return inquiry.run == 0 ? Limits.LONG_AGO : inquiry.askedAt + Limits.LONGEST_WAIT_MILLIS;
+    return inquiry.run == 0
+        ? DroppedTrack.deadline(ledger, next, costs)
+        : inquiry.askedAt + Limits.LONGEST_WAIT_MILLIS;
   }
 
   private static boolean isInQuestion(Inquiry inquiry, Run run) {
@@ -253,6 +255,9 @@ public final class Inquiries {
     int old = recall.oldThroughMillis() == Recall.NONE_OLD ? 0 : dropOld(device, run, recall);
     if (old == 0) {
       run.lookedUp = recall.size();
+      run.untracked =
+          recall.oldThroughMillis() == Recall.NONE_KEPT
+              && world.has(Provision.STRAYS_BEGIN_NO_EPOCH);
       run.seen &= !recall.elsewhere() || isPartOfBacklog(device, ledger, run);
     }
     if (run.size > 0) {

@@ -118,6 +118,9 @@ final class Past {
       if (takeStragglers(device, ledger, runs, costs) || dropStrayCopy(device, ledger, runs)) {
         continue;
       }
+      if (dropCopies(device, ledger, runs, now, mayGoOn)) {
+        continue;
+      }
       if (!first && isPutOff(device, ledger, now)) {
         return List.of();
       }
@@ -171,11 +174,6 @@ final class Past {
           return ahead.runs;
         }
         ledger.unsettledAt = Limits.NEVER;
-        continue;
-      }
-      List<Run> copies = Copies.ofNoNewCount(ledger, runs, costs);
-      if (!copies.isEmpty()) {
-        copies.forEach(run -> drop(device, ledger, run));
         continue;
       }
       List<Run> recut = trusting && !combed ? recut(device, ledger, now) : null;
@@ -232,6 +230,22 @@ final class Past {
         return ahead.runs;
       }
     }
+  }
+
+  /// Drops the runs that have had their time to prove new, and returns whether there were any.
+  private boolean dropCopies(
+      Device device, Ledger ledger, List<Run> runs, long now, boolean mayGoOn) {
+    Costs costs = costs(device, ledger);
+    List<Run> copies =
+        runs.stream()
+            .filter(
+                run ->
+                    DroppedTrack.hasRunOut(ledger, run, costs, now)
+                        || ((!mayGoOn || now >= run.arrivedAt + Rhythm.BURST_MILLIS)
+                            && Copies.isOfNoNewCount(ledger, run, costs)))
+            .toList();
+    copies.forEach(run -> drop(device, ledger, run));
+    return !copies.isEmpty();
   }
 
   /// Where runs are left out of the middle, the counter can seem to leap there.

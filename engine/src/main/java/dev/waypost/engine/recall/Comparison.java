@@ -78,11 +78,17 @@ public final class Comparison {
 
   /// A replay may bring positions that were lost the first time. They come before a copy, or all
   /// lie in one small gap. But none lies elsewhere, so a copy after such a one is so by chance.
-  public Recall answer() {
+  ///
+  /// @param keptSinceMillis whatever came before this may have been dropped
+  public Recall answer(long keptSinceMillis) {
     List<Sighting> away = lookUp.held().stream().filter(this::isElsewhere).toList();
     boolean strays = away.size() >= Limits.RESET_POSITIONS;
     Long lastCopy = copyTimes.lower(strays ? away.getFirst().timeMillis() : Long.MAX_VALUE);
-    long lastCopyMillis = lastCopy == null || isLoneMatch() ? Recall.NONE_OLD : lastCopy;
+    long none =
+        isEmpty() && lookUp.held().getFirst().timeMillis() < keptSinceMillis
+            ? Recall.NONE_KEPT
+            : Recall.NONE_OLD;
+    long lastCopyMillis = lastCopy == null || isLoneMatch() ? none : lastCopy;
     return new Recall(
         lookUp.operator(),
         lookUp.device(),

@@ -46,6 +46,7 @@ public final class KeptTracks {
   private final Long2ObjectMap<Stretch> latest = new Long2ObjectOpenHashMap<>();
   private final List<MemorySegment> pages = new ArrayList<>();
   private final LongArrayList lastPage = new LongArrayList();
+  private long firstArrivalMillis = Long.MAX_VALUE;
 
   public KeptTracks(Spill spill) {
     this.spill = spill;
@@ -55,6 +56,7 @@ public final class KeptTracks {
     for (int row = 0; row < rows.size(); row++) {
       if (rows.timeMillis(row) != ABSENT
           && Position.hasFix(rows.latE7(row), rows.lonE7(row), rows.accuracyDm(row))) {
+        firstArrivalMillis = Math.min(firstArrivalMillis, arrivalMillis);
         long place = Halves.pair(rows.latE7(row), rows.lonE7(row));
         add(withRoom(rows.tableHash(row)), rows.timeMillis(row), place, arrivalMillis);
       }
@@ -97,7 +99,7 @@ public final class KeptTracks {
     }
     var comparison = new Comparison(lookUp);
     found.reversed().forEach(comparison::add);
-    return comparison.answer();
+    return comparison.answer(firstArrivalMillis);
   }
 
   private void readBackward(Stretch stretch, List<Sighting> into) {

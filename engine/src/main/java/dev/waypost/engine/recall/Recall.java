@@ -21,6 +21,9 @@ public record Recall(
     List<Verdict> verdicts) {
   public static final long NONE_OLD = Long.MIN_VALUE;
 
+  /// None is known to be old, because the track of those times has been dropped.
+  public static final long NONE_KEPT = NONE_OLD + 1;
+
   public void writeTo(ByteWriter out) {
     out.text(operator).text(device).signed(sinceMillis).varint(run).varint(size);
     out.signed(oldThroughMillis).bool(elsewhere).varint(verdicts.size());

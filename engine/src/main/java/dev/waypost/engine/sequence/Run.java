@@ -54,6 +54,9 @@ public final class Run {
   /// Each of its positions may be a copy of one that came before.
   public boolean seen;
 
+  /// A look-up has found that the track of its times is no longer kept.
+  public boolean untracked;
+
   /// When the last of its positions came that others may belong before, though no gap shows there.
   public long hiddenGapAt = Limits.LONG_AGO;
 
@@ -356,7 +359,8 @@ public final class Run {
 
   public void writeTo(StateWriter out) {
     int flags = (byTime ? 1 : 0) | (timeless ? 2 : 0) | (loose ? 4 : 0) | (rough ? 8 : 0);
-    flags |= (seen ? 16 : 0) | (reported ? 32 : 0) | (mayHideGap() ? 64 : 0);
+    flags |=
+        (seen ? 16 : 0) | (reported ? 32 : 0) | (mayHideGap() ? 64 : 0) | (untracked ? 128 : 0);
     out.bytes.u8(flags).signed(epoch - ABSENT).signed(firstSeq);
     out.bytes.signed(lastSeq - firstSeq).signed(fromSeq - firstSeq).signed(toSeq - lastSeq);
     out.bytes.signed(fromMillis).signed(toMillis - fromMillis).i64(fromPlace).i64(toPlace);
@@ -387,6 +391,7 @@ public final class Run {
     run.rough = (flags & 8) != 0;
     run.seen = (flags & 16) != 0;
     run.reported = (flags & 32) != 0;
+    run.untracked = (flags & 128) != 0;
     run.epoch = bytes.signed() + ABSENT;
     run.firstSeq = bytes.signed();
     run.lastSeq = run.firstSeq + bytes.signed();

@@ -1,0 +1,70 @@
+package dev.waypost.engine;
+
+import static dev.waypost.model.Position.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.engine.recall.KeptTracks;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// A van with no `seq` drives rounds of 30 s past a dock, and retention then drops its track.
+class DroppedTrackTest {
+  private final Road road = new Road().zone("dock", 250, 350, ZoneRules.DEFAULT);
+  private final List<Position> taken = new ArrayList<>();
+
+  private void drive(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      taken.add(road.at(ABSENT, i, meters(i)));
+      road.arrives(i, taken.getLast());
+    }
+    road.play().engine.recalls().answerFrom(new KeptTracks(Spill.HEAP));
+  }
+
+  private static double meters(int second) {
+    return 150 * (1 - Math.cos(Math.PI * second / 15));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 3, 30", "30, 3, 25", "600, 100, 500"})
+  void aPartThatIsSentAgainAtItsOwnPaceIsHarmless(int seconds, int from, int to) {
+    drive(seconds);
+    for (int i = from; i < to; i++) {
+      road.arrives(seconds + 30.0 + i, taken.get(i));
+    }
+    assertThat(road.visited()).hasSize(seconds / 30);
+    assertThat(road.trip.count(Counter.RESTARTS)).isZero();
+  }
+
+  @Test
+  @KnownBug("replay-after-retention-judged-again")
+  void soIsOneOfOverAQuarterOfAnHour() {
+    aPartThatIsSentAgainAtItsOwnPaceIsHarmless(1_200, 30, 1_200);
+  }
+
+  /// It may send the very same as that replay: nothing is kept that says where it was at the time.
+  @Test
+  void aClockThatIsSetBackInAPauseLosesNoVisit() {
+    drive(1_200);
+    for (int i = 30; i < 1_020; i++) {
+      road.arrives(1_230.0 + i, road.at(ABSENT, i, meters(i)));
+    }
+    assertThat(road.visited()).hasSize(40 + 33);
+  }
+
+  @Test
+  void oneThatIsSetBackWithNoPauseIsFollowedAtOnce() {
+    drive(120);
+    for (int i = 30; i < 40; i++) {
+      road.arrives(90.0 + i, road.at(ABSENT, i, meters(i)));
+    }
+    assertThat(road.play().count(Counter.RESTARTS)).isOne();
+  }
+}
