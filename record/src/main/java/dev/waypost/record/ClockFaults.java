@@ -48,6 +48,11 @@ final class ClockFaults {
   /// How often the last row has come again, with no other position in between.
   private int repeats;
 
+  private long repeatMillis;
+
+  /// By the index of an overtaken row that came many times in a row, the mean time between those.
+  private final Map<Integer, Long> repeated = new HashMap<>();
+
   private ClockFaults(List<SavedRow> sorted, Predicate<SavedRow> isInside) {
     this.isInside = isInside;
     sorted.stream().filter(SavedRow::hasFix).forEach(this::add);
@@ -74,6 +79,7 @@ final class ClockFaults {
     faults.findRepeated(faults::isStuck, Limits.RESET_POSITIONS);
     faults.findRepeated(faults::hasIntruder, INTRUDERS);
     faults.findSharedTimes();
+    faults.findParkedAndStuck();
     return faults.faults;
   }
 
@@ -81,13 +87,16 @@ final class ClockFaults {
     SavedRow last = rows.isEmpty() ? null : rows.getLast();
     if (last == null || !row.isCopyOf(last)) {
       if (last != null && repeats > Limits.RESET_POSITIONS && row.number() < last.number()) {
-        found(last, row); // A parked device's clock went back, and has stuck there.
+        repeated.put(rows.size() - 1, (repeatMillis - last.arrivalMillis()) / repeats);
       }
       rows.add(row);
 
       repeats = 0;
     } else if (isUncounted(row) && row.hasPlaceOf(last)) {
-      repeats += row.number() == last.number() + repeats + 1 ? 1 : 0;
+      if (row.number() == last.number() + repeats + 1) {
+        repeats++;
+        repeatMillis = row.arrivalMillis();
+      }
     } else if (isUncounted(row)) {
       List<SavedRow> others = otherPlaces.computeIfAbsent(rows.size() - 1, _ -> new ArrayList<>());
       if (others.size() < Limits.RESET_POSITIONS && others.stream().noneMatch(row::hasPlaceOf)) {
@@ -97,6 +106,26 @@ final class ClockFaults {
     if (last != null && isInside.test(row) && Times.isWild(last.timeMillis(), row.timeMillis())) {
       faults.add(new Fault(last.timeMillis() + 1, row.timeMillis() - 1));
     }
+  }
+
+  /// Looks for a parked device whose clock went back, and has stuck there. A late position that is
+  /// sent again and again is none: it fills a gap exactly, or fits in one and comes out of rhythm.
+  private void findParkedAndStuck() {
+    repeated.forEach(
+        (at, everyMillis) -> {
+          boolean fits =
+              rows.get(at).isWithinReachOf(rows.get(at + 1))
+                  && (at == 0 || rows.get(at).isWithinReachOf(rows.get(at - 1)));
+          boolean isRetried =
+              fits && !isUsual(everyMillis) && (isJoined(at) || isJoined(at + 1) || liesInAGap(at));
+          if (!isRetried && !(isJoined(at) && isJoined(at + 1))) {
+            found(rows.get(at), rows.get(at + 1));
+          }
+        });
+  }
+
+  private boolean liesInAGap(int at) {
+    return at > 0 && 2 * (stepMillis(at) + stepMillis(at + 1)) > 3 * usualMillis;
   }
 
   /// Looks for a time that has many places, or for times in a row that each have two far apart.

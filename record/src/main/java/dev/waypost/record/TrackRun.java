@@ -18,10 +18,12 @@ import dev.waypost.record.Timetable.Turn;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Judges a sound stretch of one device's saved track again, by its [Timetable], and repeats what
@@ -84,7 +86,11 @@ final class TrackRun {
     for (int i = 0; i < rows.size(); i++) {
       Turn turn = timetable.next(rows.get(i), bounds.get(i));
       List<SavedRow> due =
-          events.isEmpty() ? List.of() : events.stream().filter(turn::follows).toList();
+          events.isEmpty()
+              ? List.of()
+              : events.stream()
+                  .filter(event -> turn.follows(event) || wasAwaitedAfter(event, turn, track))
+                  .toList();
       events.removeAll(due);
       if (last != null && goesBack(last, turn)) {
         startOver(rows.subList(Math.max(0, i - Review.REMEMBERED_POSITIONS), i), last, turn);
@@ -98,6 +104,39 @@ final class TrackRun {
       run.foresee(turn.knownVersion());
       add(numbering.of(rows, i), turn);
     }
+  }
+
+  /// Whether this is the first position of a backlog that a retired device sent just behind its
+  /// next live one, and in time. The live engine has then judged it after the retirement.
+  private boolean wasAwaitedAfter(SavedRow event, Turn turn, SavedTrack track) {
+    SavedRow row = turn.row();
+    SavedRow bound = turn.bound();
+    if (event.event() != ClusterEvent.RETIRED
+        || row.isImported()
+        || event.number() > bound.number()
+        || last == null
+        || last.bound().number() > event.number()
+        || row.arrivalMillis() - bound.arrivalMillis() > Limits.LONGEST_WAIT_MILLIS) {
+      return false;
+    }
+    var asCame = new TrackRun(archive, present, timekeeping, 0);
+    long fromMillis = last.row().timeMillis() - Limits.LONG_SILENCE_MILLIS;
+    Stream<SavedRow> rows =
+        track.rows().stream()
+            .filter(each -> !each.isImported() && each.timeMillis() >= fromMillis)
+            .filter(each -> each.arrivalMillis() <= row.arrivalMillis());
+    try {
+      asCame.playAsTheyCame(
+          Stream.concat(rows, Stream.of(event))
+              .sorted(Comparator.comparingInt(SavedRow::number))
+              .toList());
+    } catch (UnreviewableException tooMany) {
+      return false;
+    }
+    asCame.run.engine().finish(asCame.run.alerts());
+    return asCame.run.engine().takeLate().stream()
+        .noneMatch(
+            late -> late.fromMillis() <= row.timeMillis() && row.timeMillis() <= late.toMillis());
   }
 
   /// Takes positions and events in order of arrival, each at its own moment, instead of a stretch.

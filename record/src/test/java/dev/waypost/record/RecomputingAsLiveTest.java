@@ -320,6 +320,33 @@ class RecomputingAsLiveTest extends WithVan {
   }
 
   @Test
+  void aBacklogThatWasAwaitedAfterARetirementStaysAfterIt() throws IOException {
+    List<Position> rows = retireInAnOutage();
+    van.drive(rows.subList(40, 41));
+    shard.send(rows.subList(14, 40));
+    van.drive(rows.subList(41, 56));
+    assertThat(van.visits()).containsExactly("0 to 13", "14 to 40");
+    assertThat(Jobs.preview(shard.settle(), van.job())).isEqualTo(Jobs.Preview.NOTHING);
+  }
+
+  @Test
+  void oneThatCameLateGoesBeforeIt() throws IOException {
+    List<Position> rows = retireInAnOutage();
+    van.drive(rows.subList(40, 56));
+    shard.send(rows.subList(14, 40)).settle();
+    assertThat(van.visits()).containsExactly("0 to 30", "31 to 40");
+  }
+
+  private List<Position> retireInAnOutage() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(56, 0, 40);
+    van.drive(rows.subList(0, 14));
+    shard.passUntil(minute(30) + 5_000);
+    shard.retire(Story.DEVICE);
+    return rows;
+  }
+
+  @Test
   void aNewDeviceIsNoSleeper() throws IOException {
     shard.send(List.of(Position.of(OPERATOR, "other", 1, minute(0), 10, 10)));
     shard.passUntil(minute(100));

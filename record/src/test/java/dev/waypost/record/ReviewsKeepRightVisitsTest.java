@@ -381,24 +381,15 @@ class ReviewsKeepRightVisitsTest extends WithVan {
   }
 
   @Test
-  void aReviewThatLacksTheNoisyPastLeavesAnExitThatItsPositionsDoNotChange() throws IOException {
+  void aLatePositionThatIsSentManyTimesIsNoStuckClock() throws IOException {
     shard.edit(DOCK);
-    var random = new Random(1);
-    List<Position> rows = new ArrayList<>();
-    for (int i = 0; i < 330; i++) {
-      // It stands in the dock for 20 minutes, waits 20 m outside it, and drives off.
-      double way = 20 * Math.clamp(i - 260, 0, 3) + 40 * Math.clamp(i - 275, 0, 10);
-      double east = 60 + way + (i < 240 ? 8 * random.nextGaussian() : 0);
-      double north = i < 240 ? 8 * random.nextGaussian() : 0;
-      long millis = START_MILLIS + 5_000L * i;
-      rows.add(Position.of(OPERATOR, Story.DEVICE, i + 1, millis, Town.lat(north), Town.lon(east)));
+    List<Position> rows = exported(trip(60, 10, 20), millis -> millis);
+    van.drive(without(rows, 20, 21));
+    for (int i = 0; i < 5; i++) {
+      shard.send(rows.subList(20, 21));
     }
-    van.drive(without(rows, 305, 315));
-    List<Visit> right = shard.settle().visits();
-    shard.dropPositions(minute(20));
-    shard.send(rows.subList(305, 315)).settle();
-    assertThat(shard.reviews).containsOnlyKeys(Reviewer.Outcome.JUDGED);
-    assertThat(shard.visits()).hasSize(1).isEqualTo(right);
+    assertThat(Unjudged.since(shard.settle().record.notes, null, 0)).isEmpty();
+    assertThat(van.visits()).containsExactly("10 to 20");
   }
 
   @Test

@@ -201,6 +201,19 @@ class TwinsTest {
   }
 
   @Test
+  void aReviewThatLacksWhatTheFilterHadLearntChangesOnlyWhatItsPositionChanges() {
+    hold(
+        "cold",
+        IntStream.of(27),
+        (story, twin) -> {
+          Position late = story.positions.get(story.positions.size() * 2 / 3);
+          LoneShard shard = story.tell(folder, story.dated, List.of(late));
+          shard.dropPositions(late.timeMillis() - 5 * MINUTE);
+          return differences(shard.send(List.of(late)), twin);
+        });
+  }
+
+  @Test
   void soDoImportsThatOverlapLivePositionsAlsoIfTheyThenComeLive() {
     hold("imported", this::afterImport);
   }
