@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /// @param patience how long a request is retried without progress before it fails
 /// @param linger the least time between two batches to one shard
 /// @param windowBytes how much a sender holds unacknowledged before `send` blocks
-/// @param onRetry told the cause of each retry; must neither block nor throw
+/// @param onRetry told the cause of each retry; must not block. If it throws, the request or sender
+///   fails
 /// @param rack the `--rack` of the nodes that are beside this client, or empty
 public record ClientOptions(
     List<URI> urls,

@@ -248,7 +248,11 @@ class MisreadTest {
           <|@,|@;                                          van van;           1
           <|@,|@|{'device': 'bus', 'positions': [|@|]};    van van bus;       1
           <@,|{'device': 'bus', 'positions': [@]}|@;       van bus topic;     1
-          <|@,|{'device': 'bus', 'positions': [oops]},|@|]}; van;             3 4 5
+          <|@,|{'device': 'bus', 'positions': [oops]},|@|]}; van van;         3
+          <|@,| {'device': 'bus', 'positions': [{'la|@|]}; van;               3 4
+          <|@,|oops,|{'positions': [@]},|@|]};             van van van;       3
+          <|@,|oops,|{'positions': [@]}|]};                van van;           3
+          <|@,|@,|{'positions': [|@|]};                    van van topic;     1
           <@,|@|@|@;                                       van topic topic topic; 1
           @|{'device': 'bus',|'positions': [|@,|@]}|@;     topic bus bus topic;
           <@]}|{'device': 'bus'|,'positions':|[@, @]};    van bus bus;
@@ -424,6 +428,18 @@ class MisreadTest {
     assertThatThrownBy(
             () -> names(json.replace("\"trailer\"}", "\"bus\"}"), PositionOptions.DEFAULT))
         .hasMessageContaining("before \"positions\"");
+  }
+
+  @Test
+  void soHasOneOfManyLinesThatIsNotIndented() throws IOException {
+    String json =
+        "{\"operator\": \"acme\", \"positions\": [\n{\"positions\": [\n{" + FIX + "}\n]}\n]}";
+    var rows = new PositionWriter();
+    var options = PositionOptions.DEFAULT.withDevice("van");
+    try (var reader = PositionReader.openMessage(json.getBytes(UTF_8), options, _ -> {})) {
+      reader.fill(rows, Integer.MAX_VALUE);
+    }
+    assertThat(Inputs.decode(rows)).extracting(Position::operator).containsExactly("acme");
   }
 
   @Test

@@ -164,8 +164,9 @@ class OsmAndTest {
     String fix = "id=van&seq=1&lat=52&lon=21&operator=globex";
     post(used, "?" + fix, "");
     post(used, "", fix);
+    post(used, "?" + fix + "&operator=Vodafone", "");
 
-    assertThat(nodes.shards.saved()).hasSize(2).allMatch(row -> row.operator().equals(operator));
+    assertThat(nodes.shards.saved()).hasSize(3).allMatch(row -> row.operator().equals(operator));
   }
 
   @Test

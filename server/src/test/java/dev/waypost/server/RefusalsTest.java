@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.client.WaypostException;
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.server.ingest.SlowSaves;
 import dev.waypost.server.problem.Problem;
+import dev.waypost.testing.KnownBug;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -125,6 +127,42 @@ class RefusalsTest {
       assertThat(sent).failsWithin(Duration.ofSeconds(20));
       assertThat(sent).isCompletedExceptionally();
       assertThatThrownBy(sender::flush).isInstanceOf(WaypostException.class);
+    }
+  }
+
+  @Test
+  void aListenerThatThrowsEndsItsSender() {
+    var options =
+        nodes
+            .options(nodes.secret.adminKey())
+            .withOnRetry(
+                _ -> {
+                  throw new IllegalStateException("the log is full");
+                });
+    try (var client = WaypostClient.connect(options);
+        var sender = client.newSender()) {
+      nodes.shards.faultRate = 1;
+
+      assertThat(sender.send(Position.of("acme", "van", 1, 1, 52, 21)))
+          .failsWithin(Duration.ofSeconds(20))
+          .withThrowableThat()
+          .withMessageContaining("the log is full");
+    }
+  }
+
+  @Test
+  @KnownBug("shared-sender-holds-up-other-operators")
+  void anOperatorAtALimitHoldsUpNoOtherOnItsSender() {
+    try (var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
+        var sender = client.newSender()) {
+      nodes.shards.limited = row -> row.operator().equals("acme");
+      var others = new PositionWriter();
+      for (int i = 0; i < 100; i++) {
+        var _ = sender.send(Position.of("acme", "van-" + i, 1, 1, 52, 21));
+        others.add(Position.of("globex", "van-" + i, 1, 1, 52, 21));
+      }
+
+      assertThat(sender.send(others)).succeedsWithin(Duration.ofSeconds(5));
     }
   }
 

@@ -262,7 +262,19 @@ public final class OrderedSender implements AutoCloseable {
 
     @Override
     public void retrying(WaypostException cause) {
-      reports.add(() -> policy.onRetry().accept(cause));
+      reports.add(() -> tellOfRetry(cause));
+    }
+
+    /// A listener that throws ends the sender, as it ends any other request.
+    private void tellOfRetry(WaypostException cause) {
+      try {
+        policy.onRetry().accept(cause);
+      } catch (RuntimeException e) {
+        synchronized (lock) {
+          end(WaypostException.from(e));
+        }
+        wakePump();
+      }
     }
 
     @Override

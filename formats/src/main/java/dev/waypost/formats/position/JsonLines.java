@@ -114,13 +114,29 @@ final class JsonLines extends Reader {
       Slice line = lines.next();
       String content = line == null ? null : line.toString();
       if (content == null || content.contains(WRAPPER_NAME)) {
-        return i == 0 ? Sequel.NOTHING : Sequel.LINES;
+        Sequel outside = i == 0 ? Sequel.NOTHING : Sequel.LINES;
+        return content != null && isItem(content, lines) ? Sequel.ARRAY : outside;
       }
       if (content.endsWith("},") || openBrackets(content) < 0) {
         return Sequel.ARRAY;
       }
     }
     return Sequel.LINES;
+  }
+
+  /// Whether a line has a whole wrapper, and a comma or a closing bracket follows that.
+  private static boolean isItem(String line, Ahead later) throws IOException {
+    int open = openBrackets(line);
+    if (open != 0 || line.endsWith("},")) {
+      return open <= 0;
+    }
+    Slice next = later.next();
+    return next != null && next.charAt(0) == ']';
+  }
+
+  /// Whether the line that the parser is in closes every array that it opens.
+  boolean closesItsArrays() throws IOException {
+    return !overlong && openBrackets(text.view(new Slice(), lineStart, nextLineStart)) <= 0;
   }
 
   /// Whether the first lines name a wrapper's array, before another of them begins an object.

@@ -54,8 +54,10 @@ final class JsonRows implements PositionRows {
 
   private boolean inRow;
 
-  /// Whether the last object is the first thing on its line.
+  /// Whether the last object is the first thing on its line, and whether it has no indent.
   private boolean beginsLine;
+
+  private boolean atMargin;
 
   /// Whether the last row took several lines. If it was cut short, it may have swallowed others.
   private boolean spansLines;
@@ -246,8 +248,11 @@ final class JsonRows implements PositionRows {
     firstItem = null;
     inRow = false;
     spansLines = false;
-    boolean mayHaveEnded = wrapper != null && wrapper.outer != null && !wrapper.hasRowLines;
-    if (wrapper != null && !mayHaveEnded && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
+    while (wrapper != null && wrapper.outer != null && !wrapper.hasRowLines) {
+      doubted = wrapper.isOnOneLine ? doubted : wrapper;
+      wrapper = wrapper.outer;
+    }
+    if (wrapper != null && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
       JsonParser json = beginLines("{\"" + Wrapper.MEMBER + "\":[");
       while (!json.isExpectedStartArrayToken()) {
         json.nextToken();
@@ -255,7 +260,7 @@ final class JsonRows implements PositionRows {
     } else {
       byLine = true;
       resumed = false;
-      leaveWrapper(mayHaveEnded || (wrapper != null && wrapper.hasRowLines));
+      leaveWrapper(wrapper != null && wrapper.hasRowLines);
       lines = null;
       parser = null;
     }
@@ -342,6 +347,9 @@ final class JsonRows implements PositionRows {
   /// @return whether it has a fix of its own beside its rows, which is then in `row`
   private boolean endWrapper(JsonParser json, PositionBuilder row, Consumer<BadRow> refused) {
     boolean hasFix = wrapper != null && wrapper.giveOwnFix(row);
+    if (wrapper != null && notesLate && late != null) {
+      late.addEnd(wrapper.number);
+    }
     wrapper = wrapper == null ? null : wrapper.outer;
     markUsed(json);
     if (!hasFix) {
@@ -363,6 +371,7 @@ final class JsonRows implements PositionRows {
     long usedBefore = usedLine;
     locate(json, json.getParsingContext().getParent());
     beginsLine = line > usedBefore;
+    atMargin = !byLine && json.currentTokenLocation().getColumnNr() == 1;
     inRow = true;
     boolean isRow = readMembers(json, row, refused);
     inRow = false;
@@ -375,14 +384,15 @@ final class JsonRows implements PositionRows {
       return false;
     }
     checkRowLine();
-    if (wrapper != null) {
-      wrapper.complete(row, plainDevice);
-    } else if (doubted != null && doubted.wouldChange(row, plainDevice)) {
+    if (doubted != null && doubted.wouldChange(row, plainDevice, wrapper)) {
       refused.accept(
           refusal(
               "the wrapper on line %d is broken, and this row may or may not have its operator or device"
                   .formatted(wrapperLine)));
       return false;
+    }
+    if (wrapper != null) {
+      wrapper.complete(row, plainDevice);
     }
     return true;
   }
@@ -438,16 +448,30 @@ final class JsonRows implements PositionRows {
         match.field() == PositionField.DEVICE && !value.isBlank() && plainNames.find(name) != null;
   }
 
+  /// A wrapper of many lines that is not indented lies in the open one only if that has an end.
+  private boolean followsCutWrapper() {
+    return wrapper != null
+        && atMargin
+        && !notesLate
+        && (late == null || !late.ends(wrapper.number));
+  }
+
   /// At the start of the array. Returns false at its end instead, if it is empty.
   private boolean enterWrapper(JsonParser json, PositionBuilder before) throws IOException {
     wrapperLine = wrapper == null ? line : wrapperLine;
-    checkRowLine();
+    boolean onOneLine = lines != null && lines.closesItsArrays();
+    if (onOneLine) {
+      checkRowLine();
+    } else if (followsCutWrapper()) {
+      leaveWrapper(false);
+    }
     Wrapper outer = wrapper;
     wrappers++;
     if (late != null && !notesLate) {
       late.of(wrappers).forEach((name, value) -> setLate(before, name, value));
     }
     var entered = new Wrapper(wrappers, outer, before, plainDevice, options);
+    entered.isOnOneLine = onOneLine;
     wrapper = entered; // Before the first row, which may be broken.
     markUsed(json);
     inRow = false;

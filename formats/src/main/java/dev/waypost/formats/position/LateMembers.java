@@ -3,6 +3,7 @@ package dev.waypost.formats.position;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.TextInput;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,7 +23,9 @@ final class LateMembers {
   /// By the wrapper's number, each name and its value.
   private final Map<Integer, Map<String, String>> found = new HashMap<>();
 
+  private final BitSet ended = new BitSet();
   private long chars;
+  private boolean glanced;
   private boolean searched;
 
   LateMembers(IOSupplier<TextInput> again, PositionOptions options) {
@@ -31,17 +34,32 @@ final class LateMembers {
   }
 
   Map<String, String> of(int wrapper) {
-    if (!searched) {
-      searched = true;
-      try {
-        if (hasMemberAfterArray()) {
-          search();
-        }
-      } catch (FormatException | IOException _) {
-        // The second reading ends there too, and says why.
-      }
+    if (!glanced) {
+      glanced = true;
+      searchIf(this::hasMemberAfterArray);
     }
     return found.getOrDefault(wrapper, Map.of());
+  }
+
+  /// Whether the wrapper has an end, and is not cut off.
+  boolean ends(int wrapper) {
+    searchIf(() -> true);
+    return ended.get(wrapper);
+  }
+
+  void addEnd(int wrapper) {
+    ended.set(wrapper);
+  }
+
+  private void searchIf(IOSupplier<Boolean> needed) {
+    try {
+      if (!searched && needed.get()) {
+        searched = true;
+        search();
+      }
+    } catch (FormatException | IOException _) {
+      // The second reading ends there too, and says why.
+    }
   }
 
   void add(int wrapper, String name, String value) {

@@ -55,6 +55,8 @@ final class Wrapper {
   /// Whether it has been seen to put rows on lines of their own.
   boolean hasRowLines;
 
+  boolean isOnOneLine;
+
   /// @param before the members that came before the rows
   /// @param plainDevice whether those give a device under a name that can mean nothing else
   Wrapper(
@@ -132,10 +134,11 @@ final class Wrapper {
     return hasPlace;
   }
 
-  /// Whether a row's operator or device depends on its being in this wrapper.
-  boolean wouldChange(PositionBuilder row, boolean rowHasPlainDevice) {
+  /// Whether a row's operator or device depends on its being in this wrapper, and not only in
+  /// `known`.
+  boolean wouldChange(PositionBuilder row, boolean rowHasPlainDevice, @Nullable Wrapper known) {
     return (plainDevice && !rowHasPlainDevice && row.has(PositionField.DEVICE))
-        || (outer != null && outer.wouldChange(row, rowHasPlainDevice))
+        || (outer != null && outer != known && outer.wouldChange(row, rowHasPlainDevice, known))
         || values.entrySet().stream()
             .anyMatch(own -> !row.has(own.getKey()) && !own.getValue().equals(given(own.getKey())));
   }

@@ -155,8 +155,12 @@ final class ZoneProperties {
   }
 
   private static String deviceId(JsonNode value) {
-    Numbers.requireAllDigits(Slice.of(value.asText()).trim(), "only_devices");
-    return FormatException.requireDecoded(value.asText(), "only_devices");
+    String id = value.asText();
+    Slice trimmed = Slice.of(id).trim();
+    Numbers.requireAllDigits(trimmed, "only_devices");
+    // No id has a tab or a line end, so those came with pasting.
+    boolean pasted = id.chars().anyMatch(c -> c < ' ');
+    return FormatException.requireDecoded(pasted ? trimmed.toString() : id, "only_devices");
   }
 
   private static boolean isId(JsonNode value) {

@@ -135,6 +135,7 @@ class OnlyDevicesTest {
         "{'id':'job','properties':{'radius_m':9,'only_devices':['van  ']},'geometry':{'type':'Point','coordinates':[1,2]}}";
     assertThat(devices(json, OF_NODE)).containsExactly("van  ");
     assertThat(devices(json, ZoneOptions.DEFAULT)).containsExactlyInAnyOrder("van  ", "van");
+    assertThat(inCell("[\"van\\t\"]")).containsExactly("van");
     assertThat(inCell("van  , truck")).containsExactlyInAnyOrder("van", "truck");
   }
 

@@ -115,8 +115,8 @@ public final class TrackerApi {
       } else {
         String userAgent = call.request().getHeader("User-Agent");
         var fix = new OsmAndQuery(call.request().query(), new String(body, UTF_8), userAgent);
-        // As in the URL, only the admin key names an operator. A tracker means its mobile network.
-        String named = call.caller().operator() == null ? fix.operator() : null;
+        // Where the key or the URL has named the operator, a tracker means its mobile network.
+        String named = call.operatorOrAll() == null ? fix.operator() : call.operator();
         fix.writeTo(
             out, PositionOptions.forOperator(call.caller().actingFor(named)), this::nowMillis);
       }
