@@ -30,7 +30,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /// A real Kafka broker, in a process of its own, started from its Maven artifacts.
-final class KafkaBroker implements AutoCloseable {
+public final class KafkaBroker implements AutoCloseable {
   static final String PASSWORD = "a \"quoted\"; one";
   private static final JsonMapper JSON = new JsonMapper();
 
@@ -94,7 +94,7 @@ final class KafkaBroker implements AutoCloseable {
   }
 
   /// Returns before the broker serves; Kafka's clients wait for it.
-  static KafkaBroker start(Path folder, String... moreSettings)
+  public static KafkaBroker start(Path folder, String... moreSettings)
       throws IOException, InterruptedException {
     return new KafkaBroker(folder, moreSettings);
   }
@@ -126,7 +126,7 @@ final class KafkaBroker implements AutoCloseable {
     return new FirstBatchRefuser(port + 5, port + 4);
   }
 
-  Admin admin() {
+  public Admin admin() {
     return admin;
   }
 

@@ -56,7 +56,7 @@ final class KafkaDestination implements Destination {
   private final Sink.Kafka settings;
   private final ZoneDetails details;
   private final KafkaWindow window;
-  private @Nullable Producer<byte[], byte[]> producer;
+  private @Nullable KafkaGate gate;
   private boolean closed;
 
   KafkaDestination(Sink.Kafka settings, ZoneDetails details, KafkaWindow window) {
@@ -90,12 +90,24 @@ final class KafkaDestination implements Destination {
   private void produce(List<Alert> alerts, Listener listener)
       throws Backoff.Failure, InterruptedException {
     try {
-      Producer<byte[], byte[]> current = producer();
-      List<Future<RecordMetadata>> sent = new ArrayList<>(alerts.size());
+      produce(alerts, listener, gate());
+    } catch (InterruptException _) {
+      throw new InterruptedException();
+    } catch (ExecutionException | KafkaException | IllegalStateException e) {
+      throw new Backoff.Failure("Kafka: " + Peers.messageOf(e));
+    }
+  }
+
+  /// However it ends, the producer has none of these alerts left to send.
+  private void produce(List<Alert> alerts, Listener listener, KafkaGate current)
+      throws Backoff.Failure, ExecutionException, InterruptedException {
+    List<Future<RecordMetadata>> sent = new ArrayList<>(alerts.size());
+    try {
       for (Routed routed : byPartition(alerts, partitions(current))) {
         listener.beforeSending();
         ProducerRecord<byte[], byte[]> record = recordOf(routed);
         await(current, listener, () -> window.enter(routed.partition, REPORT_SILENCE));
+        current.lanes.add(listener);
         sent.add(send(current, record));
         if (sent.getLast().isDone()) {
           sent.getLast().get();
@@ -104,10 +116,11 @@ final class KafkaDestination implements Destination {
       for (Future<RecordMetadata> acknowledgement : sent) {
         await(current, listener, () -> comes(acknowledgement));
       }
-    } catch (InterruptException _) {
-      throw new InterruptedException();
-    } catch (ExecutionException | KafkaException | IllegalStateException e) {
-      throw new Backoff.Failure("Kafka: " + Peers.messageOf(e));
+    } finally {
+      if (!sent.stream().allMatch(Future::isDone)) {
+        discard(current);
+      }
+      current.lanes.remove(listener);
     }
   }
 
@@ -133,9 +146,9 @@ final class KafkaDestination implements Destination {
     return record;
   }
 
-  private int partitions(Producer<byte[], byte[]> current) throws Backoff.Failure {
+  private int partitions(KafkaGate current) throws Backoff.Failure {
     try {
-      return current.partitionsFor(settings.topic()).size();
+      return current.producer.partitionsFor(settings.topic()).size();
     } catch (org.apache.kafka.common.errors.TimeoutException e) {
       discard(current);
       throw new Backoff.Failure(
@@ -146,13 +159,12 @@ final class KafkaDestination implements Destination {
   }
 
   /// Leaves the window once the record is settled. A `send` that throws may call back too.
-  private Future<RecordMetadata> send(
-      Producer<byte[], byte[]> current, ProducerRecord<byte[], byte[]> record) {
+  private Future<RecordMetadata> send(KafkaGate current, ProducerRecord<byte[], byte[]> record) {
     var settled = new CompletableFuture<Boolean>();
     int partition = record.partition();
     var _ = settled.thenAccept(acknowledged -> window.leave(partition, acknowledged));
     try {
-      return current.send(
+      return current.producer.send(
           record,
           (_, failure) -> {
             try {
@@ -171,7 +183,7 @@ final class KafkaDestination implements Destination {
 
   /// Reports each wait that was in vain, and in the end gives the producer up. It does so at once
   /// if other sinks need the memory of its batches.
-  private void await(Producer<byte[], byte[]> current, Listener listener, Wait wait)
+  private void await(KafkaGate current, Listener listener, Wait wait)
       throws Backoff.Failure, ExecutionException, InterruptedException {
     for (int i = 0; i < REPLACE_AFTER_SILENCES; i++) {
       if (wait.isOver()) {
@@ -200,17 +212,18 @@ final class KafkaDestination implements Destination {
     return new Backoff.Failure("Kafka: no broker has acknowledged the last alerts");
   }
 
-  private synchronized Producer<byte[], byte[]> producer() throws InterruptedException {
+  private synchronized KafkaGate gate() throws InterruptedException {
     if (closed) {
       throw new InterruptedException();
     }
-    if (producer == null) {
-      producer =
-          new KafkaProducer<>(
-              configuration(), new ByteArraySerializer(), new ByteArraySerializer());
-      keepNoBatches(producer);
+    if (gate == null) {
+      gate =
+          new KafkaGate(
+              new KafkaProducer<>(
+                  configuration(), new ByteArraySerializer(), new ByteArraySerializer()));
+      keepNoBatches(gate.producer);
     }
-    return producer;
+    return gate;
   }
 
   /// Kafka's pool keeps each buffer of its own size for good, even while the sink is idle. So it is
@@ -220,14 +233,14 @@ final class KafkaDestination implements Destination {
     set(BufferPool.class, "poolableSize", get(RecordAccumulator.class, "free", accumulator), 0);
   }
 
-  private void discard(Producer<byte[], byte[]> failed) {
+  private void discard(KafkaGate failed) {
     synchronized (this) {
-      if (!failed.equals(producer)) {
+      if (!failed.equals(gate)) {
         return;
       }
-      producer = null;
+      gate = null;
     }
-    failed.close(Duration.ZERO);
+    failed.close();
   }
 
   private Map<String, Object> configuration() {
@@ -271,10 +284,10 @@ final class KafkaDestination implements Destination {
 
   @Override
   public void close() {
-    Producer<byte[], byte[]> last;
+    KafkaGate last;
     synchronized (this) {
       closed = true;
-      last = producer;
+      last = gate;
     }
     if (last != null) {
       discard(last);

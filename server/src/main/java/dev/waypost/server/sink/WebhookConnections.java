@@ -69,7 +69,7 @@ final class WebhookConnections {
       try (WebhookClients.Seat seat = clients.seatFor(url.getHost() + ":" + port())) {
         // It may have been found to hang while this waited.
         if (hasTurn || !hangs) {
-          return postTimed(seat.client, headers.now(), body);
+          return postTimed(seat.client, headers, body);
         }
       } finally {
         clients.turnsToHang().release(hasTurn ? 1 : 0);
@@ -83,7 +83,7 @@ final class WebhookConnections {
         : url.getScheme().equalsIgnoreCase("https") ? 443 : 80;
   }
 
-  private HttpClientResponse postTimed(HttpClient client, Map<String, String> headers, byte[] body)
+  private HttpClientResponse postTimed(HttpClient client, Headers headers, byte[] body)
       throws Backoff.Failure, InterruptedException {
     long startNanos = System.nanoTime();
     boolean taken = false;
@@ -96,7 +96,7 @@ final class WebhookConnections {
     }
   }
 
-  private HttpClientResponse post(HttpClient client, Map<String, String> headers, byte[] body)
+  private HttpClientResponse post(HttpClient client, Headers headers, byte[] body)
       throws Backoff.Failure, InterruptedException {
     List<InetAddress> addresses = new ArrayList<>(networks.addressesOf(url.getHost()));
     Collections.rotate(addresses, -Math.max(0, addresses.indexOf(preferred)));
@@ -104,10 +104,10 @@ final class WebhookConnections {
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
     for (int i = 0; ; i++) {
       InetAddress address = addresses.get(i);
-      Future<HttpClientRequest> request = client.request(options(address, headers, connectSeconds));
+      Future<HttpClientRequest> request = client.request(options(address, connectSeconds));
       boolean taken = false;
       try {
-        HttpClientResponse answer = exchange(request, body, endNanos);
+        HttpClientResponse answer = exchange(request, headers, body, endNanos);
         taken = answer.statusCode() / 100 == 2;
         return answer;
       } catch (Backoff.Failure failure) {
@@ -123,11 +123,9 @@ final class WebhookConnections {
 
   /// Connects to the very address that was checked, so a name cannot change its meaning in between.
   /// It is given as a literal, since Vert.x looks up any name that an address carries.
-  private RequestOptions options(
-      InetAddress address, Map<String, String> headers, int connectSeconds) {
+  private RequestOptions options(InetAddress address, int connectSeconds) {
     var options =
         new RequestOptions().setMethod(HttpMethod.POST).setAbsoluteURI(url.toASCIIString());
-    headers.forEach(options::putHeader);
     if (!clients.mayKeepOpen()) {
       options.putHeader("connection", "close");
     }
@@ -137,17 +135,17 @@ final class WebhookConnections {
         .setConnectTimeout(TimeUnit.SECONDS.toMillis(connectSeconds));
   }
 
+  /// Only this thread sends, so nothing goes out after its lane has been stopped.
   private static HttpClientResponse exchange(
-      Future<HttpClientRequest> request, byte[] body, long endNanos)
+      Future<HttpClientRequest> request, Headers headers, byte[] body, long endNanos)
       throws Backoff.Failure, InterruptedException {
     Future<HttpClientResponse> answered =
-        request.compose(
-            open -> open.send(Buffer.buffer(body)).compose(WebhookConnections::withoutBody));
+        request.compose(open -> open.response().compose(WebhookConnections::withoutBody));
     try {
-      return answered
-          .toCompletionStage()
-          .toCompletableFuture()
-          .get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      HttpClientRequest open = await(request, endNanos);
+      headers.now().forEach(open::putHeader);
+      var _ = open.end(Buffer.buffer(body));
+      return await(answered, endNanos);
     } catch (ExecutionException e) {
       throw new Backoff.Failure(describe(e));
     } catch (TimeoutException _) {
@@ -157,6 +155,19 @@ final class WebhookConnections {
         var _ = request.compose(HttpClientRequest::reset);
       }
     }
+  }
+
+  private static <T> T await(Future<T> future, long endNanos)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    T result =
+        future
+            .toCompletionStage()
+            .toCompletableFuture()
+            .get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    return result;
   }
 
   /// The decoder's own words quote the answer, which may echo a secret header.

@@ -10,6 +10,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.net.NetSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
@@ -108,6 +109,31 @@ class WebhookRequestsTest {
     assertThat(heads)
         .extracting(head -> Integer.parseInt(head.get("content-length")) >> 20)
         .containsExactly(2, 2, 1);
+  }
+
+  @Test
+  void aRequestThatIsStillConnectingWhenItsLaneStopsIsNeverSent() throws Exception {
+    var address = InetAddress.ofLiteral("127.0.0.2");
+    // With two connections in its queue, the host drops the first packet of a third.
+    try (var host = new ServerSocket(port, 1, address);
+        var _ = new Socket(address, port);
+        var _ = new Socket(address, port)) {
+      var connections =
+          new WebhookConnections(webhook.url(), networks("loopback", "127.0.0.2"), clients);
+      deliver(webhook, networks("loopback", "127.0.0.1"), 1); // It loads the client's classes.
+      Thread lane =
+          Thread.startVirtualThread(new FutureTask<>(() -> connections.post(Map::of, new byte[1])));
+      Thread.sleep(700);
+      lane.interrupt();
+      lane.join();
+      host.accept().close();
+      host.accept().close();
+
+      try (Socket late = host.accept()) {
+        late.shutdownOutput();
+        assertThat(late.getInputStream().readAllBytes()).isEmpty();
+      }
+    }
   }
 
   @Test
