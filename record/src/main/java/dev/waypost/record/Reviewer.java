@@ -43,7 +43,13 @@ public final class Reviewer {
   }
 
   /// A device whose dossier is due.
-  public record Case(String operator, String device) {}
+  public record Case(String operator, String device) {
+    /// For the node's log, which no erasure reaches.
+    @Override
+    public String toString() {
+      return "a device of operator " + operator;
+    }
+  }
 
   /// How a review ended.
   public enum Outcome {
@@ -208,9 +214,8 @@ public final class Reviewer {
     if (linesLeft > 0) {
       linesLeft--;
       LOG.info(
-          "Gave up the review of device {} of operator {}, whose visits stay as they are: {}",
-          device.device,
-          device.operator,
+          "Gave up the review of {}, whose visits stay as they are: {}",
+          device,
           cause.getMessage());
     }
   }

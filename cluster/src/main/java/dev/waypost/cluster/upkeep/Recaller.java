@@ -138,7 +138,7 @@ public final class Recaller implements Chore.Task {
     } catch (IOException | RuntimeException e) {
       if (!Peers.messageOf(e).equals(lastFailure)) {
         lastFailure = Peers.messageOf(e);
-        LOG.warn("The look-up for {} is put off: {}", job.asker, lastFailure);
+        LOG.warn("A look-up for operator {} is put off: {}", job.asker.operator(), lastFailure);
       }
     }
   }

@@ -52,11 +52,16 @@ public final class WayIn {
     saved.increment(rows);
   }
 
-  /// As in [MalformedList#causesOf].
+  /// As in [MalformedList#causesOf]. No erasure reaches the log, so it gets neither the sender nor
+  /// the cause.
   public Consumer<String> causesOf(@Nullable String operator, String sender, byte[] message) {
     return malformed
         .causesOf(operator, protocol, sender, message)
-        .andThen(cause -> refused(operator == null ? sender : operator + ", " + sender, cause));
+        .andThen(
+            _ ->
+                refused(
+                    operator == null ? "the admin key" : "operator " + operator,
+                    "'waypost malformed' lists it"));
   }
 
   /// As in [MalformedList#copied].
