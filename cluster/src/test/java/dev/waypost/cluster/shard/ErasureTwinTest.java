@@ -14,9 +14,9 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.store.Visit;
-import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,10 +28,10 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Erases a random period at a random moment of disordered trips. For a long run, add
 /// `-Dseeds=5000`.
@@ -42,6 +42,9 @@ class ErasureTwinTest {
   private static final int PARKED = 12;
 
   private static final long NEAR_MILLIS = 120_000;
+
+  /// So many other ways through the period may show that the erased positions decide a visit.
+  private static final int OTHER_TWINS = 100;
 
   /// The town has limits that are never reached, so that the engine keeps speeds and signs of life.
   private static final List<Zone> ZONES =
@@ -88,6 +91,12 @@ class ErasureTwinTest {
           from + random.nextInt(1, 30));
     }
 
+    Trip anotherWayThroughThePeriod(long seed) {
+      double[] others = lats.clone();
+      System.arraycopy(Trip.of(seed).lats, 50, others, from, to - from);
+      return new Trip(others, batches, pauses, moment, from, to);
+    }
+
     Erasure order(long nowMillis) {
       return new Erasure("1", OPERATOR, "van", timeOf(from), timeOf(to), nowMillis);
     }
@@ -123,22 +132,19 @@ class ErasureTwinTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void thePeriodGoesAndTheRestIsAsWithNoErasure(long seed) throws IOException {
-    compareWithTwin(seed, Boolean.getBoolean("waypost.filtered"));
+    compareWithTwin(seed, OTHER_TWINS);
   }
 
-  /// `-Dwaypost.filtered` holds all seeds to this.
-  @Test
-  @KnownBug("erasure-changes-later-filtered-visits")
-  void alsoBehindTheTrackFilter() throws IOException {
-    compareWithTwin(56, true);
+  /// In the first, a review lacks the erased positions. In the second, the last place is erased.
+  @ParameterizedTest
+  @ValueSource(longs = {56, 2872})
+  void alsoBehindTheTrackFilter(long seed) throws IOException {
+    compareWithTwin(seed, 0);
   }
 
-  private void compareWithTwin(long seed, boolean alsoFiltered) throws IOException {
+  private void compareWithTwin(long seed, int otherTwins) throws IOException {
     Trip trip = Trip.of(seed);
     boolean strict = seed % 4 != 0;
-    var twin = new VanShard(folder.resolve("twin"), strict, ZONES);
-    trip.send(twin, 0, trip.batches.size(), 0);
-    twin.settle();
     var shard = new VanShard(folder.resolve("erased"), strict, ZONES);
 
     trip.send(shard, 0, trip.moment, 0);
@@ -171,9 +177,6 @@ class ErasureTwinTest {
         .noneMatch(visit -> trip.overlaps(visit.enteredAtMillis(), visit.endMillis()));
     assertThat(spansOf(visits)).doesNotHaveDuplicates();
 
-    if (!strict && !alsoFiltered) {
-      return;
-    }
     // The track filter learns from every position, so erased ones decide the visits near them.
     Predicate<Visit> isCompared =
         visit ->
@@ -182,17 +185,29 @@ class ErasureTwinTest {
                     visit.enteredAtMillis() - NEAR_MILLIS, visit.endMillis() + NEAR_MILLIS);
     // Only an erased position can show that a visit begins at the first one after the period.
     Map<Boolean, List<Visit>> isTouched =
-        twin.closedVisits().stream()
+        twinsVisits(trip, strict).stream()
             .collect(
                 Collectors.partitioningBy(
                     visit -> trip.overlaps(visit.enteredAtMillis() - 1, visit.endMillis())));
     List<Visit> touched = requireNonNull(isTouched.get(true));
-    assertThat(
-            spansOf(
-                visits.stream()
-                    .filter(isCompared)
-                    .filter(visit -> touched.stream().noneMatch(whole -> isPartOf(visit, whole)))
-                    .toList()))
+    List<String> ours =
+        spansOf(
+            visits.stream()
+                .filter(isCompared)
+                .filter(visit -> touched.stream().noneMatch(whole -> isPartOf(visit, whole)))
+                .toList());
+    List<String> theirs =
+        spansOf(requireNonNull(isTouched.get(false)).stream().filter(isCompared).toList());
+    List<String> added = new ArrayList<>(ours);
+    added.removeAll(theirs);
+    List<String> missed = new ArrayList<>(theirs);
+    missed.removeAll(ours);
+    for (int i = 0; !strict && i < otherTwins && added.size() + missed.size() > 0; i++) {
+      List<String> others = spansOf(twinsVisits(trip.anotherWayThroughThePeriod(i), false));
+      added.removeAll(others);
+      missed.retainAll(others);
+    }
+    assertThat(List.of(added, missed))
         .as(
             "seed %d: %d to %d erased before batch %d of %s, pauses %s",
             seed,
@@ -201,8 +216,14 @@ class ErasureTwinTest {
             trip.moment,
             trip.batches.stream().map(some -> some.getFirst() + "-" + some.getLast()).toList(),
             Arrays.toString(trip.pauses))
-        .containsExactlyInAnyOrderElementsOf(
-            spansOf(requireNonNull(isTouched.get(false)).stream().filter(isCompared).toList()));
+        .containsOnly(List.of());
+  }
+
+  private List<Visit> twinsVisits(Trip trip, boolean strict) throws IOException {
+    var twin = new VanShard(Files.createTempDirectory(folder, "twin"), strict, ZONES);
+    trip.send(twin, 0, trip.batches.size(), 0);
+    twin.settle();
+    return twin.closedVisits();
   }
 
   /// Any state that keeps an erased place, or a hash of it, makes the two differ.

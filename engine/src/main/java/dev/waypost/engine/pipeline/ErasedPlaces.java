@@ -112,7 +112,7 @@ final class ErasedPlaces {
     if (covers(device.believedTimeMillis())) {
       // Its waiting positions must still meet the revisions of their time.
       ZoneView view = device.view(new ZoneView());
-      device.unplace();
+      device.forgetPlace();
       device.setView(view.version(), view.undatedVersion(), view.timeMillis());
       device.setBelieved(withoutPlace(), 0, 0, 0);
     }
@@ -131,7 +131,7 @@ final class ErasedPlaces {
     erase(ledger.held);
     erase(ledger.interrupted);
     erase(ledger.replayed);
-    ledger.unheard.fixes.forEach(this::blank);
+    ledger.unheard.endBefore(this::covers);
     ledger.dismissed.removeIf(entry -> covers(entry.fix()));
     ledger.ties.removeIf(this::covers);
     ledger.recent.clear(); // A place can be found from its hash.

@@ -5,6 +5,7 @@ import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /// The first few positions that have come one by one, and got nowhere, since a device last had one
 /// that was judged or is sure to be. Those that a stall may have bunched with them are kept too.
@@ -47,6 +48,15 @@ public final class Unheard {
 
   public boolean has(Fix copy) {
     return fixes.stream().anyMatch(fix -> Recent.hash(fix) == Recent.hash(copy));
+  }
+
+  /// Forgets the first that matches, and all that were noted because they led on from it.
+  public void endBefore(Predicate<Fix> isErased) {
+    int kept = (int) fixes.stream().takeWhile(isErased.negate()).count();
+    if (kept < fixes.size()) {
+      alone = Math.clamp(alone - 1L, 0, kept);
+      fixes.subList(kept, fixes.size()).clear();
+    }
   }
 
   void writeTo(StateWriter out) {

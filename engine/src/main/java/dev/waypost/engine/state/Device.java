@@ -405,9 +405,15 @@ public final class Device extends DeviceRow {
   /// Forgets where the device is, so that `Judge` locates its next position afresh, by revisions no
   /// older than any that it has met.
   public void unplace() {
+    restartTrack(believedTimeMillis());
+    forgetPlace();
+  }
+
+  /// The same, but the filter keeps what it has learned of the receiver.
+  public void forgetPlace() {
     set(PLACED | MOVING | OVERTAKEN | SWEEP_SOON | TENTATIVE | WITHHELD, false);
     rows.tentatives.drop(index);
-    restartTrack(believedTimeMillis());
+    forgetTrackPlaces();
     setView(
         world.version,
         world.undatedBy(world.version),

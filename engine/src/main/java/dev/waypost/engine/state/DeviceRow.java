@@ -306,6 +306,10 @@ public abstract sealed class DeviceRow permits Device {
     Arrays.fill(rows.words, filterAt(), filterAt() + TrackFilter.LONGS, 0);
   }
 
+  void forgetTrackPlaces() {
+    TrackFilter.forgetPlaces(rows.words, filterAt());
+  }
+
   /// Gives the believed position another time, and keeps the track.
   void retimeTrack(long believedTimeMillis) {
     rows.words[at + BELIEVED_TIME] = believedTimeMillis;

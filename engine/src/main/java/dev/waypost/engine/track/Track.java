@@ -4,6 +4,8 @@ import static dev.waypost.engine.track.Floats.square;
 import static dev.waypost.model.Halves.high;
 import static dev.waypost.model.Halves.pair;
 
+import java.util.Arrays;
+
 /// What the filter remembers of one device, unpacked from [#LONGS] longs. All zeros is a new
 /// device.
 ///
@@ -188,17 +190,41 @@ final class Track {
     anchorNorth = lowFloat(row[at + 2]);
     stepEastMps = highFloat(row[at + 3]);
     stepNorthMps = lowFloat(row[at + 3]);
-    stepVariance = highFloat(row[at + 4] & ~BESIDE_VARIANCES);
-    driftVariance = lowFloat(row[at + 4] & ~BESIDE_VARIANCES);
-    whiteness = high(row[at + 4]) & 0xff;
-    repeatedSeconds = (int) row[at + 4] & 0xff;
-    intervalMillis = intervalMillis(row, at);
-    samples = (int) row[at + 5] & SAMPLES;
-    moveUps = (high(row[at + 5]) & ~RESUMED) >>> MOVE_UPS_SHIFT;
-    signs = (high(row[at + 5]) & HIGH_SIGNS) | ((int) row[at + 5] & LOW_SIGNS);
-    stoodPlace = (int) row[at + 5] >>> STOOD_PLACE_SHIFT;
+    loadLearned(row[at + 4], row[at + 5]);
+    if (isNew() && stepVariance > 0) {
+      loadLearned(0, 0); // Nothing can be held against a place that was forgotten.
+    }
     newerPlaces = row[at + 6];
     olderPlaces = row[at + 7];
+  }
+
+  private void loadLearned(long variances, long habits) {
+    stepVariance = highFloat(variances & ~BESIDE_VARIANCES);
+    driftVariance = lowFloat(variances & ~BESIDE_VARIANCES);
+    whiteness = high(variances) & 0xff;
+    repeatedSeconds = (int) variances & 0xff;
+    intervalMillis = high(habits) & INTERVAL;
+    samples = (int) habits & SAMPLES;
+    moveUps = (high(habits) & ~RESUMED) >>> MOVE_UPS_SHIFT;
+    signs = (high(habits) & HIGH_SIGNS) | ((int) habits & LOW_SIGNS);
+    stoodPlace = (int) habits >>> STOOD_PLACE_SHIFT;
+  }
+
+  /// Leaves only what has been learned of the receiver.
+  static void forgetPlaces(long[] row, int at) {
+    Arrays.fill(row, at, at + 4, 0);
+    row[at + 4] &= ~LONG_REPEATED;
+    row[at + 5] &= pair(INTERVAL, FINE | WANDERS | TRACKED | SAMPLES);
+    Arrays.fill(row, at + 6, at + LONGS, 0);
+  }
+
+  /// For a track that [#isNew], takes up what [#forgetPlaces] has left. False if there is nothing.
+  boolean resume(long[] row, int at) {
+    boolean isKnown = high(row[at + 4] & ~BESIDE_VARIANCES) != 0;
+    if (isKnown) {
+      loadLearned(row[at + 4], row[at + 5]);
+    }
+    return isKnown;
   }
 
   void store(long[] row, int at) {

@@ -214,7 +214,9 @@ public final class TrackFilter {
     into.wayUnknown = leapt;
     noteDetours(Glitches.detourShare(t, step, gateSquared), into);
     if (t.isNew()) {
-      Noise.start(t, step.accuracyDm);
+      if (!t.resume(row, at)) {
+        Noise.start(t, step.accuracyDm);
+      }
       t.steady = 1;
     } else {
       follow(t);
@@ -306,6 +308,11 @@ public final class TrackFilter {
   /// Takes over the state of release 0.3.0, which differs only in the last bits of its variances.
   public static void adopt(long[] row, int at) {
     Track.clearBesideVariances(row, at);
+  }
+
+  /// Forgets where the device was and how it moved, and keeps its noise and its usual interval.
+  public static void forgetPlaces(long[] row, int at) {
+    Track.forgetPlaces(row, at);
   }
 
   /// Gives the last believed position another time, which says nothing of speeds.
