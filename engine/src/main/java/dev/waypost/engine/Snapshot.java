@@ -12,6 +12,7 @@ import dev.waypost.engine.state.Rows;
 import dev.waypost.engine.state.Watches;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.InlineKey;
+import dev.waypost.engine.storage.Sealed;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
@@ -28,7 +29,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -138,9 +138,9 @@ public final class Snapshot implements ShardEngine.Saved {
     out.writeInt(bytes.size());
     out.write(bytes.array(), 0, bytes.size());
     out.writeInt(chunk.blocks.size());
-    for (MemorySegment block : chunk.blocks) {
-      out.writeInt((int) block.byteSize());
-      out.write(block.toArray(ValueLayout.JAVA_BYTE));
+    for (Sealed block : chunk.blocks) {
+      out.writeInt(block.size());
+      out.write(block.open());
     }
   }
 

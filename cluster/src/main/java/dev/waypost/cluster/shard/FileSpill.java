@@ -51,6 +51,11 @@ final class FileSpill implements Spill {
   }
 
   @Override
+  public boolean outlivesErasures() {
+    return true;
+  }
+
+  @Override
   public long heapBytesForEpisodes() {
     return Runtime.getRuntime().maxMemory() / HEAP_PARTS / Math.max(1, groupsHere.getAsInt());
   }

@@ -1,8 +1,12 @@
 package dev.waypost.cluster.shard;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.waypost.engine.sequence.Backlog;
+import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.storage.StateWriter;
 import java.io.File;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -57,6 +61,28 @@ class FileSpillTest {
 
     await().atMost(Duration.ofSeconds(30)).until(() -> full.namelessFiles() == 1);
     assertThat(kept.getFirst().toArray(ValueLayout.JAVA_BYTE)).containsExactly(2);
+  }
+
+  @Test
+  @SuppressWarnings("restricted") // The file has no name to open it by.
+  void waitingPositionsCannotBeReadInTheFile() {
+    var spill = new FileSpill(folder, new DiskSpace(folder.toFile()), () -> 1);
+    MemorySegment start = spill.keep(new byte[1]);
+    var backlog = new Backlog();
+    for (int seq = 0; seq < 200; seq++) {
+      var fix = new Fix();
+      fix.seq = seq;
+      fix.latE7 = 520_000_000 + seq * seq;
+      backlog.add(fix, seq, spill);
+    }
+    var state = new StateWriter();
+    backlog.writeTo(state);
+
+    byte[] file = start.reinterpret(1 << 16).toArray(ValueLayout.JAVA_BYTE);
+    assertThat(state.blocks)
+        .isNotEmpty()
+        .noneMatch(
+            block -> new String(file, ISO_8859_1).contains(new String(block.open(), ISO_8859_1)));
   }
 
   @Test

@@ -1,12 +1,11 @@
 package dev.waypost.engine.sequence;
 
+import dev.waypost.engine.storage.Sealed;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,7 +22,7 @@ public final class Backlog {
   private static final int BLOCK_POSITIONS = 64;
 
   /// `serial` is that of the lowest position, which makes the order total.
-  private record Block(Mark lowest, long serial, MemorySegment bytes) {
+  private record Block(Mark lowest, long serial, Sealed bytes) {
     static final Comparator<Block> ORDER =
         Comparator.comparing(Block::lowest).thenComparingLong(Block::serial);
   }
@@ -122,7 +121,7 @@ public final class Backlog {
     }
     tail.add(fix);
     if (tail.size == BLOCK_POSITIONS) {
-      blocks.add(new Block(tail.lowest, tail.lowestSerial, spill.keep(tail.encode())));
+      blocks.add(new Block(tail.lowest, tail.lowestSerial, spill.seal(tail.encode())));
       tail = null;
     }
   }
@@ -140,7 +139,7 @@ public final class Backlog {
         Fix next = open.peek();
         Block block = blocks.peek();
         if (block != null && (next == null || next.compareTo(block.lowest) >= 0)) {
-          open.add(decode(blocks.remove().bytes.toArray(ValueLayout.JAVA_BYTE)));
+          open.add(decode(blocks.remove().bytes.open()));
         } else {
           size--;
           action.accept(open.remove());
@@ -187,7 +186,7 @@ public final class Backlog {
         () ->
             backlog.blocks.add(
                 new Block(
-                    Mark.readFrom(bytes), bytes.varint(), in.spill().keep(in.blocks().next()))));
+                    Mark.readFrom(bytes), bytes.varint(), in.spill().seal(in.blocks().next()))));
     if (bytes.bool()) {
       decode(bytes.blob()).forEach(fix -> backlog.append(fix, in.spill()));
     }

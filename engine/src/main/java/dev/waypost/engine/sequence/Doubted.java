@@ -1,12 +1,10 @@
 package dev.waypost.engine.sequence;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import dev.waypost.engine.recall.Verdict;
+import dev.waypost.engine.storage.Sealed;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,7 +37,7 @@ public final class Doubted {
 
   // In order. The head is empty only if all are, and the tail only if there is no block.
   private final Deque<Entry> head = new ArrayDeque<>(0);
-  private final Deque<MemorySegment> blocks = new ArrayDeque<>(0);
+  private final Deque<Sealed> blocks = new ArrayDeque<>(0);
   private final List<Entry> tail = new ArrayList<>(0);
 
   /// Those on the first of them, once they have been looked up.
@@ -70,7 +68,7 @@ public final class Doubted {
     if (tail.size() == BLOCK_ENTRIES) {
       StateWriter block = new StateWriter();
       block.each(tail, each -> each.writeTo(block));
-      blocks.add(spill.keep(block.bytes.toByteArray()));
+      blocks.add(spill.seal(block.bytes.toByteArray()));
       tail.clear();
     }
     (head.isEmpty() ? head : tail).add(entry);
@@ -87,9 +85,9 @@ public final class Doubted {
     return first;
   }
 
-  private static List<Entry> decode(MemorySegment block) {
+  private static List<Entry> decode(Sealed block) {
     List<Entry> entries = new ArrayList<>(BLOCK_ENTRIES);
-    StateReader in = StateReader.of(block.toArray(JAVA_BYTE));
+    StateReader in = StateReader.of(block.open());
     in.each(() -> entries.add(Entry.readFrom(in)));
     return entries;
   }
@@ -118,7 +116,7 @@ public final class Doubted {
   static Doubted readFrom(StateReader in) {
     var doubted = new Doubted();
     in.each(() -> doubted.head.add(Entry.readFrom(in)));
-    in.each(() -> doubted.blocks.add(in.spill().keep(in.blocks().next())));
+    in.each(() -> doubted.blocks.add(in.spill().seal(in.blocks().next())));
     in.each(() -> doubted.tail.add(Entry.readFrom(in)));
     in.each(() -> doubted.verdicts.add(Verdict.values()[in.bytes().u8()]));
     doubted.gone = in.bytes().varint();

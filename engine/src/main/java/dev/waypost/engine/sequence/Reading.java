@@ -57,7 +57,7 @@ public final class Reading {
 
     reading.carried = bytes.count();
     reading.lastMark = Mark.readFrom(bytes);
-    reading.twin = in.optional(() -> Stowed.readFrom(in));
+    reading.twin = in.optional(() -> Stowed.sealed(in.blocks().next(), in.spill()));
     return reading;
   }
 }

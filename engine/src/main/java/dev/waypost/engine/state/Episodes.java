@@ -2,6 +2,7 @@ package dev.waypost.engine.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.engine.storage.Sealed;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.geo.zone.Survivors;
@@ -501,7 +502,7 @@ public final class Episodes {
     ByteWriter out = state.bytes;
     if (spilled != null) {
       out.varint(IN_BLOCK).varint(size);
-      state.blocks.add(spilled);
+      state.blocks.add(Sealed.plain(spilled));
       return;
     }
     byte[] kept = written;

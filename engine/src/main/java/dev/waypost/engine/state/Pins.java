@@ -2,6 +2,7 @@ package dev.waypost.engine.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.engine.storage.Sealed;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
@@ -78,7 +79,7 @@ final class Pins {
   void writeTo(StateWriter out) {
     out.bytes.bool(byZone == null);
     if (byZone == null) {
-      out.blocks.add(requireNonNull(spilled));
+      out.blocks.add(Sealed.plain(requireNonNull(spilled)));
     } else {
       out.each(byZone.entrySet(), pin -> out.bytes.varint(pin.getKey()).varint(pin.getValue()));
     }

@@ -5,64 +5,87 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import dev.waypost.model.ByteReader;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /// Room in a [Spill] for state that is put away and taken out again and again. Unlike [Stowed], it
 /// writes over what it had, unless a snapshot may be reading that.
 public final class Locker {
+  private static final Sealed NOTHING = Sealed.plain(MemorySegment.NULL);
+
   private MemorySegment room = MemorySegment.NULL;
-  private int length;
-  private List<MemorySegment> blocks = List.of();
+  private Sealed contents = NOTHING;
+  private List<Sealed> blocks = List.of();
   private boolean shared;
 
   public boolean isEmpty() {
-    return length == 0;
+    return contents.size() == 0;
   }
 
   /// Returns how many more bytes of the spill that took.
   public long put(StateWriter state, Spill spill) {
-    length = state.bytes.size();
+    int length = state.bytes.size();
     blocks = List.copyOf(state.blocks);
-    if (shared || length > room.byteSize()) {
-      return take(Arrays.copyOf(state.bytes.toByteArray(), length + length / 4), spill);
-    }
-    MemorySegment.copy(state.bytes.array(), 0, room, JAVA_BYTE, 0, length);
-    room.asSlice(length).fill((byte) 0); // What is gone may have been erased.
-    return 0;
+    long takenBytes =
+        shared || length > room.byteSize() ? take(new byte[length + length / 4], spill) : 0;
+    overwrite(state.bytes.toByteArray(), spill);
+    return takenBytes;
+  }
+
+  private void overwrite(byte[] bytes, Spill spill) {
+    contents =
+        Sealed.of(
+            bytes,
+            spill.outlivesErasures(),
+            block -> room.asSlice(0, block.length).copyFrom(MemorySegment.ofArray(block)));
   }
 
   /// Takes new room, and returns its size.
   public long moveTo(Spill spill) {
-    return take(room.toArray(JAVA_BYTE), spill);
+    long takenBytes = take(room.toArray(JAVA_BYTE), spill);
+    contents = contents.movedTo(room);
+    return takenBytes;
   }
 
-  private long take(byte[] contents, Spill spill) {
-    room = spill.keep(contents);
+  private long take(byte[] bytes, Spill spill) {
+    room = spill.keep(bytes);
     shared = false;
-    return contents.length;
+    return bytes.length;
   }
 
   /// Leaves it empty. The state's blocks stay where they are in the spill.
   public StateReader takeOut(Spill spill) {
-    var bytes = new ByteReader(room.asSlice(0, length).toArray(JAVA_BYTE));
-    var kept = new IdentityHashMap<byte[], MemorySegment>(blocks.size());
+    var bytes = new ByteReader(contents.open());
+    var kept = new IdentityHashMap<Object, Sealed>(blocks.size());
     List<byte[]> copies = new ArrayList<>(blocks.size());
-    for (MemorySegment block : blocks) {
-      copies.add(block.toArray(JAVA_BYTE));
+    for (Sealed block : blocks) {
+      copies.add(block.open());
       kept.put(copies.getLast(), block);
     }
-    length = 0;
+    contents = NOTHING;
     blocks = List.of();
-    return new StateReader(
-        bytes, copies.iterator(), copy -> kept.computeIfAbsent(copy, spill::keep));
+    return new StateReader(bytes, copies.iterator(), new Reusing(spill, kept));
+  }
+
+  /// @param kept the blocks that are in the spill already, by the identity of their copies
+  private record Reusing(Spill spill, Map<Object, Sealed> kept) implements Spill {
+    @Override
+    public MemorySegment keep(byte[] block) {
+      Sealed same = kept.get(block);
+      return same != null && same.isPlain() ? same.view() : spill.keep(block);
+    }
+
+    @Override
+    public Sealed seal(byte[] block) {
+      return kept.computeIfAbsent(block, _ -> spill.seal(block));
+    }
   }
 
   /// An estimate.
   public long heapBytes() {
     long bytes = 100;
-    for (MemorySegment block : blocks) {
+    for (Sealed block : blocks) {
       bytes += new Stowed(block).heapBytes();
     }
     return bytes;
@@ -71,15 +94,17 @@ public final class Locker {
   /// Only if it is not empty.
   public void writeTo(StateWriter out) {
     shared = true;
-    out.blocks.add(room.asSlice(0, length));
+    out.blocks.add(contents);
     out.each(blocks, out.blocks::add);
   }
 
   public static Locker readFrom(StateReader in) {
     var locker = new Locker();
-    locker.length = (int) locker.take(in.blocks().next(), in.spill());
-    List<MemorySegment> blocks = new ArrayList<>();
-    in.each(() -> blocks.add(in.spill().keep(in.blocks().next())));
+    byte[] bytes = in.blocks().next();
+    locker.take(new byte[bytes.length], in.spill());
+    locker.overwrite(bytes, in.spill());
+    List<Sealed> blocks = new ArrayList<>();
+    in.each(() -> blocks.add(in.spill().seal(in.blocks().next())));
     locker.blocks = List.copyOf(blocks);
     return locker;
   }

@@ -13,6 +13,16 @@ public interface Spill {
   /// refuses: the positions are acknowledged.
   MemorySegment keep(byte[] block);
 
+  /// Whether blocks can stay on a disk after an erasure, so that places in them must be [Sealed].
+  default boolean outlivesErasures() {
+    return false;
+  }
+
+  /// As [#keep], for a block that has places or devices' ids.
+  default Sealed seal(byte[] block) {
+    return Sealed.of(block, outlivesErasures(), this);
+  }
+
   /// The heap that one engine's `EpisodeCache` may take.
   default long heapBytesForEpisodes() {
     return Long.MAX_VALUE;

@@ -4,8 +4,6 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Enumeration;
@@ -15,7 +13,7 @@ import java.util.Queue;
 /// block, so writes should be buffered.
 public final class SpilledBytes extends OutputStream {
   private final Spill spill;
-  private final Queue<MemorySegment> blocks = new ArrayDeque<>();
+  private final Queue<Sealed> blocks = new ArrayDeque<>();
 
   public SpilledBytes(Spill spill) {
     this.spill = spill;
@@ -23,12 +21,12 @@ public final class SpilledBytes extends OutputStream {
 
   @Override
   public void write(int value) {
-    blocks.add(spill.keep(new byte[] {(byte) value}));
+    write(new byte[] {(byte) value}, 0, 1);
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) {
-    blocks.add(spill.keep(Arrays.copyOfRange(bytes, offset, offset + length)));
+    blocks.add(spill.seal(Arrays.copyOfRange(bytes, offset, offset + length)));
   }
 
   /// Gives all that was written, and lets each block go as it is read.
@@ -43,7 +41,7 @@ public final class SpilledBytes extends OutputStream {
 
           @Override
           public InputStream nextElement() {
-            return new ByteArrayInputStream(blocks.remove().toArray(ValueLayout.JAVA_BYTE));
+            return new ByteArrayInputStream(blocks.remove().open());
           }
         });
   }

@@ -1,7 +1,6 @@
 package dev.waypost.engine.storage;
 
 import dev.waypost.model.ByteWriter;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// when the `Snapshot` is written out.
 public final class StateWriter {
   public final ByteWriter bytes = new ByteWriter();
-  public final List<MemorySegment> blocks = new ArrayList<>();
+  public final List<Sealed> blocks = new ArrayList<>();
 
   public <T> void each(Collection<T> items, Consumer<T> write) {
     int count = items.size();

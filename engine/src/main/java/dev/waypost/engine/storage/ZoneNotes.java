@@ -109,7 +109,7 @@ public final class ZoneNotes {
   private void addRun(byte[] newRun, Spill spill) {
     runs = new ArrayList<>(runs);
     byte[] run = newRun;
-    while (!runs.isEmpty() && runs.getLast().bytes().byteSize() <= 2L * run.length) {
+    while (!runs.isEmpty() && runs.getLast().bytes().size() <= 2L * run.length) {
       run = merge(new Ranges(runs.removeLast()), new Ranges(Stowed.of(run, Spill.HEAP)));
     }
     runs.add(Stowed.of(run, spill));
@@ -141,7 +141,7 @@ public final class ZoneNotes {
       newest.values().removeIf(note -> note[0] < least);
     }
     if (hasRuns()) {
-      runs = runs.stream().filter(run -> run.bytes().get(LONG, 0) >= least).toList();
+      runs = runs.stream().filter(run -> run.bytes().view().get(LONG, 0) >= least).toList();
     }
   }
 
@@ -220,7 +220,7 @@ public final class ZoneNotes {
     final int size;
 
     Ranges(Stowed run) {
-      bytes = run.bytes();
+      bytes = run.bytes().view();
       size = (int) ((bytes.byteSize() - Long.BYTES) / ((1L + words) * Long.BYTES));
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.testing.Seeds;
+import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -66,7 +67,10 @@ class EpisodesTest {
     StateWriter out = new StateWriter();
     (episodes.canPack() ? episodes.packed() : episodes).writeTo(out);
     Episodes read =
-        Episodes.readFrom(new ByteReader(out.bytes.toByteArray()), out.blocks.iterator(), 0);
+        Episodes.readFrom(
+            new ByteReader(out.bytes.toByteArray()),
+            out.blocks.stream().map(block -> MemorySegment.ofArray(block.open())).iterator(),
+            0);
     return read.isPacked() ? read.unpacked().copy(0) : read;
   }
 
