@@ -99,7 +99,7 @@ public final class KafkaBroker implements AutoCloseable {
     return new KafkaBroker(folder, moreSettings);
   }
 
-  String address() {
+  public String address() {
     return "127.0.0.1:" + port;
   }
 
@@ -130,7 +130,7 @@ public final class KafkaBroker implements AutoCloseable {
     return admin;
   }
 
-  void createTopic(String name, int partitions) throws Exception {
+  public void createTopic(String name, int partitions) throws Exception {
     admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
   }
 

@@ -181,6 +181,18 @@ class ErasureNotesTest {
   }
 
   @Test
+  void norTheIdsOfDevicesWithJobs(@TempDir Path own) throws IOException {
+    var rules = new ZoneRules(null, null, null, false, List.of("phone-of-anna"), null, null);
+    Zone job = Zone.of(OPERATOR, "job", Shape.circle(21, 52, 200)).withRules(rules);
+    var jobs = new VanShard(own, true, List.of(job.withEffectiveUntil(timeOf(100_000))));
+    jobs.send(List.of(Position.of(OPERATOR, "phone-of-anna", 1, timeOf(1), 1, 1)));
+
+    jobs.erase(new Erasure("1", OPERATOR, null, Long.MIN_VALUE, Long.MAX_VALUE, jobs.nowMillis));
+
+    assertThat(new String(jobs.checkpoint(), UTF_8)).doesNotContain("phone-of");
+  }
+
+  @Test
   void historyThatIsSentAgainRaisesNoAlertTwice() throws IOException {
     send(1, 22);
 

@@ -58,6 +58,9 @@ public final class Erasing {
       outcome = eraseDevice(period, overlapping);
       pipeline.table.retireUnheard();
     }
+    if (order.device() == null || outcome.isGone) {
+      pipeline.jobSweep.forget(key -> order.names(key, 0));
+    }
     pipeline.table.renameVacant(key -> order.names(key, 0));
     return outcome;
   }

@@ -1,6 +1,7 @@
 package dev.waypost.engine.silence;
 
 import static dev.waypost.engine.tick.Limits.NEVER;
+import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.World;
@@ -16,6 +17,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /// For each device, the seconds by which one of its job zones is yet to change. They count as its
@@ -126,6 +128,16 @@ final class JobDates {
     }
     recount(diary, bytes);
     return diary.key;
+  }
+
+  void forget(Predicate<byte[]> isGone) {
+    for (byte[] key : byKey.keySet().stream().filter(isGone).toList()) {
+      Diary diary = requireNonNull(byKey.remove(key));
+      long bytes = diary.heapBytes();
+      byFirst.remove(diary);
+      diary.size = 0;
+      recount(diary, bytes);
+    }
   }
 
   private void recount(Diary diary, long bytesBefore) {

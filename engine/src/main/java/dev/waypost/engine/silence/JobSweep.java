@@ -15,6 +15,7 @@ import dev.waypost.model.DeviceKey;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /// The [Sweep] of zones with `only_devices`. It goes to the devices that an edit names or drops,
 /// one by one, and looks at no other row. It holds them by key, since a split renumbers devices.
@@ -57,6 +58,13 @@ public final class JobSweep {
         new JobEdits(world, table, dates).noteEarlier(keyOf(device), named);
       }
     }
+  }
+
+  /// For devices that have been erased whole. [#admit] takes up those that come back.
+  public void forget(Predicate<byte[]> isErased) {
+    Predicate<byte[]> isGone = isErased.and(key -> !table.find(key, found));
+    dates.forget(isGone);
+    calls.removeIf(call -> isGone.test(call.key));
   }
 
   /// Notes the edits after `oldVersion`, which come into force now.
