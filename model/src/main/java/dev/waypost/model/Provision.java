@@ -25,6 +25,9 @@ public enum Provision {
   /// by those of the last straggler that the engine had tried since it was restored.
   MENDING_MEETS_ITS_OWN_JOB_ZONES(Rules.V5),
 
+  /// An exit stays tentative although a compaction drops the revision that it began under.
+  TENTATIVE_EXITS_OUTLAST_REVISIONS(Rules.V5),
+
   // Reviews, recomputations and imports.
 
   /// A stretch that a review gives up is noted with its own start, and with the cause.

@@ -1,8 +1,10 @@
 package dev.waypost.engine.pipeline;
 
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.PairTimes;
+import dev.waypost.engine.state.Tentatives;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.ZoneView;
@@ -34,6 +36,9 @@ public final class CatalogChange {
     forEachDevice(
         pipeline,
         device -> {
+          if (pipeline.world.has(Provision.TENTATIVE_EXITS_OUTLAST_REVISIONS)) {
+            carryExitsOver(device);
+          }
           if (horizon.isAfter(device.view(view)) || !device.survives(survivors)) {
             catchUp(device);
           }
@@ -44,6 +49,20 @@ public final class CatalogChange {
       forEachDevice(pipeline, dropped::keepFor);
       forEachDevice(pipeline, dropped::noteOpenings);
       pipeline.world.operators.select(null).forEach(dropped::keepOpenings);
+    }
+  }
+
+  /// A tentative exit is judged by its stay's present revision, and so needs no earlier one.
+  private void carryExitsOver(Device device) {
+    Tentatives all = device.rows.tentatives;
+    for (int node = all.first(device.index()); node != Tentatives.NONE; node = all.next(node)) {
+      if (all.kind(node) == Tentatives.Kind.EXIT && !survivors.keeps(all.revision(node))) {
+        Episodes open = device.episodes();
+        int zone = pipeline.world.revisions.zone(all.revision(node));
+        if (open != null && open.find(zone) != Episodes.NONE) {
+          all.setRevision(node, open.revision(open.find(zone)));
+        }
+      }
     }
   }
 

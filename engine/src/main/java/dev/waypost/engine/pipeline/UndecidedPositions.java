@@ -32,6 +32,8 @@ public final class UndecidedPositions {
       for (Outage outage : device.outages().active) {
         if (outage.deferred != null) {
           since = Math.min(since, outage.next.arrivedAt);
+        } else if (outage.hasUnread()) {
+          since = Math.min(since, Math.max(outage.firstUnreadAt, outage.next.arrivedAt));
         }
       }
     }
