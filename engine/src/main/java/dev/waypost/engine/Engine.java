@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import dev.waypost.engine.order.Sequencer;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatalogChange;
 import dev.waypost.engine.pipeline.CatchUp;
@@ -211,6 +212,19 @@ public final class Engine implements ShardEngine {
       world.alerts = out;
       long version = world.catalog.versionAt(event.editMillis(), world.version);
       pipeline.sweep.repeat(device, version, event);
+      world.count(Counter.ALERTS, out.alerts() - alerts);
+    }
+  }
+
+  /// Ends a device's wait for a gap, if a clock that is so far ahead of its operator's would have.
+  void hasten(String operator, String name, long aheadMillis, AlertWriter out) {
+    var device = new Device(world);
+    if (pipeline.table.find(DeviceKey.of(operator, name), device)
+        && Sequencer.deadline(device) <= device.now() + aheadMillis) {
+      int alerts = out.alerts();
+      world.alerts = out;
+      pipeline.waits.endWaits(device, device.now() + aheadMillis);
+      world.meter.charge(device, 0);
       world.count(Counter.ALERTS, out.alerts() - alerts);
     }
   }

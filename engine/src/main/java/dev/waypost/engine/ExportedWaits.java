@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The delays of a cluster, as the [Hindrance]s of its exported rows show them. A [Replay] has one
 /// clock for all of an operator's devices, which stands for as long as any of their shards' did. So
-/// it never gives up a wait before the cluster did.
+/// it never gives up a wait before the cluster did. Each device catches up with its own shard's
+/// clock at its next row.
 public final class ExportedWaits {
   /// Each wait starts this much later, for what the rows do not show.
   private static final long SLACK_MILLIS = 2 * Hindrance.PRECISION_MILLIS;
@@ -31,7 +32,16 @@ public final class ExportedWaits {
     long stoodMillis;
     @Nullable Bout bout;
     long stoodInBoutMillis;
+
+    /// How long its waits stood from then until a later row.
+    long stoodUntil(PositionCursor row) {
+      long sum = row.hindrance().stoodMillis();
+      return Math.min(sum >= stoodMillis ? sum - stoodMillis : sum, row.loggedAtMillis() - millis);
+    }
   }
+
+  /// How much longer a device's waits have stood in the replay than in its shard.
+  record Excess(String operator, String device, long millis) {}
 
   /// An operator's spells with less than an edit's grace between them.
   private static final class Bout {
@@ -44,6 +54,9 @@ public final class ExportedWaits {
 
   private final Map<String, Bout> lastBouts = new HashMap<>();
   private final Long2ObjectMap<Last> lasts = new Long2ObjectOpenHashMap<>();
+
+  /// The same for the rows that have been replayed.
+  private final Long2ObjectMap<Last> replayed = new Long2ObjectOpenHashMap<>();
 
   /// By operator, the spells in which its waits stand: from when, until when. None overlap.
   private final Map<String, NavigableMap<Long, Long>> spells = new HashMap<>();
@@ -71,8 +84,7 @@ public final class ExportedWaits {
       last = new Last();
       lasts.put(row.keyHash(), last);
     } else if (stoodMillis != last.stoodMillis) {
-      long since = stoodMillis > last.stoodMillis ? stoodMillis - last.stoodMillis : stoodMillis;
-      noteStood(row.operator(), last, millis, Math.min(since, millis - last.millis));
+      noteStood(row.operator(), last, millis, last.stoodUntil(row));
     }
     last.millis = millis;
     last.stoodMillis = stoodMillis;
@@ -81,6 +93,28 @@ public final class ExportedWaits {
           .computeIfAbsent(millis, _ -> new HashMap<>())
           .merge(row.operator(), hindrance, Hindrance::and);
     }
+  }
+
+  /// Takes the rows that are about to be replayed, and returns the excess since each one's last.
+  List<Excess> excessBefore(PositionCursor rows) {
+    List<Excess> found = new ArrayList<>(0);
+    while (!spells.isEmpty() && rows.next()) {
+      var own = spells.get(rows.operator());
+      var rules = rows.rules();
+      if (own == null || rules == null || rules.isBeforeV4()) {
+        continue;
+      }
+      Last now = new Last();
+      now.millis = rows.loggedAtMillis();
+      now.stoodMillis = rows.hindrance().stoodMillis();
+      Last last = replayed.put(rows.keyHash(), now);
+      long millis =
+          last == null ? 0 : stoodWithin(own, last.millis, now.millis) - last.stoodUntil(rows);
+      if (millis > 0) {
+        found.add(new Excess(rows.operator(), rows.device(), millis));
+      }
+    }
+    return found;
   }
 
   private void noteStood(String operator, Last last, long untilMillis, long millis) {

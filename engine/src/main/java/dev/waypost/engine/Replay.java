@@ -37,6 +37,7 @@ public final class Replay {
   private final ZoneCatalog catalog;
 
   private final PositionCursor cursor = new PositionCursor();
+  private final PositionCursor upcoming = new PositionCursor();
   private final PositionBatch batch = new PositionBatch();
   private final ExportedWaits waits = new ExportedWaits();
   private final FileClock clock = new FileClock();
@@ -151,9 +152,17 @@ public final class Replay {
   }
 
   private void apply(long clockMillis, byte[] rows, int offset, int length, AlertWriter out) {
-    if (length > 0) {
-      tick(clockMillis, rows, offset, length, out);
+    if (length == 0) {
+      return;
     }
+    var excess = waits.excessBefore(upcoming.wrap(rows, offset, length));
+    if (!excess.isEmpty() && engine instanceof Engine current) {
+      tick(clockMillis, rows, offset, 0, out);
+      int from = out.size();
+      excess.forEach(each -> current.hasten(each.operator(), each.device(), each.millis(), out));
+      tellOfAlerts(out, from);
+    }
+    tick(clockMillis, rows, offset, length, out);
   }
 
   /// Lets the clock run on to a time with no row, and takes up the catalog's version. Before the

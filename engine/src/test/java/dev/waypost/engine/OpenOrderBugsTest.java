@@ -75,6 +75,29 @@ class OpenOrderBugsTest {
     assertThat(out.cursor().drain()).isEqualTo(trip.alerts());
   }
 
+  /// Another shard's waits stand for 2 s meanwhile, as it changes owner.
+  @Test
+  void soDoesOneThatMissedItDuringAnotherShardsFailover() {
+    Trip trip = Trip.nearA().strict();
+    trip.delays = Map.of(Tick.EVERYONE, Delay.LEAST);
+    PositionWriter export = new PositionWriter();
+    List<Position> taken = Trip.join(trip.record(OUT, 2), trip.record(IN, 2));
+    Position straggler = taken.remove(2);
+    send(trip, taken, export);
+    for (int seq = 1; seq <= 2; seq++) {
+      long millis = trip.wallMillis + 3_000L * (seq - 1);
+      export.add(Position.of(Trip.OPERATOR, "far", seq, millis, 40, 10).withReceivedAt(millis));
+      export.markLogged(millis, 0, Rules.CURRENT, new Hindrance(2_000L * (seq - 1), 0, false));
+    }
+    send(trip.seconds(4), List.of(straggler), export);
+
+    Replay replay = new Replay(trip.zones.catalog());
+    AlertWriter out = new AlertWriter();
+    add(replay, export, out);
+    replay.finish(out);
+    assertThat(out.cursor().drain()).isNotEmpty().isEqualTo(trip.alerts());
+  }
+
   /// The replay makes the edit when it was saved, which is all that an export says of it.
   @Test
   void anEditsGraceEndsInAReplayWhenItDidInTheShard() {

@@ -45,9 +45,11 @@ final class HiddenGaps {
     boolean mayHurry =
         meters > Trail.JITTER_METERS
             && (hadSetOff || (ledger.setOff && meters <= Rhythm.REST_METERS));
-    if (!position.byTime
-        || ((mayHurry || !keepsBeat(device, stepMillis))
-            && isWatched(device, stepMillis, position.cameAfterMillis(before)))) {
+    // A recording's waits would stand still for as long as we hold back the rest of it.
+    if (position.byTime
+        ? (mayHurry || !keepsBeat(device, stepMillis))
+            && isWatched(device, stepMillis, position.cameAfterMillis(before))
+        : !device.has(Device.RECORDED)) {
       position.hiddenGapAt = position.arrivedAt;
     }
   }
