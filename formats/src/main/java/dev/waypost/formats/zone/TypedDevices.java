@@ -1,5 +1,6 @@
 package dev.waypost.formats.zone;
 
+import dev.waypost.formats.FormatException;
 import dev.waypost.formats.value.Slice;
 import dev.waypost.formats.value.TypedIds;
 import dev.waypost.geo.zone.ZoneRules;
@@ -23,6 +24,10 @@ final class TypedDevices {
         Stream.concat(given.stream(), TypedIds.bothSpellings(trimmed).stream()).distinct().toList();
     if (both.size() <= ZoneRules.MAX_DEVICES) {
       return rules.withOnlyDevices(both);
+    }
+    if (!given.equals(trimmed)) {
+      throw new FormatException(
+          "only_devices has too many ids with a blank at an end to save each with and without it: take the blanks away, or send the ids as a JSON array over HTTP");
     }
     warnings.accept("the ids in only_devices are saved with plain spaces and composed accents");
     return rules.withOnlyDevices(trimmed.stream().map(TypedIds::usualSpelling).toList());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +138,12 @@ class OnlyDevicesTest {
     assertThat(devices(json, ZoneOptions.DEFAULT)).containsExactlyInAnyOrder("van  ", "van");
     assertThat(inCell("[\"van\\t\"]")).containsExactly("van");
     assertThat(inCell("van  , truck")).containsExactlyInAnyOrder("van", "truck");
+  }
+
+  @Test
+  void tooManyToSaveWithAndWithoutTheirBlanksAreRefused() {
+    List<String> padded = IntStream.range(0, 60).mapToObj("\"van-%d \""::formatted).toList();
+    assertThatThrownBy(() -> inCell(padded.toString())).hasMessageContaining("a blank at an end");
   }
 
   private static @Nullable List<String> inCell(String cell) {
