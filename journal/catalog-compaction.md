@@ -137,3 +137,4 @@ Two changes to the layout of an outage's stand arrived while this was being merg
 
 One run for 0.5.0 sent the 647,149 positions of Warsaw's buses in seven minutes, with a retention of 45 s and a stream of zone edits. The cluster grew from five nodes to seven, and its 8 shards split into 16.
 It went through 17 compactions, and a node was killed within four seconds of the start of eight of them. A webhook got exactly the 14,027 expected alerts. None of 22 exports lacked a position that retention covered, and no replica was set aside.
+A later build gave the same result through 15 compactions and 8 kills.

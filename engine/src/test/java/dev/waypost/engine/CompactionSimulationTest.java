@@ -113,8 +113,7 @@ class CompactionSimulationTest {
     SimulationTest.checkPromises(alerts);
     SimulationTest.assertSamePairs(alerts, plain.finish());
     if (isHeldBack) {
-      compact(compacted, 3 * 3_600, 0);
-      compact(compacted, 3 * 3_600 + 1, 0);
+      compacted.compact(Story.millis(3 * 3_600), Story.millis(3 * 3_600));
     }
     assertThat(compacted.zones.catalog().revisions().count())
         .isLessThan(plain.zones.catalog().revisions().count() / 2);

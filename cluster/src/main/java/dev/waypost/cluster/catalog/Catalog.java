@@ -538,7 +538,12 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private final class GroupLog implements EditGroups.Log {
     @Override
     public void prepare() {
+      long covered = ErasedZones.lastCovered(control.view());
       catchUp(WRITE_TIMEOUT);
+      // An override may have lost such versions, and an edit that got one would be erased.
+      while (store().version() < covered) {
+        log(CatalogRecords.nothing());
+      }
       setBackIfAhead();
       control.newestInReach();
     }

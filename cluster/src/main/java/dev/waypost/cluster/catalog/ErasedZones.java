@@ -1,6 +1,7 @@
 package dev.waypost.cluster.catalog;
 
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.geo.zone.ZoneRevision;
 import java.util.List;
@@ -17,6 +18,17 @@ public record ErasedZones(long throughVersion, @Nullable String order) {
 
   public static ErasedZones of(ControlView view, String operator) {
     return view.get(TABLE, operator).orElse(new ErasedZones(-1, null));
+  }
+
+  /// The last version that an erasure covers. It is 0 while a restore repeats its erasures, as
+  /// those go by the versions that it lacks.
+  static long lastCovered(ControlView view) {
+    return ErasureOrders.open(view).stream()
+            .anyMatch(order -> ErasureOrders.isRestored(view, order))
+        ? 0
+        : view.list(TABLE).values().stream()
+            .mapToLong(ErasedZones::throughVersion)
+            .reduce(0, Math::max);
   }
 
   /// What is left of a zone's history without them.

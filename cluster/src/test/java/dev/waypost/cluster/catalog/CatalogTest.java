@@ -259,6 +259,17 @@ class CatalogTest {
   }
 
   @Test
+  void noEditGetsALostVersionThatAnErasureCovers() throws Exception {
+    found(NODES.subList(0, 1), 1);
+    var erased = new ErasedZones(5, null);
+    control.put(ErasedZones.TABLE, "acme", erased);
+
+    edit(0, List.of(zone("depot", "{}")), null);
+
+    assertThat(erased.restOf(catalog(0).checked().revisions("acme", "depot"))).hasSize(1);
+  }
+
+  @Test
   void aLateCopyOfAnEditUndoesNothing() throws Exception {
     found(REPLICAS, 3);
     UUID id = UUID.randomUUID();
