@@ -6,4 +6,4 @@
 - **Fix:** It asks that.
 - **Wrong guesses:** None.
 - **Cost:** None.
-- **Test:** `TogetherIT`. There is no smaller test yet.
+- **Test:** `TogetherIT`, and `RecomputingAsLiveTest.aVisitFromBeforeThePeriodAndTheKeptTrackNamesNobody`, which fails without the fix. It takes another visit that was lengthened into the period, whose look-up brings the older one along.

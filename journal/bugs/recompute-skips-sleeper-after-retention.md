@@ -4,9 +4,9 @@ The tester of the operator's tools, a model, found it. The trailer's wrong visit
 
 **Cause.** Its track was empty, and an empty track was compared with nothing.
 
-**Fix.** The engine still has its last place, so it is judged there. If it has moved on since, the time before its first kept position is named if a whole visit lies in it.
-A visit that is only missing from such a sleep is still not noticed, since nothing shows that the device existed then.
+**Fix.** The engine still has its last place, so it is judged there. If it has moved on since, the time before its first kept position is named, if a revision was dated back to then.
+A visit in that time shows that the device existed. So does the engine's total of unobserved time, if it exceeds that of the kept track by the sleep. A new device is not named.
 
-**Test.** `RecomputingAsLiveTest.aDeviceThatSleepsForLongerThanItsTrackIsKeptIsJudgedWhereItStands` and `onceItHasMovedOnItsSleepIsNamed`. Both were seen to fail.
+**Test.** `RecomputingAsLiveTest.aDeviceThatSleepsForLongerThanItsTrackIsKeptIsJudgedWhereItStands`, `onceItHasMovedOnItsSleepIsNamed` and `soIsASleepThatOnlyLacksAVisit`. All were seen to fail.
 
 The first try counted the removal and did not apply it, since the proposal was filed under the last slot that had a track.

@@ -8,4 +8,7 @@ The tester of disks, a model, found it. An archived object of positions was lost
 
 **Test.** `ReviewsKeepRightVisitsTest.positionsThatWereLostAreNoGapInTheTrack`, which failed before.
 
-**Cost.** Late positions from before `complete_from` are named as unjudged. The tester's script keeps its visits now, but its backlog is among those, so it still reports a failure.
+**What was left.** `complete_from` is one time for all devices, and that of a lost object is known only to the hour. So a backlog from just after the hole was named as unjudged too.
+A review now asks when the last lost position arrived, and how far this device's clock is ahead. `aBacklogFromAfterTheLossIsJudgedThoughTheLostTimesAreKnownOnlyToTheHour` failed before.
+
+**Cost.** Late positions from before the end of the hole are named as unjudged.

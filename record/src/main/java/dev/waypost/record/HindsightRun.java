@@ -194,17 +194,20 @@ final class HindsightRun {
     }
     TimelyRun found = end(run, end == TrueVisits.Edge.WHOLE, nowMillis);
     unobservedMillis += run.unobservedMillis();
+    long soundMillis = Math.max(firstMillis, run.soundMillis());
     run = null;
+    List<Visit> visits =
+        found.visits().stream().filter(visit -> job.hasZone(visit.zone())).toList();
     if (found.lastDoubtMillis() != Long.MIN_VALUE) {
-      noteFault(firstMillis, found.lastDoubtMillis());
+      if (soundMillis > firstMillis) {
+        visits = keepSoundPart(visits, soundMillis, found.lastDoubtMillis());
+      }
+      noteFault(soundMillis, found.lastDoubtMillis());
     }
-    boolean isFromStart = track.isFromStart() && (isAllKept || firstMillis >= job.fromMillis());
     stretches.add(
         new TrueVisits.Stretch(
-            found.visits().stream().filter(visit -> job.hasZone(visit.zone())).toList(),
-            hasFault
-                ? TrueVisits.Edge.FAULT
-                : isFromStart ? TrueVisits.Edge.WHOLE : TrueVisits.Edge.CUT,
+            visits,
+            start(),
             Math.max(firstMillis, found.lastDoubtMillis()),
             end,
             last.timeMillis(),
@@ -213,6 +216,41 @@ final class HindsightRun {
             Present.isDecided(found.status()),
             last.isImported(),
             hasImports));
+  }
+
+  private TrueVisits.Edge start() {
+    boolean isFromStart = track.isFromStart() && (isAllKept || firstMillis >= job.fromMillis());
+    return hasFault
+        ? TrueVisits.Edge.FAULT
+        : isFromStart ? TrueVisits.Edge.WHOLE : TrueVisits.Edge.CUT;
+  }
+
+  /// Makes a stretch of what lies before a fault that only the run's engine has seen, such as a
+  /// leap. Returns what is left of the visits after it.
+  private List<Visit> keepSoundPart(List<Visit> visits, long untilMillis, long restMillis) {
+    List<Visit> before =
+        visits.stream()
+            .filter(visit -> visit.enteredAtMillis() <= untilMillis)
+            .map(visit -> visit.endMillis() > untilMillis ? Findings.with(visit, null, 0) : visit)
+            .toList();
+    stretches.add(
+        new TrueVisits.Stretch(
+            before,
+            start(),
+            firstMillis,
+            TrueVisits.Edge.FAULT,
+            untilMillis,
+            untilMillis,
+            false,
+            true,
+            false,
+            hasImports));
+    return visits.stream()
+        .filter(visit -> visit.endMillis() > restMillis)
+        .map(
+            visit ->
+                visit.enteredAtMillis() < restMillis ? Splice.begunAt(restMillis, visit, 0) : visit)
+        .toList();
   }
 
   private void noteFault(long fromMillis, long toMillis) {

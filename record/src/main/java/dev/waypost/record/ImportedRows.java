@@ -26,10 +26,7 @@ final class ImportedRows {
   /// and times in whole seconds or minutes. Both lists are in order of time.
   static List<SavedRow> beside(List<SavedRow> live, List<SavedRow> imported) {
     return IntStream.range(0, imported.size())
-        .filter(
-            i ->
-                imported.get(i).hasFix()
-                    && !repeatsAny(imported.get(i), roundingMillis(imported, i), live))
+        .filter(i -> !repeatsAny(imported.get(i), roundingMillis(imported, i), live))
         .mapToObj(imported::get)
         .toList();
   }

@@ -53,8 +53,13 @@ final class SoundStretches {
       Archive archive, Window window, List<SavedRow> live, List<SavedRow> imported) {
     List<SavedRow> all = eachOnce(live);
     all.addAll(ImportedRows.eachOnce(imported, archive.edits()));
-    return SavedTrack.whole(
-        sorted(all), window.rows().stream().filter(row -> !row.isPosition()).toList());
+    List<SavedRow> rows = new ArrayList<>();
+    for (SavedRow row : sorted(all)) {
+      if (row.hasFix() || (!rows.isEmpty() && fits(rows.getLast(), row))) {
+        rows.add(row);
+      }
+    }
+    return SavedTrack.whole(rows, window.rows().stream().filter(row -> !row.isPosition()).toList());
   }
 
   private static List<SavedRow> live(Window window) {
@@ -104,7 +109,7 @@ final class SoundStretches {
             rows.add(row);
           }
         }
-      } else if (row.hasFix() || (last != null && fits(last, row))) {
+      } else {
         rows.add(row);
         nextNumber = row.number() + 1;
       }
@@ -114,6 +119,11 @@ final class SoundStretches {
 
   /// Whether a position with no fix has its place in the sequence where its time puts it.
   private static boolean fits(SavedRow last, SavedRow row) {
+    boolean isUncounted = row.seq() == Position.ABSENT || row.isImported() != last.isImported();
+    if (isUncounted
+        && (row.isImported() || last.isImported() || row.number() == last.number() + 1)) {
+      return row.timeMillis() - last.timeMillis() <= Limits.LONG_SILENCE_MILLIS;
+    }
     return row.seq() == Position.ABSENT
         ? row.timeMillis() - last.timeMillis() <= Limits.CLOCK_TOLERANCE_MILLIS
         : row.countsOnFrom(last);

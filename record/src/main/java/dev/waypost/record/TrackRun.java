@@ -16,6 +16,7 @@ import dev.waypost.model.Reclassification;
 import dev.waypost.record.TimelyRun.Ending;
 import dev.waypost.record.Timetable.Turn;
 import dev.waypost.store.Visit;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,6 +50,11 @@ final class TrackRun {
 
   private long doubtMillis = Long.MIN_VALUE;
   private boolean lacksZones;
+
+  /// The times of the last positions before any doubt, which comes some positions after its cause.
+  private final LongArrayFIFOQueue undoubted = new LongArrayFIFOQueue();
+
+  private long soundMillis = Long.MIN_VALUE;
 
   /// @param foreseenVersion the dated revisions up to this one count as if saved in time
   TrackRun(Archive archive, Present present, Timekeeping timekeeping, long foreseenVersion) {
@@ -152,6 +158,11 @@ final class TrackRun {
         pass(List.of(row), 0, millis, version);
       }
     }
+  }
+
+  /// Up to when the track lies well before the first position that the engine has doubted.
+  long soundMillis() {
+    return soundMillis;
   }
 
   long unobservedMillis() {
@@ -265,11 +276,19 @@ final class TrackRun {
     if (!run.add(position, turn.millis(), turn.version())) {
       doubtMillis = turn.row().timeMillis();
     }
+    if (doubtMillis == Long.MIN_VALUE) {
+      undoubted.enqueue(turn.row().timeMillis());
+      if (undoubted.size() > Review.DATED_BACK_POSITIONS) {
+        soundMillis = undoubted.dequeueLong();
+      }
+    }
     if (run.alerts().alerts() > MOST_ALERTS) {
       throw new UnreviewableException(Unjudged.Cause.TOO_MANY_VISITS);
     }
     long stepMillis = last == null ? 0 : turn.millis() - last.millis();
-    pace = Pace.join(pace, Pace.of(turn.row().timeMillis(), turn.cameMillis()), stepMillis);
+    if (!turn.row().isImported() || turn.source() != Timetable.Source.HISTORY) {
+      pace = Pace.join(pace, Pace.of(turn.row().timeMillis(), turn.cameMillis()), stepMillis);
+    }
     last = turn;
   }
 

@@ -22,6 +22,9 @@ final class UnobservedTime {
   /// In so long the engine learns the device's usual interval.
   private static final long WARM_UP_MILLIS = 4 * HOUR;
 
+  private static final int WARM_UP_ROWS = 8;
+  private static final long LONGEST_SLEEP_MILLIS = 100 * HOUR;
+
   private final Archive archive;
   private final Present present;
   private final Predicate<SavedRow> unheard;
@@ -96,13 +99,23 @@ final class UnobservedTime {
             follow(fromMillis, nextMillis).millis - before.millis, 0, toMillis - fromMillis);
   }
 
-  /// Follows a period, with both its ends, after a warm-up.
+  /// Follows a period, with both its ends, after a warm-up. That may have to reach beyond a sleep.
   private Pass follow(long fromMillis, long toMillis) throws IOException, UnreviewableException {
+    for (long warmUp = WARM_UP_MILLIS; ; warmUp *= Review.REACH_GROWTH) {
+      Pass pass = follow(fromMillis, toMillis, warmUp);
+      if (pass.warmUpRows >= WARM_UP_ROWS || pass.isFromOldest || warmUp > LONGEST_SLEEP_MILLIS) {
+        return pass;
+      }
+    }
+  }
+
+  private Pass follow(long fromMillis, long toMillis, long warmUpMillis)
+      throws IOException, UnreviewableException {
     var pass = new Pass(fromMillis);
     Selection all =
         Selection.of(present.dossier().operator()).withDevice(present.dossier().device());
     long endMillis = toMillis + 1;
-    long startMillis = fromMillis - WARM_UP_MILLIS;
+    long startMillis = fromMillis - warmUpMillis;
     long spanMillis = endMillis - startMillis;
     for (long from = startMillis; from < endMillis; ) {
       long to = Math.min(endMillis, from + spanMillis);
@@ -137,6 +150,8 @@ final class UnobservedTime {
 
     long lastMillis = Long.MIN_VALUE;
     long millis;
+    int warmUpRows;
+    boolean isFromOldest;
     boolean isSure = true;
 
     Pass(long fromMillis) {
@@ -146,6 +161,7 @@ final class UnobservedTime {
     /// Only the last period is sure to hold the positions that overtook its late ones.
     void take(Selection period, boolean isLast) throws IOException, UnreviewableException {
       Window window = Window.read(archive, period, present.leadMillis());
+      isFromOldest |= window.isLongest();
       boolean isSound =
           SoundStretches.of(archive, window, null).getLast().soundFromMillis() < fromMillis;
       isSure &=
@@ -168,6 +184,7 @@ final class UnobservedTime {
 
     private void add(Position position, long takenMillis, long cameMillis) {
       lastMillis = Math.max(lastMillis, takenMillis);
+      warmUpRows += takenMillis < fromMillis ? 1 : 0;
       firstMillis = takenMillis < fromMillis ? firstMillis : Math.min(firstMillis, takenMillis);
       run.add(position, cameMillis, present.catalogVersion());
       run.alerts().clear();

@@ -1,6 +1,7 @@
 package dev.waypost.record;
 
 import static dev.waypost.engine.tick.Limits.DAY;
+import static dev.waypost.engine.tick.Limits.HOUR;
 import static dev.waypost.engine.tick.Limits.MINUTE;
 import static dev.waypost.record.Town.OPERATOR;
 import static dev.waypost.record.Town.START_MILLIS;
@@ -344,6 +345,22 @@ class RecomputingAsLiveTest extends WithVan {
     shard.passUntil(minute(30) + 5_000);
     shard.retire(Story.DEVICE);
     return rows;
+  }
+
+  @Test
+  void aClockThatLeapsAheadDoesNotVoidTheHoursBefore() throws IOException {
+    shard.deliver(
+        trip(200, 10, 20, 150, 160).stream()
+            .map(
+                row ->
+                    new Delivery(
+                        Story.copy(row, row.seq(), row.timeMillis() + (row.seq() > 100 ? HOUR : 0)),
+                        row.timeMillis()))
+            .toList());
+    shard.edit(DOCK.withEffectiveAt(minute(0)));
+    shard.passUntil(minute(300));
+    assertThat(van.recompute()).map(Unjudged::cause).containsExactly(Unjudged.Cause.CLOCK);
+    assertThat(van.visits()).containsExactly("10 to 20", "210 to 220");
   }
 
   @Test

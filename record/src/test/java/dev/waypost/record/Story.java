@@ -106,6 +106,9 @@ final class Story {
     pauseMillis = random.nextBoolean() ? 1_000 : 40_000;
     quietMillis = random.nextBoolean() ? MINUTE : 3 * HOUR;
     hasFloors = !isWide || random.nextBoolean();
+    if (seed >= FIRST_WIDER && seed % 4 == 2) {
+      loseSomeFixes();
+    }
   }
 
   private void drive(boolean isSparse) {
@@ -134,6 +137,13 @@ final class Story {
               return copy(was, was.seq() == Position.ABSENT ? was.seq() : i + 1, was.timeMillis());
             })
         .toList();
+  }
+
+  private void loseSomeFixes() {
+    for (int i = 2; i < positions.size() - 10; i += random.nextInt(1, 40)) {
+      Position was = positions.get(i);
+      positions.set(i, Position.of(OPERATOR, DEVICE, was.seq(), was.timeMillis(), 0, 0));
+    }
   }
 
   private void moveTheDock() {
@@ -261,6 +271,12 @@ final class Story {
     return chosen.stream().mapToObj(positions::get).toList();
   }
 
+  /// Some of the positions from before the operator does anything.
+  List<Position> someFirst() {
+    int end = acts.isEmpty() ? positions.size() : acts.getFirst().after;
+    return positions.subList(0, random.nextInt(Math.max(1, end - 10)));
+  }
+
   /// From now on, each of these positions comes just before or after the next that is not among
   /// them, as after an outage.
   void holdUp(List<Position> some) {
@@ -279,7 +295,10 @@ final class Story {
   ///
   /// @param known the dated revisions that are saved beforehand
   LoneShard tell(Path folder, List<Zone> known, List<Position> withheld) throws IOException {
-    LoneShard shard = shardWith(folder, known);
+    return tellTo(shardWith(folder, known), withheld);
+  }
+
+  LoneShard tellTo(LoneShard shard, List<Position> withheld) throws IOException {
     shard.passUntil(kind == Kind.RECORDING ? START_MILLIS + (isWide ? 9 : 3) * DAY : 0);
     Set<Position> unsent = Set.copyOf(withheld);
     int sent = 0;

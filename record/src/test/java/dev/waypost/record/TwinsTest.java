@@ -219,6 +219,20 @@ class TwinsTest {
   }
 
   @Test
+  void soDoesHistoryFromBeforeTheFirstLivePosition() {
+    hold(
+        "history",
+        IntStream.concat(wider(), IntStream.of(101_028, 101_098, 102_339)),
+        (story, twin) -> {
+          List<Position> first = story.someFirst();
+          LoneShard shard = Story.shardWith(folder, story.dated);
+          shard.importHistory(first);
+          recompute(story, story.tellTo(shard, first), twin);
+          return differences(shard, twin);
+        });
+  }
+
+  @Test
   @KnownBug("rare-stories-differ-from-their-twins")
   void alsoInTheRarestStories() {
     hold("rarest", IntStream.of(661, 21_814), this::afterImport);

@@ -51,11 +51,6 @@ public final class Corrector implements AutoCloseable {
   private static final int SLICES_PER_ROUND = 20;
   private static final int CORRECTIONS_PER_ENTRY = 5_000;
 
-  /// While reviews take no more than this share of the thread, after a burst, none is made to wait.
-  private static final double THOROUGH_SHARE = 0.01;
-
-  private static final double MOST_SLACK_MILLIS = 5_000;
-
   /// No operator has a line feed in its name.
   private static final String ACCOUNT = "\ncorrections";
 
@@ -82,7 +77,7 @@ public final class Corrector implements AutoCloseable {
   private final Counter corrections;
   private final Counter seconds;
   private @Nullable Chore chore;
-  private double slackMillis = MOST_SLACK_MILLIS;
+  private final ReviewSlack slack = new ReviewSlack();
   private long roundMillis;
   private long nextListingMillis;
   private long lastListingTookMillis;
@@ -150,7 +145,7 @@ public final class Corrector implements AutoCloseable {
   /// Works for about a second at most, and returns whether anything is still due.
   public boolean round() throws Exception {
     long now = steadyMillis.getAsLong();
-    slackMillis = Math.min(MOST_SLACK_MILLIS, slackMillis + THOROUGH_SHARE * (now - roundMillis));
+    slack.pass(now - roundMillis);
     roundMillis = now;
     if (now >= nextListingMillis) {
       listJobs(now);
@@ -187,7 +182,7 @@ public final class Corrector implements AutoCloseable {
     for (int found = 0;
         !rota.isEmpty() && now - began < SLICE_MILLIS && found < CORRECTIONS_PER_ENTRY; ) {
       Job job = rota.take();
-      Reviewer.Result result = review(job, now, slackMillis <= 0);
+      Reviewer.Result result = review(job, now, slack.isSpent());
       if (result != null) {
         verdicts.computeIfAbsent(job.subject.shard, _ -> new ArrayList<>()).add(result.verdict());
         requireNonNull(reviews.get(result.outcome())).increment();
@@ -197,7 +192,7 @@ public final class Corrector implements AutoCloseable {
       long before = now;
       now = steadyMillis.getAsLong();
       rota.charge(job.device.operator(), now - before);
-      slackMillis = Math.max(-MOST_SLACK_MILLIS, slackMillis - (now - before));
+      slack.spend(now - before);
     }
     seconds.increment((now - began) / 1000.0);
     return verdicts;

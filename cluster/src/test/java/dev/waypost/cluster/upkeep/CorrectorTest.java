@@ -31,6 +31,21 @@ class CorrectorTest {
     assertThat(looksAfter(1_000, 2_000)).isTrue();
   }
 
+  @Test
+  void reviewsArePutOffOnlyWhenTheirThreadIsShortOfTime() {
+    assertThat(putsOffAfterAMinute(400)).isFalse();
+    assertThat(putsOffAfterAMinute(700)).isTrue();
+  }
+
+  private static boolean putsOffAfterAMinute(long reviewMillisPerSecond) {
+    var slack = new ReviewSlack();
+    for (int second = 0; second < 60; second++) {
+      slack.pass(1_000);
+      slack.spend(reviewMillisPerSecond);
+    }
+    return slack.isSpent();
+  }
+
   /// Whether a round looks at the node's shards, which would take it `takesMillis`.
   private boolean looksAfter(long pauseMillis, long takesMillis) throws Exception {
     nowMillis += pauseMillis;
