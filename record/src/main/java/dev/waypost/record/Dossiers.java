@@ -1,4 +1,6 @@
 package dev.waypost.record;
+import java.util.Collections;
+import java.util.concurrent.ConcurrentHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -56,6 +58,8 @@ public final class Dossiers {
   /// How many dossiers have each hash of a device's key. It spares most alerts a look at the notes.
   private final Long2IntOpenHashMap hashes = new Long2IntOpenHashMap();
 
+  private final Map<String, Long> heapBytes = new ConcurrentHashMap<>();
+
   /// No recomputation reaches beyond this. It spares live alerts a look at the notes.
   private long recomputedMillis;
 
@@ -69,6 +73,7 @@ public final class Dossiers {
       if (slots.contains(dossier.slot())) {
         hashes.addTo(hashOf(dossier), 1);
         noteNeed(dossier, note);
+        count(dossier.operator(), heapBytesOf(keyOf(dossier.operator(), dossier.device())));
       } else {
         notes.remove(keyOf(dossier.operator(), dossier.device()));
       }
@@ -373,6 +378,7 @@ public final class Dossiers {
     String key = keyOf(dossier.operator(), dossier.device());
     long hash = hashOf(dossier);
     byte[] note = dossier.toBytes();
+    long bytesBefore = heapBytesOf(key);
     noteNeed(dossier, note);
     if (!dossier.isEmpty()) {
       if (notes.put(key, note) == null) {
@@ -380,6 +386,24 @@ public final class Dossiers {
       }
     } else if (notes.remove(key) != null && hashes.addTo(hash, -1) == 1) {
       hashes.remove(hash);
+    }
+    count(dossier.operator(), heapBytesOf(key) - bytesBefore);
+  }
+
+  /// An estimate for each operator that has dossiers. For any thread.
+  public Map<String, Long> heapBytes() {
+    return Collections.unmodifiableMap(heapBytes);
+  }
+
+  /// One that needs anything is listed again here, and again in its owner's [Agenda].
+  private long heapBytesOf(String key) {
+    byte[] note = notes.get(key);
+    return note == null ? 0 : (needy.containsKey(key) ? 3 : 1) * (150L + key.length() + note.length);
+  }
+
+  private void count(String operator, long bytes) {
+    if (bytes != 0) {
+      heapBytes.merge(operator, bytes, (had, more) -> had + more == 0 ? null : had + more);
     }
   }
 

@@ -34,7 +34,7 @@ public final class MemoryBudget {
   public enum Use {
     /// Bodies of requests, and what is made of them until they are answered.
     REQUESTS(false),
-    /// Exports, queries and feed pages. They leave half of the passing part to requests.
+    /// Exports, queries and feed pages. They get half of what requests leave.
     ANSWERS(false),
     /// What the catalog keeps on the heap.
     ZONES(true),
@@ -108,13 +108,12 @@ public final class MemoryBudget {
 
   /// What nobody holds of the room for a use. It is below 0 if more was charged than fits.
   public synchronized long spareBytes(Use use) {
-    long spare = spareOfPart(use.stays);
-    return use == Use.ANSWERS ? Math.min(spare, answerBytes() - heldBytes(use)) : spare;
+    return use == Use.ANSWERS ? answerBytes() - heldBytes(use) : spareOfPart(use.stays);
   }
 
-  /// The most that all answers together may hold.
+  /// The most that all answers together may hold now.
   long answerBytes() {
-    return passingBytes / 2;
+    return (passingBytes - heldBytes(Use.REQUESTS)) / 2;
   }
 
   private long spareOfPart(boolean staying) {

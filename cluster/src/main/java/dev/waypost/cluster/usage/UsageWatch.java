@@ -167,6 +167,14 @@ public final class UsageWatch implements AutoCloseable {
     Map<String, Long> bytes = new HashMap<>();
     double growth = growthInFailover(slots, storedSlots);
     here.forEach((name, usage) -> bytes.put(name, (long) (usage.heapBytes() * growth)));
+    for (Shard shard : shards.local()) {
+      shard
+          .dossiers()
+          .heapBytes()
+          .forEach(
+              (name, size) ->
+                  bytes.merge(here.containsKey(name) ? name : Tick.EVERYONE, size, Long::sum));
+    }
     shares.memory().measure(MemoryBudget.Use.DEVICES, bytes);
     here.remove(Tick.EVERYONE);
     judge(here, (double) SlotRange.SLOTS / Math.max(1, slots));

@@ -36,11 +36,16 @@ class SharesTest {
   }
 
   @Test
-  void otherOperatorsUploadsLeaveRoomForAnswers() {
+  void uploadsAndAnswersLeaveRoomForEachOther() {
     for (String uploader : List.of("acme", "globex")) {
       memory.reserve(uploader, Use.REQUESTS, memory.roomBytes(uploader, Use.REQUESTS));
     }
     assertThat(memory.tryReserve("reader", Use.ANSWERS, 16 * MB)).isTrue();
+
+    for (int i = 0; i < 1_000; i++) {
+      var _ = memory.tryReserve("reader" + i, Use.ANSWERS, MB);
+    }
+    assertThat(memory.tryReserve("sender", Use.REQUESTS, 16 * MB)).isTrue();
   }
 
   @Test

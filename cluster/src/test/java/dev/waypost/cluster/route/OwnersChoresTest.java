@@ -1,4 +1,9 @@
 package dev.waypost.cluster.route;
+import dev.waypost.engine.state.Usage;
+import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.usage.UsageWatch;
+import static java.util.Objects.requireNonNull;
 
 import static dev.waypost.cluster.route.TestShards.FIRST;
 import static dev.waypost.cluster.route.TestShards.IDS;
@@ -51,12 +56,7 @@ class OwnersChoresTest {
   void aDeviceThatWaitsDoesNotHideAnothersReview() {
     ClusterQueries queries =
         cluster.nodes.values().stream().map(this::queriesOn).toList().getFirst();
-    var rows = new PositionWriter();
-    IntStream.of(1, 2, 4, 5).forEach(seq -> rows.add(at("van", seq, seq, OUT)));
-    save(rows);
-    awaitNoWaits();
-    save(new PositionWriter().add(at("van", 3, 3, IN)));
-    awaitNoWaits();
+    saveALatePosition();
     assertThat(queries.waiting(OPERATOR)).isEqualTo(1);
 
     save(new PositionWriter().add(at("truck", 1, 1, OUT)).add(at("truck", 100, 100, OUT)));
@@ -89,6 +89,29 @@ class OwnersChoresTest {
 
   private int askers() {
     return owned().withEngine(engine -> ((Engine) engine).recalls().askers(2_000).size());
+  }
+
+  @Test
+  void aReviewThatIsDueCountsAsMemory() {
+    saveALatePosition();
+    long ofEngine =
+        owned().withEngine(engine -> engine.queries().usage(OPERATOR)).values().stream()
+            .mapToLong(Usage::heapBytes)
+            .sum();
+    TestShards.Node node = requireNonNull(cluster.nodes.get(cluster.owner(FIRST)));
+    Shares shares = Shares.of(new MemoryControl());
+    try (var _ = new UsageWatch(node.shards(), node.peers(), shares, node.metrics())) {
+      await().until(() -> shares.memory().heldBytes(MemoryBudget.Use.DEVICES) > ofEngine + 500);
+    }
+  }
+
+  private void saveALatePosition() {
+    var rows = new PositionWriter();
+    IntStream.of(1, 2, 4, 5).forEach(seq -> rows.add(at("van", seq, seq, OUT)));
+    save(rows);
+    awaitNoWaits();
+    save(new PositionWriter().add(at("van", 3, 3, IN)));
+    awaitNoWaits();
   }
 
   private void awaitNoWaits() {

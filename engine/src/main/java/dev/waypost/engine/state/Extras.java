@@ -88,9 +88,18 @@ public final class Extras {
 
   /// Whether it has one on the heap that could be stowed.
   boolean hasLongPast() {
-    int runs = ledger == null ? 0 : ledger.judged.size() + ledger.spent.size();
-    return runs + (outages == null ? 0 : outages.count()) > SHORT_PAST
+    return pastLength() > SHORT_PAST
         && (long) heldPositions() + latePositions() <= MOST_STOWED_POSITIONS;
+  }
+
+  private int pastLength() {
+    int runs = ledger == null ? 0 : ledger.judged.size() + ledger.spent.size();
+    return runs + (outages == null ? 0 : outages.count());
+  }
+
+  /// About what would be left of it once nothing is held.
+  long pastBytes() {
+    return 1_000 + 250L * pastLength();
   }
 
   /// Puts its past away, and returns how many more bytes of the spill that took.

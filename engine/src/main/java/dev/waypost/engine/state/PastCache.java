@@ -21,6 +21,7 @@ public final class PastCache {
   private final Shelf resting = new Shelf(1);
 
   /// Devices that hold positions have more room, since their timers keep bringing them back.
+  /// Those that are large mainly for what they hold are not listed, as their waits will free that.
   private final Shelf waiting = new Shelf(3);
 
   /// The devices that may have room in [#ofLive], oldest first.
@@ -51,7 +52,12 @@ public final class PastCache {
       if (extras != null && extras.hasLongPast()) {
         resting.remove(before);
         waiting.remove(before);
-        (extras.heldPositions() > 0 ? waiting : resting).add(before, extras.heapBytes());
+        long size = extras.heapBytes();
+        if (extras.heldPositions() == 0) {
+          resting.add(before, size);
+        } else if (2 * extras.pastBytes() > size) {
+          waiting.add(before, size);
+        }
       }
     }
   }
