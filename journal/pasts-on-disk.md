@@ -19,7 +19,7 @@ Only the last was built.
 
 A past is written over its old place unless a snapshot shares that. For each byte of new room, a byte of the oldest room is moved, so that parked trucks keep no old files.
 
-At first there was one room for all. With 20,000 devices that all held positions, their timers then kept moving them, which took 63% of a profile. Such devices now have a room of their own, three times as large.
+At first there was one room for all. With 20,000 devices that all held positions, their timers then kept moving them, which took 63% of a profile. Such devices now have a room of their own, three times as large. Once they outgrew that too it was 58% again, so one that is large mainly for what it holds now stays on the heap, and counts as memory until its waits end.
 
 ## Figures
 

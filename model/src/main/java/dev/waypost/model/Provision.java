@@ -89,6 +89,9 @@ public enum Provision {
   /// A snapshot may have a device's ledger and outages as a block, which stays off the heap.
   LONG_PASTS_ARE_STOWED(Rules.V5),
 
+  /// An entry may finish the open segments without ordering a checkpoint.
+  SEGMENTS_ARE_CUT_BETWEEN_CHECKPOINTS(Rules.V5),
+
   /// A late backlog that is whole is read at once, also while its operator's clock stands still.
   WHOLE_BACKLOG_IS_READ_AT_ONCE(Rules.V5),
 

@@ -1,6 +1,4 @@
 package dev.waypost.record;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +27,7 @@ import dev.waypost.store.ShardHistory;
 import dev.waypost.store.Visit;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +35,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -398,7 +398,9 @@ public final class Dossiers {
   /// One that needs anything is listed again here, and again in its owner's [Agenda].
   private long heapBytesOf(String key) {
     byte[] note = notes.get(key);
-    return note == null ? 0 : (needy.containsKey(key) ? 3 : 1) * (150L + key.length() + note.length);
+    return note == null
+        ? 0
+        : (needy.containsKey(key) ? 3 : 1) * (150L + key.length() + note.length);
   }
 
   private void count(String operator, long bytes) {

@@ -92,6 +92,7 @@ public final class Owner implements Ownership {
   private final LogClock clock;
   private final EntryPacking.Packer packer;
 
+  private CompletableFuture<Void> cutting = CompletableFuture.completedFuture(null);
   private byte @Nullable [] loggedRoster;
   private SlotRange slots;
   private long session = ThreadLocalRandom.current().nextLong();
@@ -279,6 +280,11 @@ public final class Owner implements Ownership {
       return CLOCK_POLL.toNanos();
     }
 
+    if (cutting.isDone()
+        && machine.checkpoints().isOverfull()
+        && rules.has(Provision.SEGMENTS_ARE_CUT_BETWEEN_CHECKPOINTS)) {
+      cutting = log(new Command.Cut());
+    }
     boolean refusalEnded = refusals.look(barred());
     long held =
         moveTurn.mostVersion(

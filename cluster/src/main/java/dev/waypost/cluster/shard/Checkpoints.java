@@ -26,7 +26,7 @@ public final class Checkpoints {
   private static final long MOST_POSITIONS = 3_200_000;
 
   /// The unfinished segments of a node's shards share one part of its heap in this many.
-  private static final int HEAP_PARTS = 3;
+  private static final int HEAP_PARTS = 5;
 
   private static final long POSITION_BYTES = 40;
 
@@ -41,6 +41,7 @@ public final class Checkpoints {
   private long packedAwayBytes;
   private volatile boolean cuts;
   private volatile boolean wanted;
+  private volatile boolean overfull;
 
   /// The first guess is for a cold node, which has least time to spare.
   private volatile long writeNanos = Duration.ofSeconds(2).toNanos();
@@ -71,6 +72,12 @@ public final class Checkpoints {
             >= stretch
                 * Math.min(room, Math.clamp(wantedPositions, LEAST_POSITIONS, MOST_POSITIONS));
     cuts = ripe || open >= LEAST_POSITIONS;
+    overfull = open > room + room / 4;
+  }
+
+  /// Whether the open segment cannot wait for a checkpoint, which a large state makes rare or slow.
+  public boolean isOverfull() {
+    return overfull;
   }
 
   /// An entry was so much longer than in the log. It is that length which a replay takes time for.

@@ -76,6 +76,9 @@ public sealed interface Command {
   /// @param audit whether the digest takes in every device, for a standby to confirm
   record Checkpoint(boolean cut, boolean audit) implements Command {}
 
+  /// The history's open segments are finished, with no checkpoint.
+  record Cut() implements Command {}
+
   /// The slots from `at` become a new shard. It is the last command of its entry.
   record Split(int at, List<Voter> founders) implements Command {}
 
@@ -84,7 +87,7 @@ public sealed interface Command {
     return switch (this) {
       case Import _, Erase _, EraseVisits _, RemoveVisits _, Piece _, Split _ -> false;
       case Nothing _, Note _, Reclassify _, Retire _, Correct _, Answer _, RuleOut _ -> true;
-      case Meter _, Refused _, Recompute _, Apply _, Retain _, Checkpoint _ -> true;
+      case Meter _, Refused _, Recompute _, Apply _, Retain _, Checkpoint _, Cut _ -> true;
     };
   }
 
@@ -106,6 +109,7 @@ public sealed interface Command {
       case Apply apply -> out.u8(52).blob(apply.note.toBytes());
       case Retain retain -> out.u8(4).blob(retain.retention.toBytes());
       case Checkpoint checkpoint -> out.u8(6).bool(checkpoint.cut).bool(checkpoint.audit);
+      case Cut _ -> out.u8(77);
       case Retire retire -> out.u8(7).text(retire.operator).text(retire.device);
       case Erase erase -> erase.order.writeTo(out.u8(30));
       case EraseVisits erase -> {
@@ -164,6 +168,7 @@ public sealed interface Command {
       case 51 -> new Recompute(new Claims.Offer(in.i64(), ReviewVerdict.readFrom(in)));
       case 52 -> new Apply(Recomputed.Note.fromBytes(in.blob()));
       case 70 -> new Refused(Set.copyOf(Stream.generate(in::text).limit(in.count()).toList()));
+      case 77 -> new Cut();
       default -> throw new MalformedException("a shard's log holds a command of a later release");
     };
   }

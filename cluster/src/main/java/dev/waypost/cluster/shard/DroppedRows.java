@@ -258,6 +258,7 @@ public final class DroppedRows {
             Command.Piece _,
             Command.Meter _,
             Command.Refused _,
+            Command.Cut _,
             Command.Checkpoint _ -> {}
         case Command.Nothing _ -> {}
       }

@@ -262,6 +262,8 @@ public final class ShardState {
         notes.compute(note.key(), (_, _) -> note.value());
       } else if (command instanceof Command.Retain retain) {
         needsCheckpoint |= history.retain(++stamp, retain.retention());
+      } else if (command instanceof Command.Cut) {
+        history.cut();
       } else if (command instanceof Command.Checkpoint checkpoint) {
         if (checkpoint.cut()) {
           history.cut();

@@ -1,16 +1,14 @@
 package dev.waypost.cluster.route;
-import dev.waypost.engine.state.Usage;
-import dev.waypost.cluster.limit.MemoryBudget;
-import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.usage.UsageWatch;
-import static java.util.Objects.requireNonNull;
 
 import static dev.waypost.cluster.route.TestShards.FIRST;
 import static dev.waypost.cluster.route.TestShards.IDS;
 import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.query.ClusterQueries;
@@ -18,7 +16,9 @@ import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.cluster.upkeep.Recaller;
+import dev.waypost.cluster.usage.UsageWatch;
 import dev.waypost.engine.Engine;
+import dev.waypost.engine.state.Usage;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;

@@ -20,8 +20,8 @@ public final class PastCache {
 
   private final Shelf resting = new Shelf(1);
 
-  /// Devices that hold positions have more room, since their timers keep bringing them back.
-  /// Those that are large mainly for what they hold are not listed, as their waits will free that.
+  /// Devices that hold positions have more room, since their timers keep bringing them back. Those
+  /// that are large mainly for what they hold are not listed, as their waits will free that.
   private final Shelf waiting = new Shelf(3);
 
   /// The devices that may have room in [#ofLive], oldest first.

@@ -1,30 +1,38 @@
 package dev.waypost.server.sink;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 
-/// Bounds the webhook requests that a node has open. Receivers take turns, and the last quarter is
-/// only for those with few open, so one that hangs cannot take all. Safe for any thread.
+/// Bounds the webhook requests that a node has open. The receiver with the fewest goes first. Of
+/// the last quarter, it gets one only while it has few beside those that are free, so receivers
+/// that hang leave room for the others. Safe for any thread.
 final class OpenRequests {
-  static final int FEW = 4;
+  private static final int FREE_PER_OPEN = 4;
 
   private static final class Receiver {
     final SequencedSet<CountDownLatch> waiting = new LinkedHashSet<>();
     int open;
+    long turn;
   }
 
   private final int reserved;
   private final Map<String, Receiver> receivers = new HashMap<>();
 
-  // The receivers that have a request waiting, in the order of their turns.
-  private final SequencedSet<Receiver> withFew = new LinkedHashSet<>();
-  private final SequencedSet<Receiver> withMany = new LinkedHashSet<>();
+  /// Those that have a request waiting. None may be changed while it is here.
+  private final NavigableSet<Receiver> line =
+      new TreeSet<>(
+          Comparator.<Receiver>comparingInt(each -> each.open)
+              .thenComparingLong(each -> each.turn));
 
   private int free;
+  private long turns;
 
   OpenRequests(int most) {
     free = most;
@@ -33,56 +41,51 @@ final class OpenRequests {
 
   /// Waits until one more request to a receiver may be open.
   void begin(String name) throws InterruptedException {
-    var turn = new CountDownLatch(1);
-    Receiver receiver;
-    synchronized (this) {
-      receiver = receivers.computeIfAbsent(name, _ -> new Receiver());
-      receiver.waiting.add(turn);
-      onChange(name, receiver);
-    }
+    var request = new CountDownLatch(1);
+    change(name, receiver -> receiver.waiting.add(request));
     try {
-      turn.await();
+      request.await();
     } catch (InterruptedException e) {
-      synchronized (this) {
-        if (receiver.waiting.remove(turn)) {
-          onChange(name, receiver);
-        } else {
-          end(name);
-        }
-      }
+      change(
+          name,
+          receiver -> {
+            if (!receiver.waiting.remove(request)) {
+              count(receiver, -1);
+            }
+          });
       throw e;
     }
   }
 
-  synchronized void end(String name) {
-    Receiver receiver = Objects.requireNonNull(receivers.get(name));
-    receiver.open--;
-    free++;
-    onChange(name, receiver);
+  void end(String name) {
+    change(name, receiver -> count(receiver, -1));
   }
 
-  private void onChange(String name, Receiver changed) {
-    line(changed);
+  private synchronized void change(String name, Consumer<Receiver> change) {
+    Receiver changed = receivers.computeIfAbsent(name, _ -> new Receiver());
+    line.remove(changed);
+    change.accept(changed);
+    lineUp(changed);
     if (changed.open == 0 && changed.waiting.isEmpty()) {
       receivers.remove(name);
     }
-    while (withFew.isEmpty() ? free > reserved && !withMany.isEmpty() : free > 0) {
-      Receiver next = (withFew.isEmpty() ? withMany : withFew).removeFirst();
+    while (!line.isEmpty() && (free > reserved || free > FREE_PER_OPEN * line.first().open)) {
+      Receiver next = line.removeFirst();
       next.waiting.removeFirst().countDown();
-      next.open++;
-      free--;
-      line(next);
+      count(next, 1);
+      lineUp(next);
     }
   }
 
-  private void line(Receiver receiver) {
-    boolean hasFew = receiver.open < FEW;
-    (hasFew ? withMany : withFew).remove(receiver);
-    SequencedSet<Receiver> own = hasFew ? withFew : withMany;
-    if (receiver.waiting.isEmpty()) {
-      own.remove(receiver);
-    } else {
-      own.add(receiver);
+  private void count(Receiver receiver, int opened) {
+    receiver.open += opened;
+    free -= opened;
+  }
+
+  private void lineUp(Receiver receiver) {
+    if (!receiver.waiting.isEmpty()) {
+      receiver.turn = ++turns;
+      line.add(receiver);
     }
   }
 }

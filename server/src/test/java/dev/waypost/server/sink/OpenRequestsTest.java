@@ -11,7 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class OpenRequestsTest {
-  private static final int MOST = 32;
+  private static final int MOST = 200;
 
   private final OpenRequests requests = new OpenRequests(MOST);
   private final List<Thread> threads = new ArrayList<>();
@@ -51,7 +51,7 @@ class OpenRequestsTest {
   @Test
   void aReceiverThatBeginsToHangLeavesRequestsToOthers() throws Exception {
     assertThat(beginMany("hangs")).isEqualTo(MOST * 3 / 4);
-    for (int i = 0; i < OpenRequests.FEW; i++) {
+    for (int i = 0; i < MOST / 20; i++) {
       assertThat(begin("sound")).isDone();
     }
     Future<Boolean> next = begin("sound");
