@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.order.Placement.Slot;
 import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Times;
 import java.util.List;
@@ -54,6 +55,7 @@ final class Stragglers {
     Run first = ledger.judged.getFirst();
     boolean earliest =
         first.isTimed()
+            && !Pace.isLive(ledger.judged.getLast().pace)
             && costs.rhythm().link(run, first).isPlain()
             && !Times.isWild(first.fromMillis, run.toMillis)
             && ledger.judged.stream().allMatch(judged -> judged.fromMillis > run.toMillis);
