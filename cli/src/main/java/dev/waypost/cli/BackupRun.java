@@ -9,6 +9,7 @@ import dev.waypost.catalog.CatalogStream.Mark;
 import dev.waypost.client.HttpApi;
 import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.backup.Backup;
+import dev.waypost.cluster.backup.BackupHold;
 import dev.waypost.cluster.backup.BackupWriter;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.objects.ObjectStore;
@@ -19,7 +20,9 @@ import dev.waypost.store.SegmentStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.http.HttpHeaders;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -38,6 +41,7 @@ final class BackupRun {
   private static final JsonMapper JSON = new JsonMapper();
   private static final String CATALOG = "/v1/backup/catalog";
   private static final int COMPARED_BYTES = 1 << 20;
+  private static final int SECONDS_BETWEEN_NOTICES = 60;
   private static final int TRIES = 3;
   private static final int SMALL_BYTES = 1 << 20;
   private static final int MOST_SMALL_FILES = 16;
@@ -72,8 +76,25 @@ final class BackupRun {
     try (var writer = BackupWriter.beginIn(store)) {
       var run = new BackupRun(http, store, writer);
       Backup backup = run.fetchAll();
+      awaitRestores(store);
       writer.finish(backup);
       return new Outcome(backup, run.lost);
+    }
+  }
+
+  private static void awaitRestores(ObjectStore store) throws IOException {
+    var holds = new BackupHold.Watch(store, System::nanoTime);
+    try {
+      for (int seconds = 0; holds.isHeld(); seconds++) {
+        if (seconds % SECONDS_BETWEEN_NOTICES == 0) {
+          System.err.println(
+              "Waiting for a restore that is reading the earlier backup in " + store);
+        }
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the backup was stopped");
     }
   }
 

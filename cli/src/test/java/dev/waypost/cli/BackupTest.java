@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.backup.Backup;
+import dev.waypost.cluster.backup.BackupHold;
 import dev.waypost.cluster.backup.BackupWriter;
 import dev.waypost.cluster.objects.FolderStore;
+import dev.waypost.cluster.restore.Holding;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.store.SegmentFolder;
@@ -19,7 +21,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +72,39 @@ class BackupTest {
       assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
       assertThat(read(saved).id()).isNotEqualTo(first.id());
     }
+  }
+
+  @Test
+  void aBackupIsNotReplacedWhileAFounderHoldsIt() throws Exception {
+    Path saved = folder.resolve("saved");
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+      Backup first = read(saved);
+      var next = new FutureTask<>(() -> nodes.run("backup", saved.toString()));
+
+      try (var _ = Holding.begin(new FolderStore(saved), folder.resolve("founder"))) {
+        await().until(new BackupHold.Watch(new FolderStore(saved), () -> 0)::isHeld);
+        Thread.startVirtualThread(next);
+        await().during(Duration.ofSeconds(2)).until(() -> read(saved).equals(first));
+      }
+
+      assertThat(next.get().exitCode()).isZero();
+      assertThat(read(saved)).isNotEqualTo(first);
+    }
+  }
+
+  @Test
+  void theHoldOfADeadFounderLapses() throws Exception {
+    Files.createFile(folder.resolve("backup.json"));
+    new BackupHold(new FolderStore(folder)).renew();
+    var nanos = new AtomicLong();
+    var holds = new BackupHold.Watch(new FolderStore(folder), nanos::get);
+    assertThat(holds.isHeld()).isTrue();
+
+    nanos.set(BackupHold.LASTS.toNanos());
+
+    assertThat(holds.isHeld()).isFalse();
+    assertThat(new FolderStore(folder).list("")).containsOnlyKeys("backup.json");
   }
 
   @Test

@@ -26,6 +26,7 @@ import dev.waypost.cluster.recompute.HistoryImports;
 import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.cluster.rescue.Bequest;
 import dev.waypost.cluster.rescue.Rescue;
+import dev.waypost.cluster.restore.Holding;
 import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.upkeep.Corrector;
@@ -57,9 +58,11 @@ public final class Node implements AutoCloseable {
   private Node(DataFolder folder, NodeConfig config, Parts parts)
       throws IOException, InterruptedException {
     this.parts = parts;
-    foothold = Foothold.gain(folder, config, parts);
-    shares = Shares.of(control());
-    Restore.seed(foothold, catalogFolder());
+    try (Holding _ = Holding.begin(config.restore(), folder.state())) {
+      foothold = Foothold.gain(folder, config, parts);
+      shares = Shares.of(control());
+      Restore.seed(foothold, catalogFolder());
+    }
     catalog = parts.add(Catalog.open(catalogFolder(), peers(), control(), raft()));
     // Replicas read the catalog's files, so they stop first.
     parts.add(raft());
