@@ -62,6 +62,7 @@ public final class BucketArchive implements AutoCloseable {
     var origin =
         new Origin(
             stateFolder,
+            Volume.serialsUnder(stateFolder, Volume.LINUX_DEVICES),
             peers.self(),
             control.view(),
             node -> peers.call(node, Origin.IS_ORIGINAL, "", PAUSE));

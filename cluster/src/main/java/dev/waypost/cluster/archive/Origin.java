@@ -13,13 +13,14 @@ import dev.waypost.model.Provision;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /// Whether this node may be a copy of one that still exists elsewhere. A folder that was vouched
-/// for, or that starts at a new address, has been either moved or cloned, and nothing in it tells
-/// which.
+/// for, or that starts at a new address or on another [Volume], has been either moved or cloned,
+/// and nothing in it tells which.
 final class Origin implements Marks.Doubt {
   static final Method<String, Boolean> IS_ORIGINAL =
       new Method<>("archive.original/1", String.class, Boolean.class);
@@ -31,17 +32,26 @@ final class Origin implements Marks.Doubt {
   /// joined since knows nothing of the original.
   Origin(
       Path stateFolder,
+      String volume,
       Peer self,
       ControlView view,
       Function<NodeId, CompletableFuture<Boolean>> ask)
       throws IOException {
     this.ask = ask;
     note = DataFolder.copyNote(stateFolder);
+    Path volumeNote = stateFolder.resolve("volume");
+    byte[] serials = volume.getBytes(UTF_8);
+    byte[] lastVolume = Files.exists(volumeNote) ? Files.readAllBytes(volumeNote) : new byte[0];
+    boolean isOnAnotherVolume = lastVolume.length > 0 && !Arrays.equals(lastVolume, serials);
     if (Level.rules(view).has(Provision.NEW_ADDRESS_MAY_BE_A_COPY)
-        && view.member(self.id())
-            .filter(was -> !was.address().equals(self.address()))
-            .isPresent()) {
+        && (isOnAnotherVolume
+            || view.member(self.id())
+                .filter(was -> !was.address().equals(self.address()))
+                .isPresent())) {
       DataFolder.noteCopy(stateFolder);
+    }
+    if (!Arrays.equals(lastVolume, serials)) {
+      DurableFiles.write(volumeNote, out -> out.write(serials));
     }
     if (Files.exists(note) && Files.size(note) == 0) {
       String ids =

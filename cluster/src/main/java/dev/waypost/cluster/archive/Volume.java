@@ -1,0 +1,54 @@
+package dev.waypost.cluster.archive;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.waypost.model.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/// The serial numbers of the disks under a folder, as Linux gives them. They lie in no block, so a
+/// copy of the disks has others, while a disk that is moved to another machine keeps its own.
+final class Volume {
+  static final Path LINUX_DEVICES = Path.of("/sys/dev/block");
+
+  /// Each driver has its own place for it.
+  private static final List<String> SERIALS =
+      List.of("wwid", "serial", "device/wwid", "device/serial", "loop/backing_file");
+
+  private Volume() {}
+
+  /// Empty if the system names none.
+  static String serialsUnder(Path folder, Path devices) throws IOException {
+    long number = (Long) Files.getAttribute(folder, "unix:dev");
+    long major = Long.compress(number, 0xffff_f000_000f_ff00L);
+    long minor = Long.compress(number, 0x0000_0fff_fff0_00ffL);
+    Set<String> serials = new TreeSet<>();
+    add(devices.resolve(major + ":" + minor), serials);
+    return String.join("\n", serials);
+  }
+
+  private static void add(Path device, Set<String> serials) throws IOException {
+    Path disk = Files.exists(device.resolve("partition")) ? device.resolve("..") : device;
+    for (Path part : DurableFiles.list(disk.resolve("slaves"))) {
+      add(part, serials);
+    }
+    SERIALS.stream()
+        .map(name -> textOf(disk.resolve(name)))
+        .filter(serial -> !serial.isEmpty())
+        .findFirst()
+        .ifPresent(serials::add);
+  }
+
+  /// A driver may list a file that it has no answer for.
+  private static String textOf(Path file) {
+    try {
+      return Files.readString(file, ISO_8859_1).strip();
+    } catch (IOException _) {
+      return "";
+    }
+  }
+}
