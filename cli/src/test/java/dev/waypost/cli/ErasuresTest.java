@@ -14,6 +14,7 @@ import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Erasure;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -102,6 +103,42 @@ class ErasuresTest {
       ZoneCatalog zones = nodes.first().catalog().zones();
       var backlog = new ZoneView().set(zones.version(), zones.versionAt(millis), millis + 1);
       assertThat(zones.revisions().deleted(zones.revisions().governing(0, backlog))).isTrue();
+    }
+  }
+
+  @Test
+  void alsoIfAnotherOperatorsRemovalHasUsedItsVersion() throws Exception {
+    Path saved = folder.resolve("saved");
+    try (var nodes = new InProcessNodes(folder.resolve("old"), 1)) {
+      nodes.putZone("clinic", "'tags': []");
+      nodes
+          .client()
+          .http()
+          .send(
+              "POST",
+              "/v1/zones?operator=abbey",
+              "text/csv",
+              "id,lat,lon,radius_m\nyard,52,21,50\n".getBytes(ISO_8859_1));
+      long version = nodes.first().catalog().zones().version();
+      var orders = new Change();
+      for (String operator : List.of("abbey", "acme")) {
+        String id = operator.substring(0, 2);
+        orders
+            .put(
+                ErasureOrders.ALL,
+                id,
+                new Erasure(
+                    id, operator, null, Long.MIN_VALUE, Long.MAX_VALUE, System.currentTimeMillis()))
+            .put(ErasedZones.TABLE, operator, new ErasedZones(version + 1, id));
+      }
+      nodes.first().control().commit(orders);
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+    }
+
+    try (var nodes = new InProcessNodes(folder.resolve("new"), 1, new FolderStore(saved))) {
+      assertThat(
+              Stream.of("abbey", "acme").flatMap(nodes.first().catalog().current().saved()::export))
+          .isEmpty();
     }
   }
 

@@ -44,8 +44,11 @@ public record OperatorRemoval(Node node, Keys keys) {
 
   /// Whether the tables know of a removal that a restored catalog lacks.
   public boolean isAheadOfCatalog(String operator) {
-    return ErasedZones.of(node.control().view(), operator).throughVersion()
-        > node.catalog().current().saved().version();
+    long through = ErasedZones.of(node.control().view(), operator).throughVersion();
+    var saved = node.catalog().current().saved();
+    // Other operators' removals may have used those versions since.
+    return through > saved.version()
+        || saved.export(operator).anyMatch(zone -> zone.shown().version() <= through);
   }
 
   public void remove(Erasure order) {
