@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -175,6 +176,36 @@ class FailingStoreTest {
           .singleElement()
           .asString()
           .startsWith("2025-06-18");
+    }
+  }
+
+  @Test
+  @Timeout(180)
+  void anErasureEndsOnceTheLostObjectsAreGivenUp(@TempDir Path folder) throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.putZone("dock", "'tags': []");
+      drive(nodes, 1_750_000_000, 0, 800);
+      nodes.call("PUT", "retention", "{'archive': '%s', 'keep_local_s': 1}".formatted(url));
+      Supplier<List<SegmentId>> objects =
+          () ->
+              nodes.first().shards().local().stream()
+                  .flatMap(shard -> shard.history().segments().stream())
+                  .filter(SegmentId::isArchived)
+                  .toList();
+      await().until(() -> objects.get().stream().map(SegmentId::kind).distinct().count() == 2);
+      List<String> lost = objects.get().stream().map(SegmentId::objectName).toList();
+      var archive = new BucketStore(objects.get().getFirst().object().place());
+      for (String name : lost) {
+        archive.delete(name);
+        archive.write(name + ".lost", _ -> {});
+      }
+
+      assertThat(nodes.run("erasures", "add", "van", "--operator", "acme", "--wait").exitCode())
+          .isZero();
+
+      assertThatThrownBy(() -> nodes.get("positions?format=json&from=2025-06-01T00:00:00Z"))
+          .hasFieldOrPropertyWithValue("status", 410);
+      assertThat(nodes.run("backup", folder.resolve("saved").toString()).exitCode()).isZero();
     }
   }
 

@@ -112,6 +112,8 @@ public enum Provision {
   SHARDS_NAME_ORPHANS(Rules.V5),
   /// A node that starts at a new address asks the others whether it has been moved or copied.
   NEW_ADDRESS_MAY_BE_A_COPY(Rules.V5),
+  /// An archived object that an administrator has given up is replaced by an empty one.
+  LOST_OBJECTS_BECOME_HOLES(Rules.V5),
   ;
 
   final Rules since;

@@ -5,8 +5,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class ArchiveReads {
 
   private final Buckets buckets;
   private final Executor ahead;
+  private final Set<SegmentId> lost = ConcurrentHashMap.newKeySet();
   private final AtomicLong damages = new AtomicLong();
 
   /// The least recently used first. A cache that favours frequent keys would turn away what has
@@ -49,6 +52,11 @@ public final class ArchiveReads {
     return damages.get();
   }
 
+  /// The objects that reads have found so.
+  Set<SegmentId> lost() {
+    return lost;
+  }
+
   /// As [SegmentFolder#chunk], of an archived segment.
   public byte[] chunk(SegmentId segment, long offset) throws IOException {
     long left = segment.object().sizeBytes() - offset;
@@ -61,6 +69,7 @@ public final class ArchiveReads {
     try (PageReader pages = open(segment, false)) {
       pages.verify();
     }
+    lost.remove(segment);
   }
 
   PageReader open(SegmentId segment) {
@@ -126,6 +135,7 @@ public final class ArchiveReads {
   /// Nothing of it is kept, so that a sound copy counts as soon as someone has put it back.
   private DamagedSegmentException damageOf(SegmentId segment, String fault) {
     damages.incrementAndGet();
+    lost.add(segment);
     forget(segment);
     return new DamagedSegmentException(segment.url(), fault);
   }

@@ -1,14 +1,18 @@
 package dev.waypost.store;
 
+import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -23,6 +27,9 @@ public final class Archiving {
   private static final long MOST_BYTES = 256 << 20;
 
   private static final int MOST_EXAMINED = 1_000;
+
+  /// An object whose name is a lost one's, with this added, is the word to give that one up.
+  private static final String GIVEN_UP = ".lost";
 
   private final SegmentReads reads;
   private final SegmentFolder folder;
@@ -111,6 +118,7 @@ public final class Archiving {
                   bytes[0] += clean.object().sizeBytes();
                 }
                 cleanThrough.put(clean, stamp);
+                folder.archive().lost().remove(segment.id());
                 return bytes[0] < MOST_BYTES;
               });
     }
@@ -121,10 +129,58 @@ public final class Archiving {
       throws IOException {
     SegmentId copy =
         old.rewritten(sieve.slots(), Math.max(history.lastStamp(), old.madeStamp()) + 1);
+    return sendInstead(old, copy, out -> sieve.writeRest(old, out), upload);
+  }
+
+  /// The objects that have been found damaged or missing.
+  private List<SegmentId> lost() {
+    Set<SegmentId> lost = folder.archive().lost();
+    return lost.isEmpty()
+        ? List.of()
+        : reads.current().get().stream()
+            .filter(id -> lost.contains(id) && id.spooled().isEmpty() && !sent.containsKey(id))
+            .toList();
+  }
+
+  /// What an administrator must do before an erasure can end, if anything.
+  public Optional<String> awaitedRepair() {
+    return lost().stream()
+        .findFirst()
+        .map(
+            id ->
+                "%s is damaged or missing. Copy it from a backup, or give its history up by putting an empty object at %1$s%s"
+                    .formatted(id.url(), GIVEN_UP));
+  }
+
+  /// The lost objects of which an administrator has said that no copy is left.
+  public List<SegmentId> givenUp() throws IOException {
+    List<SegmentId> givenUp = new ArrayList<>();
+    for (SegmentId id : lost()) {
+      try {
+        var _ =
+            folder.archive().buckets().read(id.object().place(), id.objectName() + GIVEN_UP, 0, 1);
+        folder.archive().verify(id);
+      } catch (DamagedSegmentException _) {
+        givenUp.add(id);
+      } catch (NoSuchFileException _) {
+        // Nobody has said so yet.
+      }
+    }
+    return givenUp;
+  }
+
+  /// Sends an empty object in place of one that was [#givenUp].
+  public void sendHoleFor(SegmentId lost, SlotRange slots, long upload) throws IOException {
+    var hole = SegmentId.hole(lost.kind(), slots, lost.afterStamp(), lost.lastStamp());
+    var _ = sendInstead(lost, hole, out -> LostSegments.writeHole(hole, out), upload);
+  }
+
+  private SegmentId sendInstead(
+      SegmentId old, SegmentId copy, DurableFiles.Content content, long upload) throws IOException {
     Path draft = folder.newDraft(copy);
     try {
       try (OutputStream out = Files.newOutputStream(draft)) {
-        sieve.writeRest(old, out);
+        content.writeTo(out);
       }
       try (PageReader file = PageReader.of(draft, null)) {
         SegmentId object = SegmentUpload.describe(copy, file, old.object().place(), upload);

@@ -2,12 +2,14 @@ package dev.waypost.store;
 
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /// Makes up for the archived segments that a backup could not copy, because their objects were
@@ -102,10 +104,11 @@ public final class LostSegments {
     return new Manifest.Series(List.copyOf(segments), series.headAfterStamp());
   }
 
-  /// An erasure that is done no longer knows which alerts from outside its period it took.
+  /// An erasure that is done no longer knows which alerts from outside its period it took. A file
+  /// that was made after it may have been made before it was purged.
   private boolean mayHoldErasedVisits(SegmentId standIn) {
     return standIn.kind() == SegmentId.Kind.ALERTS
-        && standIn.madeStamp() < manifest.purged().throughStamp();
+        && standIn.afterStamp() < manifest.purged().throughStamp();
   }
 
   private List<SegmentId> fill(SegmentId lost, long afterStamp, long lastStamp) throws IOException {
@@ -113,16 +116,23 @@ public final class LostSegments {
       return List.of();
     }
     var empty = SegmentId.hole(lost.kind(), manifest.slots(), afterStamp, lastStamp);
-    Head nothing =
-        switch (lost.kind()) {
-          case POSITIONS -> new PositionHead(afterStamp, SegmentSizes.DEFAULT, 0);
-          case ALERTS -> new AlertHead(afterStamp, SegmentSizes.DEFAULT);
-        };
-    folder.write(empty, out -> nothing.capture().writeTo(new PageWriter(out)));
-    lost.object()
-        .times()
-        .lastMillisUpTo(lastStamp / 1000 + ExpiringTimes.MAX_AHEAD_MILLIS)
+    folder.write(empty, out -> writeHole(empty, out));
+    latestMillisOf(lost, lastStamp)
         .ifPresent(millis -> latestMillis.merge(lost.kind(), millis, Math::max));
     return List.of(empty);
+  }
+
+  static void writeHole(SegmentId hole, OutputStream out) throws IOException {
+    Head nothing =
+        switch (hole.kind()) {
+          case POSITIONS -> new PositionHead(hole.afterStamp(), SegmentSizes.DEFAULT, 0);
+          case ALERTS -> new AlertHead(hole.afterStamp(), SegmentSizes.DEFAULT);
+        };
+    nothing.capture().writeTo(new PageWriter(out));
+  }
+
+  /// The latest time that a lost object's entries up to a stamp may have had.
+  public static OptionalLong latestMillisOf(SegmentId lost, long lastStamp) {
+    return lost.object().times().lastMillisUpTo(lastStamp / 1000 + ExpiringTimes.MAX_AHEAD_MILLIS);
   }
 }

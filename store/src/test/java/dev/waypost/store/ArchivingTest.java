@@ -266,6 +266,25 @@ class ArchivingTest {
   }
 
   @Test
+  void norOneThatWasMadeWhileAnErasureAwaitedItsPurge() throws IOException {
+    var _ = Traffic.erase(owner, "truck-7", Long.MIN_VALUE, Long.MAX_VALUE);
+    save(owner);
+    Manifest manifest = archive();
+    long dueStamp = manifest.purged().throughStamp();
+    List<String> saved =
+        manifest.alerts().segments().stream()
+            .filter(id -> id.afterStamp() < dueStamp)
+            .map(id -> id.rewritten(id.slots(), manifest.stamp() + 1).fileName())
+            .toList();
+
+    Manifest rest =
+        new LostSegments(manifest, saved, new SegmentFolder(root.resolve("restored"))).replace();
+
+    assertThat(saved).isNotEmpty();
+    assertThat(rest.alerts().segments()).allMatch(SegmentId::isHole);
+  }
+
+  @Test
   void aLostObjectOfPositionsKeepsNoErasureOutOfForce() throws IOException {
     archive();
     bucket.objects.clear();
@@ -353,10 +372,19 @@ class ArchivingTest {
   }
 
   @Test
-  @KnownBug("lost-object-holds-up-erasures")
   void anErasureEndsThoughAnObjectIsLostForGood() throws IOException {
-    bucket.objects.remove(archive().segments().getFirst().objectName());
+    SegmentId lost = archive().segments().getFirst();
+    byte[] sound = requireNonNull(bucket.objects.remove(lost.objectName()));
     var _ = Traffic.erase(owner, "truck-7", Long.MIN_VALUE, Long.MAX_VALUE);
+    assertThatThrownBy(() -> owner.archiving().purge(owner, () -> ++uploads));
+    assertThat(owner.archiving().givenUp()).as("with nobody's word").isEmpty();
+    bucket.objects.put(lost.objectName() + ".lost", new byte[0]);
+    assertThat(owner.archiving().givenUp()).containsExactly(lost);
+    bucket.objects.put(lost.objectName(), sound);
+    assertThat(owner.archiving().givenUp()).as("once it is back").isEmpty();
+    bucket.objects.remove(lost.objectName());
+
+    owner.archiving().sendHoleFor(lost, owner.slots(), ++uploads);
 
     assertThatCode(() -> owner.archiving().purge(owner, () -> ++uploads))
         .doesNotThrowAnyException();

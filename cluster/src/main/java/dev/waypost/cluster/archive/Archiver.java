@@ -2,11 +2,15 @@ package dev.waypost.cluster.archive;
 
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.cluster.upkeep.DroppedPeriods;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.model.Provision;
 import dev.waypost.store.Archiving;
+import dev.waypost.store.LostSegments;
 import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
@@ -70,6 +74,9 @@ final class Archiver {
         }
         cut = history.isChangedBy(new Retention(0, 0, dueStamp, Map.of()));
       }
+      if (Level.rules(control.view()).has(Provision.LOST_OBJECTS_BECOME_HOLES)) {
+        Chore.each(archiving.givenUp(), lost -> giveUp(shard, lost));
+      }
       var _ = archiving.purge(history, this::newUpload);
       history.spools().thin();
     } finally {
@@ -78,6 +85,16 @@ final class Archiver {
         var _ = shard.log(new Command.Checkpoint(cut, false));
       }
     }
+  }
+
+  /// Its period counts as dropped before any query can pass over it.
+  private void giveUp(Shard shard, SegmentId lost) throws IOException {
+    LostSegments.latestMillisOf(lost, lost.lastStamp())
+        .ifPresent(
+            millis ->
+                shard.putNotes(
+                    DroppedPeriods.notesOfLoss(shard.notes(), Map.of(lost.kind(), millis))));
+    shard.history().archiving().sendHoleFor(lost, shard.slots(), newUpload());
   }
 
   boolean isSendingStale() {

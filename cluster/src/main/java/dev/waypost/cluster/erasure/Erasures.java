@@ -273,7 +273,7 @@ public final class Erasures {
     }
     List<String> ids = question.orders.stream().map(Erasure::id).toList();
     Map<String, String> reasons = shedding.held(ids);
-    reasons.replaceAll((_, group) -> "its replica of " + group + " has yet to be rewritten");
+    reasons.replaceAll((_, group) -> shedding.reasonOf(group));
     for (Erasure order : question.orders) {
       leftovers.awaitedBy(order).ifPresent(reason -> reasons.putIfAbsent(order.id(), reason));
     }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -80,6 +81,14 @@ final class Shedding {
       heldBy(group, ids).forEach(id -> groups.putIfAbsent(id, group));
     }
     return groups;
+  }
+
+  /// Why a replica is among those that are [#held].
+  String reasonOf(String group) {
+    return Optional.ofNullable(shards.local(group))
+        .filter(Shard::isOwner)
+        .flatMap(shard -> shard.history().archiving().awaitedRepair())
+        .orElse("its replica of " + group + " has yet to be rewritten");
   }
 
   /// Their enters may lie in a head, which must be cut, and their erasure may be done already.
