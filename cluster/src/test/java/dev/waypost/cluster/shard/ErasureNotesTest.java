@@ -348,6 +348,18 @@ class ErasureNotesTest {
     assertThat(shard.alerts()).map(Alert::timeMillis).containsExactly(timeOf(5), timeOf(8));
   }
 
+  /// So one who guesses asks the same as one who must delete a copy, and learns the same.
+  @Test
+  void aRemovalMustNameAnEpisodeThatAGuessedTrackGivesToo(@TempDir Path own) throws IOException {
+    send(1, 12);
+    String published = shard.closedVisits().getFirst().episode();
+    var guess = new VanShard(own, 1);
+
+    guess.log(List.of(), IntStream.of(5));
+
+    assertThat(guess.alerts().getFirst().episode()).isEqualTo(published);
+  }
+
   @Test
   @KnownBug("removal-tells-erased-zone")
   void aRemovalDoesNotTellItsZone() throws IOException {

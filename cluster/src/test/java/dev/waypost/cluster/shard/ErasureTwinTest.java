@@ -20,14 +20,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -52,6 +57,9 @@ class ErasureTwinTest {
           Zone.of(OPERATOR, "depot", Shape.circle(21, 52, 80)),
           Zone.of(OPERATOR, "town", Shape.circle(21, 52, 400))
               .withRules(new ZoneRules(null, null, null, false, null, 86_400_000L, 500.0)));
+
+  /// The seeds with a visit that the erased positions decide.
+  private static final Set<Long> UNLIKE = new ConcurrentSkipListSet<>();
 
   @TempDir Path folder;
 
@@ -125,6 +133,11 @@ class ErasureTwinTest {
     }
   }
 
+  @AfterAll
+  static void fewTripsHaveAVisitThatErasedPositionsDecide() {
+    assertThat(UNLIKE).hasSizeLessThanOrEqualTo((int) seeds().count() / 500);
+  }
+
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 100));
   }
@@ -140,6 +153,22 @@ class ErasureTwinTest {
   @ValueSource(longs = {56, 2872})
   void alsoBehindTheTrackFilter(long seed) throws IOException {
     compareWithTwin(seed, 0);
+  }
+
+  /// A shard that erases the period before it comes cannot tell these trips apart.
+  @Test
+  void thePeriodsPositionsDecideVisitsMinutesLater() throws IOException {
+    Trip trip = Trip.of(56);
+    Set<List<String>> outcomes = new HashSet<>();
+    for (int i = 0; i < OTHER_TWINS && outcomes.size() < 2; i++) {
+      outcomes.add(
+          spansOf(
+              twinsVisits(trip.anotherWayThroughThePeriod(i), false).stream()
+                  .filter(visit -> visit.enteredAtMillis() > timeOf(trip.to) + NEAR_MILLIS)
+                  .toList()));
+    }
+
+    assertThat(outcomes).hasSize(2);
   }
 
   private void compareWithTwin(long seed, int otherTwins) throws IOException {
@@ -202,6 +231,9 @@ class ErasureTwinTest {
     added.removeAll(theirs);
     List<String> missed = new ArrayList<>(theirs);
     missed.removeAll(ours);
+    if (added.size() + missed.size() > 0) {
+      UNLIKE.add(seed);
+    }
     for (int i = 0; !strict && i < otherTwins && added.size() + missed.size() > 0; i++) {
       List<String> others = spansOf(twinsVisits(trip.anotherWayThroughThePeriod(i), false));
       added.removeAll(others);
