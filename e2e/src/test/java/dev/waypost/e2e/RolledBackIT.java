@@ -140,7 +140,9 @@ class RolledBackIT {
         .untilAsserted(() -> done(B, "GET", "devices/alone", ""));
     cluster.awaitHealthy();
     assertThat(radiusOf(B, "old")).isEqualTo(101);
-    assertThat(radiusOf(B, "new")).isEqualTo(102);
+    assertThat(send(B, cluster.adminKey(), "GET", "zones/new", "").statusCode()).isEqualTo(404);
+    assertThat(DurableFiles.list(cluster.node(A).dataFolder().resolve("state/not-restored")))
+        .anySatisfy(file -> assertThat(file).content().contains("\"radius_m\":102"));
     assertThat(send(B, cluster.adminKey(), "GET", "positions", "").body())
         .containsOnlyOnce("before");
   }

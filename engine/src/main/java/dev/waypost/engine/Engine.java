@@ -115,9 +115,9 @@ public final class Engine implements ShardEngine {
     return CatalogChange.zonesOfSilentDevices(pipeline).toIntArray();
   }
 
-  /// See [UndecidedPositions#ageMillis].
-  public long undecidedMillis() {
-    return UndecidedPositions.ageMillis(pipeline);
+  /// See [UndecidedPositions#sinceMillis].
+  public long undecidedSinceMillis() {
+    return UndecidedPositions.sinceMillis(pipeline);
   }
 
   /// The engine that goes on in the next generation. This one is of no more use.

@@ -105,7 +105,7 @@ class CompactionSimulationTest {
       if (second < LAST_SECOND - 100 && random.nextInt(60) == 0) {
         compact(compacted, second, 450_000);
       } else if (second >= 7_200 && second % 3_600 == 0) {
-        isHeldBack |= compacted.engine.undecidedMillis() > 0;
+        isHeldBack |= compacted.engine.undecidedSinceMillis() < Long.MAX_VALUE;
         compact(compacted, second, 0);
       }
     }
@@ -126,9 +126,10 @@ class CompactionSimulationTest {
   }
 
   private static void compact(Replica replica, int second, long ageMillis) throws IOException {
-    long undecided = replica.engine.undecidedMillis();
     long horizonMillis =
-        Story.millis(second) - Math.max(ageMillis, undecided > 0 ? undecided + BACKLOG_MILLIS : 0);
+        Math.min(
+            Story.millis(second) - ageMillis,
+            replica.engine.undecidedSinceMillis() - BACKLOG_MILLIS);
     if (horizonMillis >= replica.zones.catalog().horizon().timeMillis()) {
       replica.compact(horizonMillis, horizonMillis);
     }

@@ -70,6 +70,19 @@ class CompactionTest {
   }
 
   @Test
+  void aHeldPositionNeedsTheZonesOfItsArrivalThoughWaitsHaveStoodStill() throws IOException {
+    trip.stay(FAR, 6);
+    assertThat(trip.engine.undecidedSinceMillis()).isEqualTo(Long.MAX_VALUE);
+    trip.record(FAR, 40);
+    trip.seconds(200).send(trip.record(IN, 2));
+    long arrivedMillis = trip.wallMillis;
+
+    trip.pass(ofMinutes(2), Set.of(OPERATOR), Set.of()).restart();
+
+    assertThat(trip.engine.undecidedSinceMillis()).isEqualTo(arrivedMillis);
+  }
+
+  @Test
   void aSilentDeviceIsStillReachedByLaterEdits() throws IOException {
     addExpiredJobs();
     trip.edit(zone("A", A));

@@ -238,9 +238,9 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   /// Leaves the edits after a version to be made again, by the catalog that will open in that
-  /// folder.
-  public void keepFor(Path folder, long afterVersion) throws IOException {
-    new LostEdits(folder).keep(copy.store(), afterVersion);
+  /// folder. If they are `untrusted`, that is left to an administrator.
+  public void keepFor(Path folder, long afterVersion, boolean untrusted) throws IOException {
+    new LostEdits(folder).keep(copy.store(), afterVersion, untrusted);
   }
 
   LostEdits lostEdits() {

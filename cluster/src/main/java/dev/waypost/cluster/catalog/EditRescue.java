@@ -58,14 +58,14 @@ public final class EditRescue {
     for (Path file : catalog.lostEdits().files()) {
       LostEdits.Lot lot = CheckedFile.read(file, LostEdits.Lot.class).orElseThrow();
       List<LostEdits.Configured> operators =
-          lot.operators().stream().filter(lost -> !restore(lost)).toList();
+          lot.operators().stream().filter(lost -> lot.untrusted() || !restore(lost)).toList();
       if (!operators.isEmpty()) {
         notRestored.keep(
             file.getFileName() + ".operators.json", out -> out.write(Json.write(operators)));
       }
       List<Zone> zones =
           lot.zones().stream()
-              .filter(lost -> !restore(lost))
+              .filter(lost -> lot.untrusted() || !restore(lost))
               .flatMap(lost -> lost.states().stream())
               .toList();
       if (!zones.isEmpty()) {

@@ -69,7 +69,7 @@ final class Forks {
     } else if (replica == null || hasReached(replica.logEnd(), last.term)) {
       long shared = lastSharedBefore(last.version);
       LOG.warn("The catalog went on without this node's edits after version {}", shared);
-      lost.keep(copy.store(), shared);
+      lost.keep(copy.store(), shared, false);
       found.complete(null);
     }
   }

@@ -41,7 +41,12 @@ final class LostEdits {
   record Configured(OperatorSettings before, OperatorSettings after) {}
 
   /// @param unconfirmed zones from entries whose commit this node never heard of
-  record Lot(List<Configured> operators, List<Revised> zones, List<byte[]> unconfirmed) {}
+  /// @param untrusted whether only an administrator may make them again
+  record Lot(
+      List<Configured> operators,
+      List<Revised> zones,
+      List<byte[]> unconfirmed,
+      boolean untrusted) {}
 
   private final Path copy;
   private final Path forked;
@@ -56,12 +61,12 @@ final class LostEdits {
   }
 
   /// Returns once all that the store has after version `shared` is on disk.
-  void keep(ZoneStore store, long shared) throws IOException {
+  void keep(ZoneStore store, long shared, boolean untrusted) throws IOException {
     Path draft = copy.resolveSibling("catalog-forked.tmp");
     DurableFiles.deleteTree(draft);
     write(
         DurableFiles.createDirectories(draft),
-        new Lot(settings(store, shared), List.of(), List.of()));
+        new Lot(settings(store, shared), List.of(), List.of(), untrusted));
 
     Revisions revisions = store.catalog().revisions();
     int first = revisions.endOf(shared);
@@ -78,7 +83,7 @@ final class LostEdits {
         bytes += states.stream().mapToInt(state -> state.length).sum();
       }
       if (bytes >= FILE_BYTES || revision == end - 1) {
-        write(draft, new Lot(List.of(), zones, List.of()));
+        write(draft, new Lot(List.of(), zones, List.of(), untrusted));
         zones.clear();
         bytes = 0;
       }
@@ -88,7 +93,7 @@ final class LostEdits {
 
   void keepUnconfirmed(List<Zone> zones) throws IOException {
     List<byte[]> encoded = zones.stream().map(ZoneCodec::encode).toList();
-    write(DurableFiles.createDirectories(waiting), new Lot(List.of(), List.of(), encoded));
+    write(DurableFiles.createDirectories(waiting), new Lot(List.of(), List.of(), encoded, false));
   }
 
   static List<Zone> decode(List<byte[]> zones) {

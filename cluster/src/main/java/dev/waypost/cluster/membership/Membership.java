@@ -65,7 +65,7 @@ public final class Membership implements AutoCloseable {
             foothold.witnesses()::awaited,
             foothold.identity());
     mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
-    admission = new Enrolment(foothold.identity(), control, config);
+    admission = new Enrolment(foothold.identity(), control, config, reports::isRescuing);
     Census census = new Census(reports::ask, config.rebuildAfter());
     Overrides overrides =
         new Overrides(

@@ -12,6 +12,7 @@ import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /// All that a lone node has acknowledged, in the files from which its next cluster rescues it.
 public record Bequest(Path stateFolder, RaftHost raft, Catalog catalog, Control control) {
@@ -28,8 +29,10 @@ public record Bequest(Path stateFolder, RaftHost raft, Catalog catalog, Control 
         DroppedRows.keepAll(raft, replica, draft.resolve(raft.directory().getFileName()));
       }
     }
-    long restored = RestoredCatalog.in(stateFolder).map(RestoredCatalog::version).orElse(0L);
-    catalog.keepFor(draft.resolve(catalogFolder.getFileName()), restored);
+    // The keys of a backup may have been revoked since.
+    Optional<Long> restored = RestoredCatalog.in(stateFolder).map(RestoredCatalog::version);
+    catalog.keepFor(
+        draft.resolve(catalogFolder.getFileName()), restored.orElse(0L), restored.isPresent());
     LostRows.keepUnrestored(control.view(), foundedAt, draft);
     DurableFiles.move(draft, stateFolder.resolve(DataFolder.BEQUEST));
   }

@@ -44,7 +44,7 @@ public final class NeededZones {
         (shard, _) ->
             shard.withEngine(
                 engine ->
-                    new ByteWriter().varint(((Engine) engine).undecidedMillis()).toByteArray()));
+                    new ByteWriter().i64(((Engine) engine).undecidedSinceMillis()).toByteArray()));
   }
 
   private static byte[] answer(Shard shard) {
@@ -77,15 +77,16 @@ public final class NeededZones {
   /// Takes a time from [#fromMillis] back as far as [UndecidedPositions] need. The shards may have
   /// to look at every device. It blocks, and throws unless they all answer.
   public long withUndecided(long fromMillis, long nowMillis) {
-    if (fromMillis < nowMillis - UndecidedPositions.LONGEST_MILLIS) {
+    long earliestMillis = nowMillis - UndecidedPositions.LONGEST_MILLIS;
+    if (fromMillis < earliestMillis) {
       return fromMillis;
     }
-    long ageMillis =
+    long sinceMillis =
         Peers.await(shards.askAll(SlotRange.ALL, UNDECIDED, new byte[0], TIMEOUT)).stream()
-            .mapToLong(answer -> new ByteReader(answer.bytes()).varint())
-            .reduce(0, Math::max);
+            .mapToLong(answer -> new ByteReader(answer.bytes()).i64())
+            .reduce(nowMillis, Math::min);
     long backlogMillis = RetentionPolicy.in(control.view()).backlogMillis();
-    return Math.min(fromMillis, nowMillis - ageMillis - backlogMillis);
+    return Math.min(fromMillis, Math.max(sinceMillis, earliestMillis) - backlogMillis);
   }
 
   /// Zones do not go merely because no position came in their time: retention must have passed

@@ -178,6 +178,11 @@ class MembershipTest {
     await().atMost(Duration.ofSeconds(90)).until(() -> raft.groups().isEmpty());
     await().during(Duration.ofSeconds(2)).until(() -> !removed.isDone());
 
+    // As if it had not answered for a moment.
+    cluster.control(3).delete(Member.TABLE, cluster.id(0).text());
+    cluster.control(0).refresh();
+    await().during(Duration.ofSeconds(1)).until(() -> !removed.isDone());
+
     Files.delete(rows);
     removed.get(60, TimeUnit.SECONDS);
   }

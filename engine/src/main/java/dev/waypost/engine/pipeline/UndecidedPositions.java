@@ -1,9 +1,11 @@
 package dev.waypost.engine.pipeline;
 
+import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.tick.Limits;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the oldest positions that may yet raise alerts. Their zones must be kept, even if
 /// retention has dropped the positions themselves.
@@ -13,30 +15,40 @@ public final class UndecidedPositions {
 
   private UndecidedPositions() {}
 
-  /// How long ago the first of them came, or 0 if there is none.
-  public static long ageMillis(Pipeline pipeline) {
-    long[] most = {0};
+  /// When the first of them came, by the wall clock, or the greatest long if there is none.
+  public static long sinceMillis(Pipeline pipeline) {
+    long[] first = {Long.MAX_VALUE};
     CatalogChange.forEachDevice(
-        pipeline, device -> most[0] = Math.max(most[0], device.now() - since(device)));
-    return Math.min(most[0], LONGEST_MILLIS);
+        pipeline,
+        device -> first[0] = Math.min(first[0], since(device, pipeline.world.wallMillis)));
+    return first[0];
   }
 
-  private static long since(Device device) {
-    long since = device.now();
+  private static long since(Device device, long wallMillis) {
+    long since = Long.MAX_VALUE;
+    long leadNow = wallMillis - device.now();
     if (device.heldPositions() > 0) {
       for (Run run : device.ledger().held.all()) {
-        since = Math.min(since, run.firstArrivedAt);
+        Fix sample = run.rows == null ? null : run.rows.sample();
+        since = Math.min(since, run.firstArrivedAt + leadAt(sample, leadNow));
       }
     }
     if (device.has(Device.OUTAGES)) {
       for (Outage outage : device.outages().active) {
+        long lead = leadAt(outage.next, leadNow);
         if (outage.deferred != null) {
-          since = Math.min(since, outage.next.arrivedAt);
+          since = Math.min(since, outage.next.arrivedAt + lead);
         } else if (outage.hasUnread()) {
-          since = Math.min(since, Math.max(outage.firstUnreadAt, outage.next.arrivedAt));
+          since = Math.min(since, Math.max(outage.firstUnreadAt, outage.next.arrivedAt) + lead);
         }
       }
     }
     return since;
+  }
+
+  /// How far the wall clock was ahead of the operator's, which stands still through our failures,
+  /// when a position came.
+  private static long leadAt(@Nullable Fix fix, long ifUnknown) {
+    return fix == null || fix.wallMillis == 0 ? ifUnknown : fix.wallMillis - fix.arrivedAt;
   }
 }

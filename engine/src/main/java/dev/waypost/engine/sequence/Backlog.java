@@ -78,6 +78,14 @@ public final class Backlog {
     return size;
   }
 
+  /// One of its earlier positions, if it has any.
+  public @Nullable Fix sample() {
+    Block block = blocks.peek();
+    return block != null
+        ? Fix.readFrom(new ByteReader(block.bytes.open()))
+        : tail == null ? null : tail.first;
+  }
+
   /// An estimate.
   public long heapBytes() {
     return 300L + (tail == null ? 0 : 32L * tail.size) + 200L * blocks.size();

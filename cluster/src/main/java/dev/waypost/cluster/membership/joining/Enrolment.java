@@ -9,6 +9,7 @@ import dev.waypost.cluster.identity.Identity;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +24,15 @@ public final class Enrolment {
   private final Identity identity;
   private final Control control;
   private final NodeConfig config;
+  private final BooleanSupplier rescuing;
   private final CompletableFuture<Void> removed = new CompletableFuture<>();
 
   /// Two nodes that were given one address must not take it from each other for ever.
   private boolean hasComeBack;
 
-  public Enrolment(Identity identity, Control control, NodeConfig config) {
+  public Enrolment(
+      Identity identity, Control control, NodeConfig config, BooleanSupplier rescuing) {
+    this.rescuing = rescuing;
     this.identity = identity;
     this.control = control;
     this.config = config;
@@ -46,9 +50,12 @@ public final class Enrolment {
       return;
     }
     if (row.isEmpty() && admittedAt > 0) {
-      // Started again, it joins like any new node.
-      identity.setAdmittedAt(0);
-      removed.complete(null);
+      // A node that was silent for a moment is forgotten without being asked.
+      if (!rescuing.getAsBoolean()) {
+        // Started again, it joins like any new node.
+        identity.setAdmittedAt(0);
+        removed.complete(null);
+      }
       return;
     }
     String key = identity.id().text();

@@ -183,7 +183,8 @@ public final class Reports {
         isRescuing());
   }
 
-  private boolean isRescuing() {
+  /// See [Unrescued].
+  public boolean isRescuing() {
     try {
       return Unrescued.isAnyIn(folder, raft);
     } catch (IOException _) {
