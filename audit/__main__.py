@@ -44,7 +44,7 @@ def parse() -> argparse.Namespace:
     local.add_argument("--nodes", type=int, choices=range(FOUNDERS, MOST_NODES + 1), default=FOUNDERS, help="(3)")
     local.add_argument("--port", type=int, help="the first of 50 ports (free ones)")
     local.add_argument("--faults", nargs="*", choices=Faults.NAMES, default=Faults.NAMES, help="(all)")
-    local.add_argument("--rest", choices=["auto", "never", "always"], default="auto", help="for each node (auto)")
+    local.add_argument("--rest", choices=["auto", "never", "always"], default="never", help="for each node (never)")
     local.add_argument("--cpus", nargs="*", default=[], help="the processors of each node, such as 0,1 2,3 4,5 (all)")
     given.add_argument("--waypost", type=Path, help="a launcher, to compare with replay and for --rate")
     given.add_argument("--url", default=os.environ.get("WAYPOST_URL"), required="WAYPOST_URL" not in os.environ)

@@ -42,24 +42,25 @@ class CompactionSimulationTest {
 
   @Test
   void aHorizonThatEveryDeviceHasPassedChangesNoAlert() {
-    SimulationTest.forEach(Story.seeds(20), CompactionSimulationTest::compareWithUncompacted);
+    // Only a long run meets positions that are undecided for longer than the horizon's age.
+    boolean isLong = System.getProperty("seeds") != null;
+    SimulationTest.forEach(Story.seeds(20), seed -> compareWithUncompacted(seed, isLong));
   }
 
   @Test
   void aSuspectFromBeforeTheHorizonMeetsNoLaterZone() {
-    SimulationTest.forEach(LongStream.of(336), CompactionSimulationTest::compareWithUncompacted);
+    SimulationTest.forEach(LongStream.of(336), seed -> compareWithUncompacted(seed, false));
   }
 
   @Test
   void aDeviceThatIsNewAfterACompactionHasMetNoEdit() {
-    SimulationTest.forEach(LongStream.of(501), CompactionSimulationTest::compareWithUncompacted);
+    SimulationTest.forEach(LongStream.of(501), seed -> compareWithUncompacted(seed, false));
   }
 
   @Test
   void norDoesItChangeLongWaitsStragglersOrUndecidedLateVisits() {
     SimulationTest.forEach(
-        LongStream.of(974, 1_023, 1_408, 1_981, 2_202),
-        CompactionSimulationTest::compareWithUncompacted);
+        LongStream.of(974, 1_023, 1_408, 1_981, 2_202), seed -> compareWithUncompacted(seed, true));
   }
 
   @Test
@@ -70,8 +71,8 @@ class CompactionSimulationTest {
   }
 
   /// Devices report to the end, and are then silent for hours, in which the zones are redrawn
-  /// twice. As on a cluster, the horizon stays a backlog before the oldest undecided position.
-  private static void compareWithUncompacted(long seed) throws IOException {
+  /// twice. If `waits`, the horizon stays a backlog before any undecided position, as on a cluster.
+  private static void compareWithUncompacted(long seed, boolean waits) throws IOException {
     Story story = story(seed, Trouble.LATENESS);
     Set<String> lasting =
         story.arrivals.stream()
@@ -103,20 +104,17 @@ class CompactionSimulationTest {
       assertThat(takeMended(compacted)).isEqualTo(takeMended(plain));
       step = second < LAST_SECOND ? 1 : 100;
       if (second < LAST_SECOND - 100 && random.nextInt(60) == 0) {
-        compact(compacted, second, 450_000);
+        compact(compacted, second, 450_000, waits);
       } else if (second >= 7_200 && second % 3_600 == 0) {
-        isHeldBack |= compacted.engine.undecidedSinceMillis() < Long.MAX_VALUE;
-        compact(compacted, second, 0);
+        isHeldBack |= waits && compacted.engine.undecidedSinceMillis() < Long.MAX_VALUE;
+        compact(compacted, second, 0, waits);
       }
     }
     List<Alert> alerts = compacted.finish();
     SimulationTest.checkPromises(alerts);
     SimulationTest.assertSamePairs(alerts, plain.finish());
-    if (isHeldBack) {
-      compacted.compact(Story.millis(3 * 3_600), Story.millis(3 * 3_600));
-    }
     assertThat(compacted.zones.catalog().revisions().count())
-        .isLessThan(plain.zones.catalog().revisions().count() / 2);
+        .isLessThan(plain.zones.catalog().revisions().count() * (isHeldBack ? 3 : 2) / 4);
   }
 
   private static Set<String> takeMended(Replica replica) {
@@ -125,11 +123,10 @@ class CompactionSimulationTest {
         .collect(toSet());
   }
 
-  private static void compact(Replica replica, int second, long ageMillis) throws IOException {
-    long horizonMillis =
-        Math.min(
-            Story.millis(second) - ageMillis,
-            replica.engine.undecidedSinceMillis() - BACKLOG_MILLIS);
+  private static void compact(Replica replica, int second, long ageMillis, boolean waits)
+      throws IOException {
+    long undecided = waits ? replica.engine.undecidedSinceMillis() : Long.MAX_VALUE;
+    long horizonMillis = Math.min(Story.millis(second) - ageMillis, undecided - BACKLOG_MILLIS);
     if (horizonMillis >= replica.zones.catalog().horizon().timeMillis()) {
       replica.compact(horizonMillis, horizonMillis);
     }

@@ -487,7 +487,7 @@ class MembershipTest {
     Member row = cluster.control(0).view().member(moved).orElseThrow();
     // The new node only enrols, so nothing is rebuilt on it meanwhile.
     try (DataFolder blank = DataFolder.lock(cluster.folder(3))) {
-      new Enrolment(blank.identify(), cluster.control(0), cluster.config(2)).runOnce();
+      new Enrolment(blank.identify(), cluster.control(0), cluster.config(2), () -> false).runOnce();
     }
     assertThat(cluster.control(0).refresh().member(moved))
         .contains(row.withState(Member.State.LEAVING));

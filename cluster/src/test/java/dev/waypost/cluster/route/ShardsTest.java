@@ -62,7 +62,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// Every truck crosses the edge of one zone with each position, so each position is one alert.
 @Execution(ExecutionMode.CONCURRENT)
 @ParameterizedClass
-@EnumSource(names = {"AUTO", "ALWAYS"})
+@EnumSource
 class ShardsTest {
   private static final int TRUCKS = 40;
   private static final int MIDDLE = SlotRange.SLOTS / 2;
