@@ -40,7 +40,7 @@ stage_slowness() {
 }
 
 stage_audit() {
-  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --tamper
+  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --rest auto --tamper
 }
 
 # Its cold nodes must keep promise 5 from their first second, so it has both its lane's cores and the nodes'.

@@ -14,7 +14,6 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
-import dev.waypost.cluster.rescue.Unrescued;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.model.Causes;
 import dev.waypost.model.SlotRange;

@@ -1,4 +1,4 @@
-package dev.waypost.cluster.rescue;
+package dev.waypost.cluster.membership.report;
 
 import dev.waypost.cluster.catalog.EditRescue;
 import dev.waypost.cluster.control.GroupPlacement;
@@ -10,10 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /// What a node has yet to save again, of which it may have the only copy.
-public final class Unrescued {
+final class Unrescued {
   private Unrescued() {}
 
-  public static boolean isAnyIn(Path stateFolder, RaftHost raft) throws IOException {
+  static boolean isAnyIn(Path stateFolder, RaftHost raft) throws IOException {
     // The search of a copy leaves dropped rows, so those come second.
     return !SoundCopy.unsearchedIn(raft, GroupPlacement::isShard).isEmpty()
         || !new DroppedRows(raft).files().isEmpty()
