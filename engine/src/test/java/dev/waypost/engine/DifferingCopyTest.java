@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +80,35 @@ class DifferingCopyTest {
               .isEqualTo(wanted);
         }
       }
+    }
+  }
+
+  /// A row has its step, its place north and east in 0.00001 degrees, and any pause before it in
+  /// ms.
+  @Test
+  void norDoesOneWithNoSeqThatFitsABacklogBetterThanItsGlitchesDo() {
+    String rows =
+        """
+        25,5,-212,500 26,2,-207,500 27,8,-195,500 28,7,-205,500 29,-240,-410,500 30,2,-206,500
+        31,1,-216,500 32,0,-208,500 33,11,-206,500 34,8,-203,500 35,4,-204,500 36,2,-211,500
+        37,-10,-218,500 52,165,-217,7500 53,-78,-180,500 47,38,-154 38,-53,-216 48,74,-162
+        50,122,-188 41,-97,-161 54,217,-264,3000 45,-9,-113 51,149,-199 43,-61,-108 39,-75,-208
+        42,-80,-129 55,328,-539,1000 46,14,-138 40,-99,-184 49,94,-173 44,-38,-98 56,256,-305
+        57,275,-324 58,297,-342 59,306,-374 60,328,-400 61,320,-431,250 62,322,-459 63,302,-476
+        64,266,-484 65,239,-469 66,221,-453 67,210,-419,250 68,219,-396""";
+    for (int sent = 16; sent <= 44; sent++) {
+      List<String> copying = new ArrayList<>(List.of(rows.split("\\s+", -1)));
+      copying.add(sent, "33,211,-206,1000");
+      Trip van = Trip.nearA();
+      for (String text : copying) {
+        int[] row = Stream.of(text.split(",", -1)).mapToInt(Integer::parseInt).toArray();
+        if (row.length > 3) {
+          van.pass(Duration.ofMillis(row[3]));
+        }
+        var place = new Trip.Place(row[2] / 1e5, 51 + row[1] / 1e5);
+        van.send(Trip.at(place, Position.ABSENT, Trip.timeOf(1) + row[0] * 10_000L));
+      }
+      assertThat(van.seconds(5).seconds(100).count(Counter.RESTARTS)).as("after " + sent).isZero();
     }
   }
 

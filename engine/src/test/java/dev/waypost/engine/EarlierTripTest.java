@@ -65,6 +65,37 @@ class EarlierTripTest {
     assertThat(trip.count(Counter.LATE)).isOne();
   }
 
+  @Test
+  void aTripThatDrivesOnToAnotherPlaceIsByANewClock() {
+    Trip trip = Trip.nearA().strict();
+    List<Position> round = roundTrip(false, 0);
+    trip.send(round.subList(0, POSITIONS / 2)).seconds(5);
+    trip.send(
+        round.subList(POSITIONS / 2, POSITIONS).stream()
+            .map(p -> Trip.with(p, ABSENT, p.timeMillis() - 3 * Limits.HOUR))
+            .toList());
+    assertThat(trip.seconds(4).seconds(200).alerts()).hasSize(3);
+  }
+
+  /// Each trip is longer than the last, and begins 7 s later by its clock.
+  @ParameterizedTest
+  @CsvSource({"2", "5"})
+  void aClockThatStartsAfreshWithEachEpochMakesNoTripLate(int secondsApart) {
+    Trip trip = Trip.nearA();
+    for (int epoch = 0; epoch < 3; epoch++) {
+      List<Position> rows = new ArrayList<>();
+      int far = 9 + 7 * epoch;
+      for (int i = 0; i < 2 * far + 15; i++) {
+        double steps = Math.clamp(far + 2.5 - Math.abs(i - far - 5.5), 0, far);
+        long millis = Trip.START_MILLIS - Limits.DAY + 7_000L * epoch + 10_000L * i;
+        rows.add(Trip.at(Trip.IN.east(100 * steps + (i + epoch) % 13 / 9.0), i + 1, millis).withEpoch(epoch));
+      }
+      trip.send(rows).seconds(secondsApart);
+    }
+    assertThat(trip.seconds(4).seconds(200).count(Counter.LATE)).isZero();
+    assertThat(trip.alerts()).hasSize(7);
+  }
+
   private static List<Position> fromOne(List<Position> positions) {
     long before = positions.getFirst().seq() - 1;
     return positions.stream().map(p -> Trip.with(p, p.seq() - before, p.timeMillis())).toList();
@@ -76,7 +107,7 @@ class EarlierTripTest {
     return roundTrip(true, 0).stream()
         .map(
             p ->
-                Trip.with(p, p.seq() - 2 * POSITIONS, p.timeMillis() + shiftMillis)
+                Trip.with(p, p.seq(), p.timeMillis() + shiftMillis)
                     .withEpoch(epoch))
         .toList();
   }
@@ -89,7 +120,7 @@ class EarlierTripTest {
                 Trip.at(
                     Trip.IN.east(
                         300 * Math.max(0, 30 - Math.abs(i - 40)) + (i + number + 2) % 13 / 9.0),
-                    counted ? POSITIONS * (number + 2L) + i + 1 : ABSENT,
+                    counted ? POSITIONS * Math.max(0L, number) + i + 1 : ABSENT,
                     startMillis + 30_000L * i))
         .toList();
   }

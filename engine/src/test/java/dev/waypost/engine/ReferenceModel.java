@@ -54,8 +54,11 @@ final class ReferenceModel {
   }
 
   /// The stragglers that the engine has mended in this second. The model is told which and when,
-  /// since the engine may leave any to a review, and works out for itself what comes of them.
+  /// since the engine may leave hard ones to a review, and works out for itself what comes of them.
   final List<Mending> mendings = new ArrayList<>();
+
+  /// The stragglers that the model finds too plain for that, and whether each was mended at once.
+  final Map<Long, Boolean> plainStragglers = new TreeMap<>();
 
   private final Map<Long, Heard> stragglers = new HashMap<>();
 
@@ -172,6 +175,37 @@ final class ReferenceModel {
     }
   }
 
+  /// Whether it is all that is missing of a sound and recent stretch, in which nothing has happened
+  /// with it or without it.
+  private boolean mustBeMended(Heard straggler, int now) {
+    long index = straggler.arrival.index();
+    ReferenceModel before = beforeGaps.get(index - 1);
+    TreeMap<Long, Heard> stretch = new TreeMap<>(taken.tailMap(index - 40));
+    if (before == null
+        || stretch.put(index, straggler) != null
+        || stretch.size() != last.arrival.index() - index + 41
+        || Story.millis(now) - straggler.timeMillis() > 15_000
+        || !waiting.isEmpty()
+        || !pairs.sweptAhead().isEmpty()
+        || stretch.values().stream()
+            .anyMatch(
+                each ->
+                    each.isWild()
+                        || each.position().latE7() == 0
+                        || each.arrival.epoch() != straggler.arrival.epoch())) {
+      return false;
+    }
+    ReferenceModel twin = twins.get().copyAll(before);
+    boolean edited = twin.pairs.isBehind();
+    stretch.tailMap(index).values().forEach(twin::take);
+    return !edited
+        && !hasDoubts()
+        && !twin.hasDoubts()
+        && !before.hasDoubts()
+        && twin.alerts().isEmpty()
+        && alerts().stream().allMatch(alert -> alert.timeMillis() < before.last.timeMillis());
+  }
+
   /// Goes on as if a straggler had come in time. A stay that the record corrects keeps its count.
   private void mend(Heard straggler, Mending due) {
     taken.put(straggler.arrival.index(), straggler);
@@ -206,7 +240,11 @@ final class ReferenceModel {
     if (last != null && index < last.arrival.index()) {
       stragglers.putIfAbsent(heard.timeMillis(), heard);
     }
+    boolean plain = stragglers.get(heard.timeMillis()) == heard && mustBeMended(heard, now);
     mendWhatIsDue();
+    if (plain) {
+      plainStragglers.put(index, taken.containsKey(index));
+    }
     if (late.collect(heard, now)) {
       unfilled = 0;
     }

@@ -431,6 +431,7 @@ class SimulationTest {
       List<Arrival> arrivals = bySecond.getOrDefault(second, List.of());
       replica.apply(Tick.of(Story.millis(second), 1_000, replica.versionAt(second)), arrivals);
       for (Mending each : replica.engine.takeMended()) {
+    if(Boolean.getBoolean("me")) System.out.println("ME "+second+" "+DeviceKey.operator(each.key(), 0)+DeviceKey.device(each.key(), 0)+" "+each.timeMillis()%10000000+" "+each.throughMillis()%10000000+" "+each.wasReported()+each.logged());
         models
             .get(List.of(DeviceKey.operator(each.key(), 0), DeviceKey.device(each.key(), 0)))
             .mendings
@@ -454,6 +455,10 @@ class SimulationTest {
             .arrive(arrival, second);
       }
     }
+    models.forEach(
+        (key, model) ->
+            assertThat(model.plainStragglers).as("mended of %s", key).doesNotContainValue(false));
+    if(Boolean.getBoolean("pl")) System.out.println("PL "+models.values().stream().mapToInt(m->m.plainStragglers.size()).sum());
     List<Alert> alerts = replica.finish();
     checkPromises(alerts);
     assertSamePairs(

@@ -187,7 +187,9 @@ final class Past {
       List<Run> others = runs.stream().filter(run -> !strays.contains(run)).toList();
       List<Run> onward =
           trusting ? Strays.withoutThePast(ledger.front(), others, costs) : List.of();
-      if (!onward.isEmpty() && StatedOrder.holds(ledger, onward, costs)) {
+      if (!onward.isEmpty()
+          && (StatedOrder.holds(ledger, onward, costs)
+              || (now < ledger.filledAt + device.operator().outageWaitMillis && StatedOrder.holdsSoFar(ledger, onward, costs)))) {
         return onward;
       }
       if (trusting && awaitsLookUp(ledger, runs, now)) {
@@ -241,7 +243,7 @@ final class Past {
             .filter(
                 run ->
                     DroppedTrack.hasRunOut(ledger, run, costs, now)
-                        || ((!mayGoOn || now >= run.arrivedAt + Rhythm.BURST_MILLIS)
+                        || ((!mayGoOn || now >= run.firstArrivedAt + Rhythm.BURST_MILLIS)
                             && Copies.isOfNoNewCount(ledger, run, costs)))
             .toList();
     copies.forEach(run -> drop(device, ledger, run));
@@ -377,7 +379,7 @@ final class Past {
   private static boolean mayMislead(Device device, Ledger ledger, Run arriving, Costs costs) {
     if (ledger.held.count() >= DISORDER
         || ledger.held.all().stream()
-            .anyMatch(run -> run.seen && Copies.mayBeOfNewCount(run, costs))) {
+            .anyMatch(run -> run.seen && arriving.arrivedAt - run.firstArrivedAt < Rhythm.BURST_MILLIS && Copies.mayBeOfNewCount(run, costs))) {
       return true;
     }
     boolean next =

@@ -1,5 +1,6 @@
 package dev.waypost.engine.order;
 
+import dev.waypost.engine.sequence.Gap;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.sequence.Ledger;
@@ -43,6 +44,21 @@ final class StatedOrder {
             || (!astray
                 && (isBelievable(ledger.front(), runs, costs.rhythm())
                     || drivesOnInTurn(ledger, runs, costs.rhythm()))));
+  }
+
+  /// The same up to a gap that a backlog is still filling. Until it has, a glitch beyond that would
+  /// pass for a step of the clock.
+  static boolean holdsSoFar(Ledger ledger, List<Run> runs, Costs costs) {
+    Run before = ledger.front();
+    for (int i = 0; before != null && i < runs.size(); i++) {
+      Run run = runs.get(i);
+      if (run.gap.kind() == Gap.Kind.FILLING && costs.rhythm().link(before, run).missing() > 0) {
+        return Past.arePlain(ledger.front(), runs, costs)
+            && (i == 0 || holds(ledger, runs.subList(0, i), costs));
+      }
+      before = run;
+    }
+    return false;
   }
 
   /// Whether held runs, in the order of their times, are later than all that was judged by a clock

@@ -53,7 +53,12 @@ final class Stragglers {
           : null;
     }
     Run first = ledger.judged.getFirst();
-    boolean earliest =
+    // A round trip begins at the last place whenever it was driven, so that shows no new clock.
+    boolean drivesOn =
+        run.byTime
+            && Costs.isStepFrom(ledger.judged.getLast(), run)
+            && !Costs.isStepFrom(run, run);
+    boolean earliest = !drivesOn &&
         first.isTimed()
             && !Pace.isLive(ledger.judged.getLast().pace)
             && costs.rhythm().link(run, first).isPlain()

@@ -87,7 +87,7 @@ record Succession(Run front, Costs costs) {
         breaks == 0
             ? !line.isEmpty() && !front.byTime && (front.timeless || costs.rhythm().skips())
             : breaks <= MOST_BREAKS
-                && (line.stream().anyMatch(costs::isInOurFuture)
+                && ((!costs.isInOurFuture(front) && line.stream().anyMatch(costs::isInOurFuture))
                     || !Past.arePlain(front, line.stream().sorted(AS_STATED).toList(), costs))
                 && succession.fillsOurTime(line, true);
     return holds ? succession.withoutStrays(line) : null;

@@ -1,5 +1,6 @@
 package dev.waypost.engine.order;
 
+import dev.waypost.model.Position;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.judge.Tracker;
@@ -73,7 +74,7 @@ final class UselessCounter {
     }
     Run front = ledger.front();
     if (front != null && runsBeside(front, run, costs.rhythm())) {
-      return costs.keepsPace(front, run) || alternate(front, run, costs.rhythm());
+      return (costs.keepsPace(front, run) && run.firstTurn < front.lastTurn) || alternate(front, run, costs.rhythm());
     }
     return ledger.nearest().stream()
         .anyMatch(
@@ -86,6 +87,7 @@ final class UselessCounter {
   /// Whether a run has other numbers than another, and times on both sides of its end.
   private static boolean runsBeside(Run other, Run run, Rhythm rhythm) {
     return !other.byTime
+        && (other.epoch == Position.ABSENT || run.epoch <= other.epoch)
         && other.isTimed()
         && run.fromMillis < other.toMillis
         && run.toMillis > other.toMillis
