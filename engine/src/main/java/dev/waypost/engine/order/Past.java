@@ -115,7 +115,7 @@ final class Past {
       if (arriving == runs.getFirst() && takeIfStraggler(device, ledger, runs.getFirst())) {
         continue;
       }
-      if (takeStragglers(device, ledger, runs, costs) || dropStrayCopy(device, ledger, runs)) {
+      if (takeStragglers(device, ledger, runs, costs, !mayGoOn) || dropStrayCopy(device, ledger, runs)) {
         continue;
       }
       if (dropCopies(device, ledger, runs, now, mayGoOn)) {
@@ -277,6 +277,9 @@ final class Past {
 
   /// Drops what a [Succession] has left out as mistimed, which would mislead any later search.
   private List<Run> dropOthers(Device device, Ledger ledger, List<Run> line) {
+    if (!StatedOrder.endsLive(ledger.judged.getLast(), line.getLast())) {
+      return line; // It may be a backlog, and they the present.
+    }
     ledger.held.all().stream()
         .filter(run -> !run.seen && !line.contains(run))
         .forEach(run -> drop(device, ledger, run));
@@ -327,9 +330,9 @@ final class Past {
 
   /// Lets go of a run of [Stragglers] that the device has gone on without, and returns whether
   /// there was one.
-  private boolean takeStragglers(Device device, Ledger ledger, List<Run> runs, Costs costs) {
+  private boolean takeStragglers(Device device, Ledger ledger, List<Run> runs, Costs costs, boolean settled) {
     for (Run run : world.has(Provision.STATED_ORDER_IS_KEPT) ? runs : List.<Run>of()) {
-      Slot hole = run.seen ? null : Stragglers.sureHoleOf(ledger, run, costs);
+      Slot hole = run.seen ? null : Stragglers.sureHoleOf(ledger, run, costs, settled && runs.size() == 1);
       if (hole != null) {
         takeLate(device, ledger, run, hole);
         return true;

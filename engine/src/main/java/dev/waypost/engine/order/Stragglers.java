@@ -45,10 +45,12 @@ final class Stragglers {
 
   /// The same, if the run cannot be the present by another clock: the device has gone on without
   /// it, it just fills the hole, or it took longer than we have waited for it.
-  static @Nullable Slot sureHoleOf(Ledger ledger, Run run, Costs costs) {
+  ///
+  /// @param alone whether nothing else has come with it
+  static @Nullable Slot sureHoleOf(Ledger ledger, Run run, Costs costs, boolean alone) {
     Slot hole = holeOf(ledger, run, costs);
     if (!wasStored(run, costs)) {
-      return hole != null && (isLeftBehind(ledger, run, costs) || fillsOutOfTurn(hole, run, costs))
+      return hole != null && (isLeftBehind(ledger, run, costs) || (alone && fillsOutOfTurn(hole, run, costs)))
           ? hole
           : null;
     }
