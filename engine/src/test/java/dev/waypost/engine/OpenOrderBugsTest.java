@@ -29,15 +29,15 @@ class OpenOrderBugsTest {
   @Test
   @KnownBug("metering-changes-garbled-devices-alerts")
   void theAllowanceChangesNoAlertOfAGarbledDevice() {
-    assertThat(garbled(new Allowance(3_000, Map.of(), Set.of(), 50)))
-        .isEqualTo(garbled(Allowance.UNMETERED));
+    assertThat(garbled(new Allowance(3_000, Map.of(), Set.of(), 50), 3))
+        .isEqualTo(garbled(Allowance.UNMETERED, 3));
   }
 
-  private static List<String> garbled(Allowance allowance) {
+  private static List<String> garbled(Allowance allowance, int seed) {
     Trip trip = new Trip().strict();
     trip.edit(Trip.zone("A", Shape.circle(21, 52.009, 400)));
     trip.allowance = allowance;
-    Random random = new Random(3);
+    Random random = new Random(seed);
     List<Position> rows = new ArrayList<>();
     for (int i = 1; i < 2_000; i++) {
       boolean garbled = i > 400 && i <= 1_900;

@@ -82,9 +82,23 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("model-differs-on-fresh-seeds")
-  void theEngineAgreesWithTheModelOnEverySeed() {
+  void aBacklogThatBeginsBesideAWildTimeLengthensItsWait() {
     forEach(LongStream.of(782_495), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aLateBacklogLengthensNoOtherWait() {
+    forEach(LongStream.of(5_001_921, 5_001_114), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void repeatsInAnOutageAreNotThePresentThoughOneHasAWildTime() {
+    forEach(LongStream.of(8_101_095), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void theStragglersThatTheModelFindsPlainAreMended() {
+    assertThat(compareWithModel(new Story(1_022, Trouble.LATENESS))).isPositive();
   }
 
   @Test
@@ -408,7 +422,8 @@ class SimulationTest {
     compareWithModel(new Story(seed, Trouble.LATENESS));
   }
 
-  private static void compareWithModel(Story story) {
+  /// Returns how many stragglers had to be mended.
+  private static int compareWithModel(Story story) {
     Replica replica = new Replica(story, IndexOptions.DEFAULT);
     Map<Integer, List<Arrival>> bySecond =
         story.arrivals.stream().collect(groupingBy(Arrival::second));
@@ -431,7 +446,6 @@ class SimulationTest {
       List<Arrival> arrivals = bySecond.getOrDefault(second, List.of());
       replica.apply(Tick.of(Story.millis(second), 1_000, replica.versionAt(second)), arrivals);
       for (Mending each : replica.engine.takeMended()) {
-    if(Boolean.getBoolean("me")) System.out.println("ME "+second+" "+DeviceKey.operator(each.key(), 0)+DeviceKey.device(each.key(), 0)+" "+each.timeMillis()%10000000+" "+each.throughMillis()%10000000+" "+each.wasReported()+each.logged());
         models
             .get(List.of(DeviceKey.operator(each.key(), 0), DeviceKey.device(each.key(), 0)))
             .mendings
@@ -458,7 +472,6 @@ class SimulationTest {
     models.forEach(
         (key, model) ->
             assertThat(model.plainStragglers).as("mended of %s", key).doesNotContainValue(false));
-    if(Boolean.getBoolean("pl")) System.out.println("PL "+models.values().stream().mapToInt(m->m.plainStragglers.size()).sum());
     List<Alert> alerts = replica.finish();
     checkPromises(alerts);
     assertSamePairs(
@@ -469,6 +482,7 @@ class SimulationTest {
         .isEqualTo(
             Replica.byPair(
                 models.values().stream().flatMap(model -> model.late.alerts.stream()).toList()));
+    return models.values().stream().mapToInt(model -> model.plainStragglers.size()).sum();
   }
 
   private static Stream<List<Edit>> histories(Story story, String operator) {

@@ -1,5 +1,6 @@
 package dev.waypost.engine.order;
 
+import dev.waypost.model.Provision;
 import dev.waypost.engine.sequence.Gap;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
@@ -28,7 +29,7 @@ final class Gaps {
       noteByNumbers(device, ledger, line, taken, run, costs);
       return;
     }
-    boolean inLine = run == null || index >= 0 || !ledger.held.areFew();
+    boolean inLine = run == null || index >= 0 || (!ledger.held.areFew() && !(device.follows(Provision.STATED_ORDER_IS_KEPT) && Past.liesInHole(ledger, run, costs)));
     if (!taken.isNew() || !inLine || line.isEmpty()) {
       return;
     }

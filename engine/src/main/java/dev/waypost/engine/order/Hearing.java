@@ -69,7 +69,7 @@ final class Hearing {
         && !unheard.leftToLookUp
         && !Past.liesInHole(
             ledger, Run.of(fix, true), new Costs(Habits.rhythm(device), front, false, 0))
-        && leadsOn(ledger, front, device.wallAt(fix));
+        && leadsOn(device, ledger, front, device.wallAt(fix));
   }
 
   /// Whether a position goes on from the front by its time and its place, as if those that were
@@ -118,7 +118,7 @@ final class Hearing {
         && front.metersTo(position) > front.metersTo(before);
   }
 
-  private static boolean leadsOn(Ledger ledger, Run front, long wallMillis) {
+  private static boolean leadsOn(Device device, Ledger ledger, Run front, long wallMillis) {
     List<Run> steps = ledger.unheard.fixes.stream().map(fix -> Run.of(fix, true)).toList();
     Run last = front;
     for (Run run : ledger.nearest()) {
@@ -133,7 +133,7 @@ final class Hearing {
     return ledger.held.areFew()
         && Run.isKnown(last.toPlace)
         && ledger.judged.stream().noneMatch(run -> repeatAnEnd(steps, run))
-        && !areShuffled(ledger, steps)
+        && !areShuffled(device, ledger, steps)
         && (follow(last, steps, 1, beat) || follow(last, steps, beats, beat));
   }
 
@@ -175,10 +175,11 @@ final class Hearing {
 
   /// Whether counter and clock go back together more than once, as in retries or a backlog that is
   /// not sent oldest first. A clock alone has to at every step, and once will do if all may be
-  /// copies.
-  private static boolean areShuffled(Ledger ledger, List<Run> steps) {
+  /// copies, but for one whose time may be wild.
+  private static boolean areShuffled(Device device, Ledger ledger, List<Run> steps) {
     boolean seen =
-        steps.stream().allMatch(step -> ledger.judged.stream().anyMatch(run -> run.spans(step)));
+        steps.stream().filter(step -> ledger.judged.stream().noneMatch(run -> run.spans(step))).count()
+            <= (device.follows(Provision.STRAYS_BEGIN_NO_EPOCH) ? 1 : 0);
     return IntStream.range(1, steps.size())
             .filter(i -> steps.get(i).firstSeq < steps.get(i - 1).firstSeq)
             .filter(i -> steps.get(i).fromMillis < steps.get(i - 1).fromMillis)

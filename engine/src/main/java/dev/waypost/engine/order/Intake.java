@@ -40,6 +40,17 @@ final class Intake {
     static final Taken DROPPED = new Taken(false, null, false, null, 0);
     static final Taken SET_ASIDE = new Taken(false, null, false, null, Run.NO_TIME);
 
+    /// Names the run that the position is in now, if the runs have been chained afresh.
+    Taken foundIn(List<Run> line, long seq) {
+      for (Run other : run == null || line.contains(run) ? List.<Run>of() : line) {
+        if ((other.firstSeq == seq && other.fromMillis == timeMillis)
+            || (other.lastSeq == seq && other.toMillis == timeMillis)) {
+          return new Taken(isNew, other, isFirstOfRun, above, timeMillis);
+        }
+      }
+      return this;
+    }
+
     boolean isAlone() {
       return isFirstOfRun && above == null;
     }

@@ -172,6 +172,9 @@ public final class Sequencer {
         && (taken.isNew() || floor != ABSENT)) {
       List<Run> line =
           past.sort(device, ledger, now, taken.run() == null ? ledger.front() : taken.run());
+      if (world.has(Provision.STATED_ORDER_IS_KEPT)) {
+        taken = taken.foundIn(line, fix.seq);
+      }
       Gaps.note(device, ledger, line, taken, floor, past.costs(device, ledger));
       Run run = taken.run();
       waited =

@@ -196,11 +196,12 @@ final class StatedOrder {
   }
 
   /// Whether a position came well before both of its neighbours, and does not lie between them. It
-  /// was live, by a clock that is behind that of the backlog, unless the next has kept its pace.
+  /// was live, by a clock that is behind that of the backlog, unless the next was live too.
   private static boolean cutsIn(Run before, Run position, Run after) {
     return Math.min(before.arrivedAt, after.arrivedAt) - position.arrivedAt >= Rhythm.BURST_MILLIS
         && Math.min(before.metersTo(position), position.metersTo(after)) > Trail.JITTER_METERS
         && !Trail.liesOnTheWay(before, position, after)
+        && !(after.firstTurn == position.firstTurn + 1 && before.firstTurn > after.firstTurn + 1)
         && Math.abs(after.beatAfterMillis(position) - (after.fromMillis - position.toMillis))
             >= Limits.SECOND;
   }
