@@ -17,7 +17,8 @@ class HiddenGapTest {
   void aCounterThatSkipsByChanceHoldsOnlyItsLastFewSeconds(long stepMillis) {
     for (int seed = 0; seed < 20; seed++) {
       Trip trip = skipByChance(seed, stepMillis);
-      assertThat(trip.count(Counter.HELD)).isZero();
+      assertThat(trip.seconds(4).count(Counter.HELD)).isZero();
+      assertThat(trip.count(Counter.LATE)).isLessThanOrEqualTo(9);
       assertThat(trip.count(Counter.GAPS_GIVEN_UP)).isLessThan(15);
     }
   }
@@ -25,14 +26,16 @@ class HiddenGapTest {
   @Test
   void noneOfItsPositionsIsLate() {
     for (int seed = 0; seed < 20; seed++) {
-      assertThat(skipByChance(seed, 1_000).count(Counter.LATE)).isZero();
+      Trip trip = skipByChance(seed, 1_000);
+      assertThat(trip.count(Counter.HELD)).isPositive();
+      assertThat(trip.seconds(4).count(Counter.LATE)).isZero();
     }
   }
 
   @Test
   @KnownBug("sound-trackers-still-misjudged")
   void norIsAnyOfARecording() {
-    assertThat(skipByChance(0, 30_000).count(Counter.LATE)).isZero();
+    assertThat(skipByChance(0, 30_000).seconds(4).count(Counter.LATE)).isZero();
   }
 
   /// A position comes each second. Every tenth is timed just before the last, at a skipped number.
@@ -51,7 +54,7 @@ class HiddenGapTest {
                   : Trip.at(OUT, seq, millis));
       assertThat(trip.count(Counter.HELD)).isLessThanOrEqualTo(7);
     }
-    return trip.seconds(4);
+    return trip;
   }
 
   @Test

@@ -26,10 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /// enters show which were judged, and in what order. For a long run, add `-Dseeds=20000`.
 class JourneyTest {
   private static final int SEEDS = 1_000;
-  private static final int MOST_WRONG_PERCENT = 3;
-
-  /// Two clocks are crossed at a corner, or a wild time lies in a shuffled backlog.
-  private static final long[] STILL_WRONG = {1_003_728, 17_004_315, 17_011_947, 17_017_353};
+  private static final int MOST_WRONG_PERCENT = 1;
 
   /// From best to worst.
   enum Outcome {
@@ -87,6 +84,7 @@ class JourneyTest {
     "7016310, the very same place in a late backlog that is sent again",
     "7007557, a young count that goes on past a wild time",
     "7019324, our clock against a new count that has the next number",
+    "1010461, its positions alone",
     "1010047, the stride of a counter that goes by tens",
     "1007859, our clock against a step at the edge of a late backlog",
     "1010290, the beat of an earlier count",
@@ -173,6 +171,9 @@ class JourneyTest {
   @ParameterizedTest(name = "{1}")
   @CsvSource({
     "1007779, two counts that meet at the next number",
+    "19000828, times that lie before its device was first heard",
+    "19007716, two live positions that look mistimed beside it",
+    "19001727, a part of it that just fills a gap",
     "7022843, a wild time beside a corner",
     "11015689, a live position that has the time of a lost one",
     "13000098, the first of a late batch after four live positions by a new clock",
@@ -193,10 +194,12 @@ class JourneyTest {
                 .toList());
   }
 
-  @Test
+  /// Two clocks are crossed, or a wild time lies in a shuffled backlog.
+  @ParameterizedTest
   @KnownBug("two-faults-in-one-outage")
-  void noJourneyGoesWrong() {
-    assertThat(wrong(Variant.STREETS, STILL_WRONG)).isEmpty();
+  @CsvSource({"1003728", "7017731", "17004315", "17011947", "17017353"})
+  void noJourneyGoesWrong(long seed) {
+    assertThat(wrong(Variant.STREETS, seed)).isEmpty();
   }
 
   private static long[] seeds(Predicate<Journey> wanted) {
@@ -211,16 +214,11 @@ class JourneyTest {
       Journey journey = new Journey(seed, variant.route);
       List<Alert> enters = play(journey, variant, new Random(seed));
       Outcome outcome = outcome(journey, enters);
-      if (outcome != Outcome.RIGHT && !isAsLikelyAsTheTruth(journey, enters)) {
+      if (outcome != Outcome.RIGHT) {
         lines.add("%n-Dseed=%d -Dseeds=1: %s: %s".formatted(seed, outcome, journey));
       }
     }
     return lines;
-  }
-
-  private static boolean isAsLikelyAsTheTruth(Journey journey, List<Alert> enters) {
-    List<Integer> order = enters.stream().map(enter -> Integer.valueOf(enter.zone())).toList();
-    return new Likelihood(journey).againstTruth(order) >= 0;
   }
 
   private static List<Alert> play(Journey journey, Variant variant, Random random) {

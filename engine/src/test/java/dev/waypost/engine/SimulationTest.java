@@ -56,7 +56,7 @@ class SimulationTest {
             });
   }
 
-  /// A long run tries a tenth of its seeds again with jobs.
+  /// A long run gives a tenth of its seeds to the slower trials with jobs or limits.
   private static LongStream jobSeeds(int usual) {
     return Story.seeds(usual).limit(Math.max(usual, Story.seeds(usual).count() / 10));
   }
@@ -328,7 +328,7 @@ class SimulationTest {
 
   @Test
   void theEngineAgreesWithTheModelOnJobZones() {
-    forEach(jobSeeds(15), seed -> compareWithModel(new Story(seed, Trouble.LATENESS).withJobs()));
+    forEach(Story.seeds(15), seed -> compareWithModel(new Story(seed, Trouble.LATENESS).withJobs()));
   }
 
   @Test
@@ -338,7 +338,7 @@ class SimulationTest {
 
   @Test
   void theOrderOfArrivalChangesNoAlertOfAJobZone() {
-    forEach(jobSeeds(20), seed -> compareOrders(new Story(seed, Trouble.RESTARTS).withJobs()));
+    forEach(Story.seeds(20), seed -> compareOrders(new Story(seed, Trouble.RESTARTS).withJobs()));
   }
 
   @Test

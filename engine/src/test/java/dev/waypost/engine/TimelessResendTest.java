@@ -28,7 +28,7 @@ class TimelessResendTest {
     assertThat(restarts(STILL_WRONG)).isZero();
   }
 
-  static long restarts(int seed) {
+  private static long restarts(int seed) {
     Random random = new Random(Digest.mix(seed, 0));
     Road road = new Road();
     int seconds = random.nextInt(1, 4);

@@ -257,7 +257,7 @@ final class StatedOrder {
             && change > from.meters() + to.meters() - slower / 4;
     double seconds = (fromSeconds + toSeconds) / 2;
     return change
-        <= HARDEST_MPS2 * (doublesBack ? Math.max(seconds / 3, seconds - TURNING_SECONDS) : seconds)
+        <= HARDEST_MPS2 * (doublesBack ? Math.max(seconds / 2, seconds - TURNING_SECONDS) : seconds)
             + (Trail.JITTER_METERS + (doublesBack ? 0 : slower))
                 * (1 / fromSeconds + 1 / toSeconds);
   }
