@@ -19,12 +19,14 @@ A reader of the 427 commits between those releases, a model, found 17 such chang
 | `TestShards` | It ran only under the newest rules | The stage `upgrading` runs `ShardsTest` under the last release's too. No cluster can run under the frozen engine any more |
 | `LateBacklogTest`, `RebootTest` | Corrections lost their exact times when they moved to `record` | `CorrectedTimesTest` has those that were missing: margins, glitches, bays, crossings and reboots. `AwkwardCorrectionTest` already had those of lost fixes and of edits |
 | The `platform` workload | Fast devices got the four extra minutes of slow ones | After five minutes, 1,000 devices of each unsettled operator are asked, and a fast one that waits fails the run |
+| `SimulationTest` | The model was told which stragglers were mended, and job zones got a tenth of the seeds | The model itself names the plain stragglers that must be mended, and is told only of the others. Job zones meet the model, and other orders of arrival, on every seed |
+| `JourneyTest` | An order as likely as the truth was excused, two seeds were pinned nowhere, and 3% could be wrong | Nothing is excused, and the limit is 1%. Seed 1010461 passes, and 7017731 is expected to fail |
 | `ManualIT` | Builds could take 30 minutes in place of 10 | No process may use more CPU than an example's six cores give in 10 minutes |
 
 ## Not yet restored
 
-- The reference model is told which stragglers were mended, and job zones get a tenth of the seeds.
-- `JourneyTest` excuses an order that is as likely as the truth.
+- Replicas with job zones are compared on a tenth of the seeds, as each takes about five times as long as a comparison with the model.
+- `HiddenGapTest` briefly required that no position of a recording be late. That [wait was undone](bugs/waits-of-skipping-counters-fill-the-heap.md), so the case is an expected failure, and the number of late positions is capped.
 
 ## The audit's short wait
 

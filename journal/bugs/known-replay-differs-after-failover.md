@@ -1,13 +1,18 @@
 # Replay differs after a failover
 
-The tester of recorded runs, a model, showed it on release 0.4.0. Positions missed their wait by 1 to 3 s while a node was drained, and `replay` of the export took them as in time. It is still open.
+The tester of recorded runs, a model, showed it on release 0.4.0. Positions missed their wait by 1 to 3 s while a node was drained, and `replay` of the export took them as in time. It is mended in part.
 
 ## Cause
 
 `ExportedWaits` has one clock for each operator, and some slack, where the cluster has one for each shard.
 
-## What is left to try
+## What was fixed
 
-No fix has been tried. Each saved row could say what its shard's clock of waits read, and `replay` could run an engine for each shard.
+Before each row, `replay` works out how much longer it has stood than that device's shard did since the device's last row, and ends a wait that the shard had ended.
+`OpenOrderBugsTest.soDoesOneThatMissedItDuringAnotherShardsFailover` fails without that.
 
-`OpenOrderBugsTest.aPositionThatJustMissedItsWaitMissesItInAReplayToo` is expected to fail. It shows the slack, and not the shared clock.
+## What is left
+
+The [slack of 50 ms](replay-takes-a-near-miss-as-in-time.md) remains, and so does any excess from before a device's last row. The slack could go if a shard's waits ran by its entries' stamps whenever the two clocks only drift. That has not been tried.
+
+`OpenOrderBugsTest.aPositionThatJustMissedItsWaitMissesItInAReplayToo` is expected to fail.

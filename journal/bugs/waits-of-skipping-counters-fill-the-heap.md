@@ -1,9 +1,9 @@
 # Waiting for hidden gaps in counters filled the heap
 
 - **Found by:** CI, before the change was released.
-- **How it showed:** In `AbuseIT`, 50,000 counters that skip by chance were refused for memory part of the way, and were still refused a quarter of an hour later, with nothing held.
-- **Cause:** [Waiting for hidden gaps](../waiting-for-hidden-gaps.md) held their positions: 466,000 on a node after 90 s, where earlier builds held a few thousand at that point. The heap then had 1.6 million remembered outages, so each step seems to have become one.
-- **Fix:** That wait is undone for devices with a `seq`. A sender that is refused for good is worse than the rare late alerts that it had cured, whose two seeds are expected failures again. Why the positions stayed held was not traced. That remembered outages can keep an operator at its limit of memory is not mended.
-- **Wrong guesses:** New accounting of memory was suspected too. Four builds side by side showed which change it was.
-- **Cost:** Wrong sound trips went from 9 to 60 in 20,000, on different seeds.
-- **Test:** `AbuseIT.fiftyThousandCountersThatSkip`.
+- **How it showed:** In `AbuseIT`, 50,000 counters that skip by chance were refused for memory, with 466,000 positions held on a node and 1.6 million outages remembered.
+- **Cause:** There were two. A step that seemed to be a gap never counted as an interval, so after one short interval every step was an outage, and a device held 70 positions. And the positions were a recording, whose waits stand still while backlog is refused, which the held positions then prolonged.
+- **Fix:** Each step of a counter that skips unevenly counts as an interval, which leaves six positions held. A recording does not [wait for hidden gaps](../waiting-for-hidden-gaps.md).
+- **Wrong guesses:** The wait was first undone for all counters. With only the first cause mended, the test had not sent its rounds after ten minutes, and a node held a million runs.
+- **Cost:** A position of such a recording that is overtaken by the next is late, as in release 0.4.0.
+- **Test:** `AbuseIT.fiftyThousandCountersThatSkip` and `HiddenGapTest`.

@@ -88,7 +88,9 @@ class EarlierTripTest {
       for (int i = 0; i < 2 * far + 15; i++) {
         double steps = Math.clamp(far + 2.5 - Math.abs(i - far - 5.5), 0, far);
         long millis = Trip.START_MILLIS - Limits.DAY + 7_000L * epoch + 10_000L * i;
-        rows.add(Trip.at(Trip.IN.east(100 * steps + (i + epoch) % 13 / 9.0), i + 1, millis).withEpoch(epoch));
+        rows.add(
+            Trip.at(Trip.IN.east(100 * steps + (i + epoch) % 13 / 9.0), i + 1, millis)
+                .withEpoch(epoch));
       }
       trip.send(rows).seconds(secondsApart);
     }
@@ -105,10 +107,7 @@ class EarlierTripTest {
   private static List<Position> ofEpoch(int epoch) {
     long shiftMillis = (epoch - 42) * 30_000L * POSITIONS;
     return roundTrip(true, 0).stream()
-        .map(
-            p ->
-                Trip.with(p, p.seq(), p.timeMillis() + shiftMillis)
-                    .withEpoch(epoch))
+        .map(p -> Trip.with(p, p.seq(), p.timeMillis() + shiftMillis).withEpoch(epoch))
         .toList();
   }
 

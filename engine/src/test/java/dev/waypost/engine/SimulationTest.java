@@ -16,7 +16,6 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Mending;
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -328,7 +327,8 @@ class SimulationTest {
 
   @Test
   void theEngineAgreesWithTheModelOnJobZones() {
-    forEach(Story.seeds(15), seed -> compareWithModel(new Story(seed, Trouble.LATENESS).withJobs()));
+    forEach(
+        Story.seeds(15), seed -> compareWithModel(new Story(seed, Trouble.LATENESS).withJobs()));
   }
 
   @Test

@@ -1,12 +1,12 @@
 package dev.waypost.engine;
 
-import dev.waypost.testing.KnownBug;
 import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.state.Digest;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -19,7 +19,8 @@ class TimelessResendTest {
 
   @Test
   void thatBeginsNoEpochAtAnyPace() {
-    assertThat(IntStream.range(0, 600).filter(seed -> seed != STILL_WRONG && restarts(seed) > 0)).isEmpty();
+    assertThat(IntStream.range(0, 600).filter(seed -> seed != STILL_WRONG && restarts(seed) > 0))
+        .isEmpty();
   }
 
   @Test

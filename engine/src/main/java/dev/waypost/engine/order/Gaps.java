@@ -1,6 +1,5 @@
 package dev.waypost.engine.order;
 
-import dev.waypost.model.Provision;
 import dev.waypost.engine.sequence.Gap;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
@@ -8,6 +7,7 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +29,12 @@ final class Gaps {
       noteByNumbers(device, ledger, line, taken, run, costs);
       return;
     }
-    boolean inLine = run == null || index >= 0 || (!ledger.held.areFew() && !(device.follows(Provision.STATED_ORDER_IS_KEPT) && Past.liesInHole(ledger, run, costs)));
+    boolean inLine =
+        run == null
+            || index >= 0
+            || (!ledger.held.areFew()
+                && !(device.follows(Provision.STATED_ORDER_IS_KEPT)
+                    && Past.liesInHole(ledger, run, costs)));
     if (!taken.isNew() || !inLine || line.isEmpty()) {
       return;
     }

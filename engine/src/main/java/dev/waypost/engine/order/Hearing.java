@@ -178,7 +178,9 @@ final class Hearing {
   /// copies, but for one whose time may be wild.
   private static boolean areShuffled(Device device, Ledger ledger, List<Run> steps) {
     boolean seen =
-        steps.stream().filter(step -> ledger.judged.stream().noneMatch(run -> run.spans(step))).count()
+        steps.stream()
+                .filter(step -> ledger.judged.stream().noneMatch(run -> run.spans(step)))
+                .count()
             <= (device.follows(Provision.STRAYS_BEGIN_NO_EPOCH) ? 1 : 0);
     return IntStream.range(1, steps.size())
             .filter(i -> steps.get(i).firstSeq < steps.get(i - 1).firstSeq)

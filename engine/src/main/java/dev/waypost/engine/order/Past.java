@@ -115,7 +115,8 @@ final class Past {
       if (arriving == runs.getFirst() && takeIfStraggler(device, ledger, runs.getFirst())) {
         continue;
       }
-      if (takeStragglers(device, ledger, runs, costs, !mayGoOn) || dropStrayCopy(device, ledger, runs)) {
+      if (takeStragglers(device, ledger, runs, costs, !mayGoOn)
+          || dropStrayCopy(device, ledger, runs)) {
         continue;
       }
       if (dropCopies(device, ledger, runs, now, mayGoOn)) {
@@ -189,7 +190,8 @@ final class Past {
           trusting ? Strays.withoutThePast(ledger.front(), others, costs) : List.of();
       if (!onward.isEmpty()
           && (StatedOrder.holds(ledger, onward, costs)
-              || (now < ledger.filledAt + device.operator().outageWaitMillis && StatedOrder.holdsSoFar(ledger, onward, costs)))) {
+              || (now < ledger.filledAt + device.operator().outageWaitMillis
+                  && StatedOrder.holdsSoFar(ledger, onward, costs)))) {
         return onward;
       }
       if (trusting && awaitsLookUp(ledger, runs, now)) {
@@ -330,9 +332,11 @@ final class Past {
 
   /// Lets go of a run of [Stragglers] that the device has gone on without, and returns whether
   /// there was one.
-  private boolean takeStragglers(Device device, Ledger ledger, List<Run> runs, Costs costs, boolean settled) {
+  private boolean takeStragglers(
+      Device device, Ledger ledger, List<Run> runs, Costs costs, boolean settled) {
     for (Run run : world.has(Provision.STATED_ORDER_IS_KEPT) ? runs : List.<Run>of()) {
-      Slot hole = run.seen ? null : Stragglers.sureHoleOf(ledger, run, costs, settled && runs.size() == 1);
+      Slot hole =
+          run.seen ? null : Stragglers.sureHoleOf(ledger, run, costs, settled && runs.size() == 1);
       if (hole != null) {
         takeLate(device, ledger, run, hole);
         return true;
@@ -382,7 +386,11 @@ final class Past {
   private static boolean mayMislead(Device device, Ledger ledger, Run arriving, Costs costs) {
     if (ledger.held.count() >= DISORDER
         || ledger.held.all().stream()
-            .anyMatch(run -> run.seen && arriving.arrivedAt - run.firstArrivedAt < Rhythm.BURST_MILLIS && Copies.mayBeOfNewCount(run, costs))) {
+            .anyMatch(
+                run ->
+                    run.seen
+                        && arriving.arrivedAt - run.firstArrivedAt < Rhythm.BURST_MILLIS
+                        && Copies.mayBeOfNewCount(run, costs))) {
       return true;
     }
     boolean next =

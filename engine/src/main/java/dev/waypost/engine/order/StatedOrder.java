@@ -1,8 +1,8 @@
 package dev.waypost.engine.order;
 
-import dev.waypost.engine.sequence.Gap;
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.engine.sequence.Gap;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Pace;

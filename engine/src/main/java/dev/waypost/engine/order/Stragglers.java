@@ -50,18 +50,18 @@ final class Stragglers {
   static @Nullable Slot sureHoleOf(Ledger ledger, Run run, Costs costs, boolean alone) {
     Slot hole = holeOf(ledger, run, costs);
     if (!wasStored(run, costs)) {
-      return hole != null && (isLeftBehind(ledger, run, costs) || (alone && fillsOutOfTurn(hole, run, costs)))
+      return hole != null
+              && (isLeftBehind(ledger, run, costs) || (alone && fillsOutOfTurn(hole, run, costs)))
           ? hole
           : null;
     }
     Run first = ledger.judged.getFirst();
     // A round trip begins at the last place whenever it was driven, so that shows no new clock.
     boolean drivesOn =
-        run.byTime
-            && Costs.isStepFrom(ledger.judged.getLast(), run)
-            && !Costs.isStepFrom(run, run);
-    boolean earliest = !drivesOn &&
-        first.isTimed()
+        run.byTime && Costs.isStepFrom(ledger.judged.getLast(), run) && !Costs.isStepFrom(run, run);
+    boolean earliest =
+        !drivesOn
+            && first.isTimed()
             && !Pace.isLive(ledger.judged.getLast().pace)
             && costs.rhythm().link(run, first).isPlain()
             && !Times.isWild(first.fromMillis, run.toMillis)

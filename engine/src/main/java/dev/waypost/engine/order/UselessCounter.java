@@ -1,6 +1,5 @@
 package dev.waypost.engine.order;
 
-import dev.waypost.model.Position;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.judge.Tracker;
@@ -13,6 +12,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -74,7 +74,8 @@ final class UselessCounter {
     }
     Run front = ledger.front();
     if (front != null && runsBeside(front, run, costs.rhythm())) {
-      return (costs.keepsPace(front, run) && run.firstTurn < front.lastTurn) || alternate(front, run, costs.rhythm());
+      return (costs.keepsPace(front, run) && run.firstTurn < front.lastTurn)
+          || alternate(front, run, costs.rhythm());
     }
     return ledger.nearest().stream()
         .anyMatch(
