@@ -237,10 +237,11 @@ final class ReferenceModel {
     Heard heard = new Heard(arrival, keepsTime, 0);
     keepsTime |= isPunctual(heard);
     long index = arrival.index();
-    if (last != null && index < last.arrival.index()) {
-      stragglers.putIfAbsent(heard.timeMillis(), heard);
-    }
-    boolean plain = stragglers.get(heard.timeMillis()) == heard && mustBeMended(heard, now);
+    boolean straggles =
+        last != null
+            && index < last.arrival.index()
+            && stragglers.putIfAbsent(heard.timeMillis(), heard) == null;
+    boolean plain = straggles && mustBeMended(heard, now);
     mendWhatIsDue();
     if (plain) {
       plainStragglers.put(index, taken.containsKey(index));
