@@ -2,14 +2,14 @@
 
 The developer of the order stage, a model, found this with `WorkdayTest`. It is still open.
 
-| Fault | Wrong of 2,000 unused trips, before `Succession` | Now |
-|---|---|---|
-| A reboot | 123 | 94 |
-| A clock that steps | 155 | 49 |
-| Both | 198 | 39 |
-| A differing copy | 38 | 20 |
+| Fault | Wrong of 2,000 unused trips, before `Succession` | With it | With [single positions](../successions-of-single-positions.md) |
+|---|---|---|---|
+| A reboot | 123 | 94 | 25 |
+| A clock that steps | 155 | 49 | 29 |
+| Both | 198 | 39 | 15 |
+| A differing copy | 38 | 20 | 10 |
 
-The seeds are those from 7,000,000 on. Seven of the 38 are false silences, some or all of them the test's mistake: it counted the copy as a sign of life.
+The seeds are those from 7,000,000 on, and from 300,000 on in the last column. Seven of the 38 are false silences, some or all of them the test's mistake: it counted the copy as a sign of life.
 
 ## Cause
 
@@ -26,8 +26,9 @@ The first version of `Succession` found leaps in sound backlogs of over half an 
 
 Only some were traced.
 
-- With no times, a new count whose batch is not oldest first is dropped as a replay before its first number comes.
-- A run of a skipping counter can be chained across a mistimed position. `Succession` orders whole runs, and would have to take them apart.
+- With whole minutes, a shuffled batch with a reboot in it can pass for a random counter.
+- A fault comes before the device has a usual interval, while several seconds of its positions are held.
+- A differing copy lies on the way ahead, or in a step that was remembered as a gap.
 - A change of rate at the very break puts the next place, or our clock, outside what the usual interval allows.
 
 `WorkdayTest.noneWithAFaultIs` is expected to fail, with one seed for each fault.

@@ -1,6 +1,6 @@
-# Some sound trackers are still misjudged
+# Some sound trackers were misjudged
 
-The developer of the order stage, a model, found this with `WorkdayTest`, where every position lies in a zone of its own. Of 20,000 seeds from 2,000,000 on, 86 had a wrong strict alert. Of 20,000 unused seeds from 7,000,000 on, 9 did with the first fix. Its part for counters that skip was [undone](waits-of-skipping-counters-fill-the-heap.md), and 60 of 20,000 from 200,000 on are now wrong.
+The developer of the order stage, a model, found this with `WorkdayTest`, where every position lies in a zone of its own. Of 20,000 seeds from 2,000,000 on, 86 had a wrong strict alert. Of 20,000 unused seeds from 7,000,000 on, 9 did with the first fix. Its part for counters that skip was [undone](waits-of-skipping-counters-fill-the-heap.md), and 60 of 20,000 from 200,000 on were then wrong. With it back, and the fixes below, 2 of 20,000 unused ones from 300,000 on are.
 
 ## Cause
 
@@ -15,8 +15,10 @@ Positions that came in order, and end with a live one, are never searched for an
 `WorkdayTest.soIsOneWhoseGapsAreHidden` was an expected failure.
 Four of the 86 were the test's own mistake. It expected a tracker with no times to be billed for the time before its first batch arrived.
 
+Later sweeps showed rarer causes, and `WorkdayTest.soIsOneWith` has a seed for each. A run was chained past another that had a wait of its own. A live position at a turning point seemed to have cut in from another clock, and a hairpin seemed too sharp to drive. With over 24 held runs, the counter seemed to leap where some were left out.
+
 ## What is left
 
-Those that were traced, in other seeds, overtake others with a step that is on the beat by chance. Only holding every position of such devices would cure that. The 9 were not traced one by one.
+With no `seq`, a position can still overtake others with a step that keeps an even beat. Only holding every position of such devices would cure that. Both of the last sweep are such, and `WorkdayTest.soIsEveryOther` is expected to fail on them.
 
-`WorkdayTest.soIsEveryOther` is expected to fail.
+A recording does not wait, so `HiddenGapTest.norIsAnyOfARecording` is expected to fail.

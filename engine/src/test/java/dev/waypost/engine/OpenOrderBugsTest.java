@@ -9,7 +9,6 @@ import dev.waypost.engine.tick.Delay;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.shape.Shape;
-import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.Position;
@@ -55,20 +54,6 @@ class OpenOrderBugsTest {
       trip.pass(Duration.ofMillis(250));
     }
     return trip.alerts().stream().map(Trip::line).toList();
-  }
-
-  @Test
-  @KnownBug("reboot-without-times-in-batches-goes-deaf")
-  void aRebootAtRestWithNoTimesIsFollowedThoughItsFirstPositionIsLost() {
-    Road road = new Road().zone("dock", 2_300, 2_500, ZoneRules.DEFAULT);
-    for (int i = 0; i < 90; i++) {
-      if (i != 50) {
-        Position position = road.at(i % 50 + 1, 0, 40.0 * (i < 48 ? i : Math.max(48, i - 20)));
-        road.arrives(
-            10 * Math.floor(i / 5.0), Trip.with(position, position.seq(), Position.ABSENT));
-      }
-    }
-    assertThat(road.visited()).containsExactly("dock");
   }
 
   @Test

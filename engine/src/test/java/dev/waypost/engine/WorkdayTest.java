@@ -70,6 +70,14 @@ class WorkdayTest {
     assertThat(wrong(Fault.NONE, LongStream.of(seed))).as(trap).isEmpty();
   }
 
+  /// A position overtakes others, and falls on an even beat by chance.
+  @ParameterizedTest
+  @KnownBug("sound-trackers-still-misjudged")
+  @CsvSource({"317489", "317575"})
+  void soIsEveryOther(long seed) {
+    assertThat(wrong(Fault.NONE, LongStream.of(seed))).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"REBOOT, 2", "CLOCK, 2", "REBOOT_AND_CLOCK, 2", "DIFFERING_COPY, 2"})
   void fewWithAFaultAreMisjudged(Fault fault, int mostPercent) {
