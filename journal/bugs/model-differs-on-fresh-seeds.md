@@ -13,3 +13,5 @@ The developer of the order stage, a model, ran `SimulationTest` on 1,000 seeds f
 | 8101095 | Five lone repeats in an outage were judged as the present, because one had a wild time | One such time does not make the rest new |
 
 `SimulationTest.aStragglerBeginsNoEpoch` has the first four seeds, each of which differed without its fix. Three tests beside it have the others.
+
+After those fixes, an unfinished run of 5,000 seeds from 8,200,000 on found five more, which have not been traced: 8200647, 8201806, 8202100, 8202756 and 8203747. `SimulationTest.theEngineAgreesWithTheModelOnEverySeed` is expected to fail.

@@ -16,6 +16,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Mending;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -98,6 +99,12 @@ class SimulationTest {
   @Test
   void theStragglersThatTheModelFindsPlainAreMended() {
     assertThat(compareWithModel(new Story(1_022, Trouble.LATENESS))).isPositive();
+  }
+
+  @Test
+  @KnownBug("model-differs-on-fresh-seeds")
+  void theEngineAgreesWithTheModelOnEverySeed() {
+    forEach(LongStream.of(8_200_647), SimulationTest::compareWithModel);
   }
 
   @Test
