@@ -33,10 +33,11 @@ stage_schedules() { built -pl cluster -am test -Dtest=FaultSchedulesTest -Dwaypo
 
 stage_overload() { built -pl server -am test -Dtest=OverloadSimulationTest,WaitsSimulationTest -Dwaypost.long; }
 
-stage_faults() { WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --count 16 --scale 0.0001; }
+# These have resting standbys. The manual's examples of `faults` have the default.
+stage_faults() { WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --count 16 --scale 0.0001 --node-arg=--rest=auto; }
 
 stage_slowness() {
-  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --only slow-links,starve,rollout --count 3 --scale 0.0001
+  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --only slow-links,starve,rollout --count 3 --scale 0.0001 --node-arg=--rest=auto
 }
 
 stage_audit() {
