@@ -78,7 +78,11 @@ stage_compactions() {
 
 stage_together() { on_node_cores && long_tests -Dit.test=TogetherIT; }
 
-stage_upgrading() { on_node_cores && built -pl cluster -am test -Dtest=ShardsTest -Dwaypost.level=4; }
+stage_upgrading() {
+  local tests
+  tests=$(grep -rlF --include='*Test.java' TestShards cluster/src/test | xargs basename -s .java | paste -sd,)
+  on_node_cores && built -pl cluster -am test -Dtest="$tests" -Dwaypost.level=4
+}
 
 # Each abuse has three cores of its own for its nodes.
 abuse_tests() {

@@ -26,6 +26,7 @@ import dev.waypost.cluster.recompute.HistoryImports;
 import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.cluster.rescue.Bequest;
 import dev.waypost.cluster.rescue.Rescue;
+import dev.waypost.cluster.rescue.Unrescued;
 import dev.waypost.cluster.restore.Holding;
 import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
@@ -132,7 +133,8 @@ public final class Node implements AutoCloseable {
                       default -> shards;
                     },
                 shards,
-                shards::isOverloaded));
+                shards::isOverloaded,
+                () -> Unrescued.isAnyIn(foothold.stateFolder(), foothold.raft())));
   }
 
   /// Returns once the node knows its cluster, which takes another node if its folder is new. Its

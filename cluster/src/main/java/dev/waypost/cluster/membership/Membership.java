@@ -40,11 +40,14 @@ public final class Membership implements AutoCloseable {
 
   /// @param kinds gives the keeper of a group's replicas, by the group's name
   /// @param overloaded whether more is offered to this node's shards than they can take
+  /// @param rescuing whether this node may have the only copy of something that it has yet to save
+  ///   again
   public Membership(
       Foothold foothold,
       Function<String, ReplicaKind> kinds,
       Splitter splitter,
-      BooleanSupplier overloaded)
+      BooleanSupplier overloaded,
+      BooleanSupplier rescuing)
       throws IOException {
     this.foothold = foothold;
     NodeConfig config = foothold.config();
@@ -62,10 +65,11 @@ public final class Membership implements AutoCloseable {
             config.listen(),
             foothold.stateFolder(),
             overloaded,
+            rescuing,
             foothold.witnesses()::awaited,
             foothold.identity());
     mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
-    admission = new Enrolment(foothold.identity(), control, config, reports::isRescuing);
+    admission = new Enrolment(foothold.identity(), control, config, rescuing);
     Census census = new Census(reports::ask, config.rebuildAfter());
     Overrides overrides =
         new Overrides(

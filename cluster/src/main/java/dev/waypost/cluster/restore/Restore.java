@@ -9,6 +9,7 @@ import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.identity.RestoredCatalog;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.objects.BucketStore;

@@ -18,6 +18,7 @@ import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
+import dev.waypost.cluster.rescue.Unrescued;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
@@ -137,7 +138,8 @@ final class ToyCluster implements AutoCloseable {
                         foothold,
                         group -> group.equals(GroupPlacement.CONTROL) ? foothold.control() : shards,
                         shards,
-                        () -> false));
+                        () -> false,
+                        () -> Unrescued.isAnyIn(foothold.stateFolder(), foothold.raft())));
             running.put(node, new Running(parts, folder, foothold, membership, shards));
           } catch (IOException | InterruptedException e) {
             throw new IllegalStateException(e);

@@ -49,6 +49,7 @@ public final class Reports {
   private final Path folder;
   private final Identity identity;
   private final BooleanSupplier overloaded;
+  private final BooleanSupplier rescuing;
   private final Supplier<Set<NodeId>> awaited;
   private final long startNanos = System.nanoTime();
   private final Promptness promptness = new Promptness(startNanos);
@@ -61,11 +62,13 @@ public final class Reports {
       Address listen,
       Path folder,
       BooleanSupplier overloaded,
+      BooleanSupplier rescuing,
       Supplier<Set<NodeId>> awaited,
       Identity identity) {
     this.identity = identity;
     this.awaited = awaited;
     this.overloaded = overloaded;
+    this.rescuing = rescuing;
     this.peers = peers;
     this.raft = raft;
     this.splitter = splitter;
@@ -179,16 +182,7 @@ public final class Reports {
         new NotRestored(folder).hasAny(),
         awaited.get(),
         identity.isUnwritable(),
-        isRescuing());
-  }
-
-  /// See [Unrescued].
-  public boolean isRescuing() {
-    try {
-      return Unrescued.isAnyIn(folder, raft);
-    } catch (IOException _) {
-      return true;
-    }
+        rescuing.getAsBoolean());
   }
 
   private List<SlotRange> missedHalves() {

@@ -1,6 +1,5 @@
-package dev.waypost.cluster.restore;
+package dev.waypost.cluster.identity;
 
-import dev.waypost.cluster.identity.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -14,7 +13,7 @@ public record RestoredCatalog(long version) {
     return CheckedFile.read(stateFolder.resolve(FILE), RestoredCatalog.class);
   }
 
-  void saveIn(Path stateFolder) throws IOException {
+  public void saveIn(Path stateFolder) throws IOException {
     CheckedFile.write(stateFolder.resolve(FILE), this);
   }
 }
