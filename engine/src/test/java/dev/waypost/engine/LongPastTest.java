@@ -1,4 +1,5 @@
 package dev.waypost.engine;
+import dev.waypost.testing.KnownBug;
 
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OPERATOR;
@@ -108,5 +109,13 @@ class LongPastTest {
     Snapshot snapshot = trip.engine.capture();
     outage();
     assertThat(Replica.bytes(snapshot)).isEqualTo(before);
+  }
+
+  /// New devices are refused at eight tenths of a node's budget, and positions at nine.
+  @Test
+  @KnownBug("dossiers-are-not-counted")
+  void theyFitBesideAsManyDevicesAsANodeTakes() {
+    Usage ofOne = Trip.nearA().stay(OUT, 16).engine.queries().usage(null).values().iterator().next();
+    assertThat(usage().heapBytes()).isLessThan(TRUCKS * ofOne.heapBytes() * 9 / 8);
   }
 }
