@@ -19,3 +19,28 @@ Slow readers had taken the other's p99 to 7.4 s under 0.4.0, with another script
 
 In the last row the live heap grew from 186 MB while the charge stayed near 105 MB. Two thirds of that growth was byte arrays, which fits the unfinished segments, and those are bounded.
 The run was too short to show it level off.
+
+## Nearer the limits
+
+A second round took the loads that the first had left out or hardly tried. Its node had twelve shards, and was again killed and restarted.
+
+| Load | What the operator met | Live heap, MB | The other's p99 |
+|---|---|---|---|
+| Held positions, towards the limit of 200M | [The node died](bugs/held-positions-keep-segments-open.md) at 127M | | |
+| The same after that fix | `memory`, at 136M | 565 | 0.3 s |
+| 60 outages in each of 20,000 devices, [after their fix](pasts-on-disk.md) | Nothing | 344 | 0.6 s |
+| Late positions for 320,000 devices, with all their reviews due | Nothing, since [dossiers were not counted](bugs/dossiers-are-not-counted.md) | 815 | 0.8 s |
+| The same after that fix, with 215,000 devices and names of 245 bytes | `memory`, at 15,000 reviews | 702 | 0.3 s |
+| Job zones for ten trucks each, each with its own end | `memory`, at 1,050,000 | 542 | 4.9 s |
+| 20M positions of 200,000 devices with ids of 245 bytes | Nothing | 442 | 1.0 s |
+| 1,600 batched webhooks of 100 operators, with the receiver down and 100,000 alerts for each, on one core | Nothing | 777 | **6.9 s, and 7.8 s after the restart** |
+
+## Nodes that 0.4.0 could not start
+
+Each load was given to release 0.4.0 with 1,200 MB, which was then restarted twice, and then upgraded.
+
+| Load | 0.4.0 at both restarts | Healthy after | Read back |
+|---|---|---|---|
+| Job zones with their own ends | Out of memory | 22 s | All 150,000 acknowledged zones and 80,000 positions |
+| 96 batched webhooks with the receiver down | Out of memory | 17 s | All 100,000 positions and 100,000 alerts of the operator that was counted |
+| A job zone with 7,300 dated states | Saved nothing for 60 s | 10 s | The zone and all 100 positions |

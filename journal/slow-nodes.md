@@ -43,3 +43,8 @@ Shards must not go round among nodes that are equally slow. The third run went o
 
 In 0.3.0 a rolling restart gave alerts that awaited a gap a p99 of 17 s. The second run ended with one, by SIGTERM and `/readyz`. In every second but two, the slowest such alert took 4.6 s at most.
 Those two had 13.5 and 18.9 s, while their medians stayed at 3.2 s. So waits did not stand for all devices, but two of 223 alerts are nearly enough to set the p99. I did not find what those few waited for, and did not try senders by HTTP.
+
+## Narrow links beside nodes that have time
+
+Three nodes took 4,000 positions a second, and the links of one were cut to 30 kB a second each way. In that one run the rule fired after 5 s, all four shards had left within 12 s, and they were back 15 s after the fault.
+A second operator's alerts took 0.2 s at p99 once they had left. So the rule does help with slow links, as long as another node is prompt.

@@ -6,4 +6,4 @@
 - **Fix:** They [go to disk](../pasts-on-disk.md) once they fill a twelfth of the heap. On the way I found that a retired device which came back had its late positions taken off the count twice.
 - **Wrong guesses:** At first only devices with three outages or more were moved. One outage in each device of a large fleet is enough to fill the budget.
 - **Cost:** Disk, at up to two and a half times the bytes that are kept. A device whose past is on disk reads all of it back at its next gap. A snapshot under the rules of version 5 can have a new kind of block.
-- **Test:** `LongPastTest`, two of whose tests fail without the fix. One replica of each pair in `SimulationTest` and `CompactionSimulationTest` now has no room for pasts.
+- **Test:** `LongPastTest`, two of whose tests fail without the fix. One replica in `SimulationTest` and `CompactionSimulationTest` now has no room for pasts.
