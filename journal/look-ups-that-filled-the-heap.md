@@ -50,3 +50,8 @@ The likely cure is to have `Checkpoints.LEAST_POSITIONS` follow the heap, at the
 One of the nodes that died had an event loop blocked in `PauseWatch.awaitNews`, in the 20 s before its `OutOfMemoryError`. Its log has gaps of several seconds there, which I take for collections.
 That wait covers up to three pauses, each with up to 2 s of asking neighbours, and these were dying too. I left it as it is. A deadline that a pause could use up would let
 [a revoked key through](bugs/ops-revoked-key-reads-through-thawed-node.md) again. Waiting off the loop would free only the requests that need no key.
+
+## What else grew
+
+In a run of 13 minutes on one core, the live heap reached 500 MB after ten and stayed there. Counts of objects showed runs and held positions, which are charged, and byte arrays.
+Nearly every device also had a dossier, which [was not charged](bugs/dossiers-are-not-counted.md). That node was so slow that it took under 2M positions, and a later build was not tried.

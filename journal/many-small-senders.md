@@ -129,3 +129,6 @@ In that calmer run promises 1 to 5 held, on 2.69 cores. The p99 outside the kill
 The run at scale 0.01 was made once more, on four cores for three nodes of 1,200 MB and the generator. The nodes used about three of those cores throughout. Promises 1 to 4 held, and **promise 5 was broken, with a p99 of 27.5 s.**
 From 30 to 40 s, 9,523 positions a second were saved and no alert came. The senders were then about 9 s behind at p99, and were prompt only after 80 s.
 That again fits waits that stand for senders whom the nodes lack the CPU to serve. The waits were not traced and no profile was taken, so it is still no proof.
+
+One more run had three cores, which had no idle time at all in a sample of 5 s. Of one node's samples in Java, its owners had 38% and applying entries 29%. `WaitClock.look` alone had 15%.
+The worst p99 of any 10 s was 8.8 s. That run was stopped before its alerts were checked.
