@@ -43,3 +43,12 @@ Of its other objections, those to `ArchivingTest`, `TwinsTest` and `OddCounterTe
 - In `WorkdayTest`, a differing copy no longer ends a pause.
 - `RepeatedImportTest` lost its case of a postponed `effective_at`.
 - `TogetherIT` states a margin that avoids a bug, and does not check the order of an erased truck's alerts.
+
+Another such reader went on through 8a49b286. It found `WaitsSimulationTest` restored. Of its objections, these stand:
+
+- The `platform` workload checks only 1,000 devices of each operator before it gives the extra time.
+- `ManualIT`'s limit of CPU is too wide to catch a fourfold slowdown.
+- `TwinsTest.aStepThatMayLieInEitherOfTwoSleepsIsNamed` compares nothing once any stretch is named as unjudged.
+- The restored replicas of three simulations never keep outages in memory. [A patch](experiments/not-yet-tested/replica-with-room-for-outages.patch) adds one that does.
+
+Seed 8204165 of `SimulationTest` fails the new check that plain stragglers are mended, and has not been traced.

@@ -1,5 +1,4 @@
 package dev.waypost.engine;
-import dev.waypost.testing.KnownBug;
 
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OPERATOR;
@@ -10,6 +9,7 @@ import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -115,7 +115,8 @@ class LongPastTest {
   @Test
   @KnownBug("dossiers-are-not-counted")
   void theyFitBesideAsManyDevicesAsANodeTakes() {
-    Usage ofOne = Trip.nearA().stay(OUT, 16).engine.queries().usage(null).values().iterator().next();
+    Usage ofOne =
+        Trip.nearA().stay(OUT, 16).engine.queries().usage(null).values().iterator().next();
     assertThat(usage().heapBytes()).isLessThan(TRUCKS * ofOne.heapBytes() * 9 / 8);
   }
 }

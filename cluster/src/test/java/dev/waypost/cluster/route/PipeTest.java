@@ -18,7 +18,8 @@ class PipeTest {
     var pipe = new Pipe<Parcel>(parcel -> parcel, 0);
     for (int batch = 0; batch < 1_000; batch++) {
       pipe.add(
-          new Parcel("shard-0", false, SlotRange.ALL, 1, batch, Origin.anonymous(0), new byte[16_000]));
+          new Parcel(
+              "shard-0", false, SlotRange.ALL, 1, batch, Origin.anonymous(0), new byte[16_000]));
     }
     Queue<Integer> onLink = new ArrayDeque<>();
     for (long nanos = 0; nanos < 30_000_000_000L; ) {
