@@ -16,7 +16,7 @@ The twin needs every edit to be dated, so undated edits and `reclassify` are not
 
 - **The operators fell two minutes behind.** They made one request for each act, on three starved cores. They now do all that is due at once.
 - **A retention of 120 s was too short.** A review leaves out the oldest minute and may wait another, so late positions were rightly given up. One half-corrected stay was taken for a bug in splicing, and two experiments failed to show that before the sum was done. The retention is 200 s.
-- **Exits moved by one position,** in 12 of 821 visits. The filter learns its margin from 512 positions, and retention had left fewer. That was a real bug, which the control run has since addressed. The test's zones state a margin of 40 m, so it does not show whether that bug is gone. A stated margin of 15 m did not help, since a learnt one can be wider.
+- **Exits moved by one position,** in 12 of 821 visits. The filter learns its margin from 512 positions, and retention had left fewer. That was a real bug, which took the control run and [a second fix](bugs/cold-review-moves-settled-exits.md). The test's zones were given a margin of 40 m, which hides it. A stated margin of 15 m did not help, since a learnt one can be wider.
 - **A recomputation left a wrong visit,** because that stay was still going on. It said so, and the test now recomputes again, as the manual advises.
 - **Waiting for each backup left few faults.** A pass took a minute, and each compaction began another. Backups now run beside the faults.
 

@@ -7,3 +7,4 @@
 - **Cost:** a late alert there was refused by chance once the device had left many zones, until [the log was asked](../zones-left-since-first-heard.md).
 - **Test:** `LateBacklogTest.aBacklogFromBeforeADeviceWasFirstHeardGivesItsVisits`, which fails on 0.3.0.
 - **Still open:** after an erasure of the device, or once retention has thinned the log, such a visit has no alerts. The log may have lost a later exit from that zone, after which they would be out of order. A review adds the visit. `ReviewsKeepRightVisitsTest.andHasItsAlerts` is marked as a known bug.
+- **No fix is possible after an erasure.** `whichWouldBeOutOfOrderIfTheErasedPositionsHadBeenAtTheDock` has two vans that differ only in the minutes to be erased. One must get the alerts and the other must not, and the erasure must leave nothing that tells them apart. The case of retention needs alerts to be kept for less than a day, and no fix has been tried for it.

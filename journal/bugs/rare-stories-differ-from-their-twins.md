@@ -1,13 +1,26 @@
 # A few seeded stories differ from their twins
 
-This is open. The developer, a model, found it with `TwinsTest`. Of its stories 20,000 to 22,499, which no fix was fitted to, 13 fail at least one of the four laws. Before the [control run](../control-runs.md) and the fixes beside it, 10 of 400 narrower ones did.
-`alsoInTheRarestStories` is marked as a known bug. The causes below come from reading each run's alerts, and no fix has been tried.
+This is still open. The developer, a model, found it with `TwinsTest`. Of its stories 20,000 to 22,499, 13 failed at least one of four laws. These kinds were traced and fixed, and their stories, which failed before, are now in every run.
 
-| Stories | What differs | Likely cause |
+| Stories | Cause | Fix |
 |---|---|---|
-| 20,939, 20,210 | A device whose clock is two hours off gains or lacks visits to a dated zone | A sweep applies dates by our clock, and leaves no alert that would start a review |
-| 21,345, 22,348 | A job zone begins and ends within a silence, and only one side has its visit | Whether the sweep finds the device depends on the pace at which its positions came |
-| 22,485 | A stay that a date ends lacks 50 s of `unobserved_s` | The two engines sweep at different moments |
-| 21,241 | An import just before the first live position lacks a visit | It counts as history, and meets the zones of its import |
-| 20,365, 21,238, 21,331, 21,341, 21,377, 21,626, 21,814, 11,116 | A time, an `unobserved_s` or a short visit, or only the control run | Not traced |
-| 661 | After an import, the last stay is in the next bay | A recomputation leaves a stay that is still going on |
+| 20,365, 21,377, 22,348 | A date passed while a batch was on its way, so the sweep came an hour later, and nothing started a review | The engine asks for a review if a date that touches the device has passed unswept |
+| 21,345 | The review of a long sleep began after it | The stretch begins at the position before the sleep |
+| 21,238, 21,626 | The least delay of a batch was taken for that of every position | Batches are played at their own times |
+| 21,331 | The warm-up stopped at a night's sleep | For a backlog it goes back 32 h |
+| 22,485, 11,116 | A recomputation's sweep counted undated edits that were yet to have their grace | A sweep has the last undated version that is in force |
+| 21,341 | An edit's exit has another `last_inside_at` if the last position is in doubt | The later one stands |
+| 100,080, 100,341 | A dated zone that was saved between two uploads made that pause count, and a review awaited a sweep beyond which it had already gone | Neither does |
+| 102,339 | Unobserved time was counted by an engine that had not learnt the interval | Its warm-up reaches beyond sleeps |
+
+The cost is more reviews of devices that dated zones touch, and longer reads for some. It has not been timed.
+
+Afterwards, 3 of the new stories 40,000 to 40,999 fail one of the four laws. Of the wider stories 103,000 to 103,199, 8 fail one of eight. In some only the control run differs. Those have not been traced. These have been, and no fix has been tried:
+
+| Stories | Cause |
+|---|---|
+| 20,939 | After an hour's silence a sweep applies dates by our clock, though the device's is two hours slow |
+| 20,210, 21,814 | The engine doubts the clock of a backlog that is hours late, and moves the device or its stay |
+| 102,181 | A steady delay of minutes shrinks after a sleep, which looks like a leap of the clock |
+| 102,258 | A late row with no fix starts no review, so its gap stays unobserved |
+| 661 | A recomputation leaves a stay that is still going on |

@@ -92,6 +92,8 @@ final class ClockFaults {
       rows.add(row);
 
       repeats = 0;
+    } else if (row.position().epoch() != last.position().epoch() && !row.hasPlaceOf(last)) {
+      found(last, row); // Another boot has passed the same time.
     } else if (isUncounted(row) && row.hasPlaceOf(last)) {
       if (row.number() == last.number() + repeats + 1) {
         repeats++;

@@ -1,5 +1,9 @@
 package dev.waypost.record;
 
+import java.util.stream.Stream;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Alert;
 import dev.waypost.store.Correction;
@@ -127,6 +131,25 @@ final class Control {
       truth.addAll(stands || isBorneOut ? group.published : group.found);
     }
     return truth;
+  }
+
+  /// Up to when two runs have the same enters and exits.
+  static long lastAgreedMillis(List<Visit> some, List<Visit> others) {
+    Set<Map.Entry<String, Long>> ours = transitionsOf(some);
+    Set<Map.Entry<String, Long>> theirs = transitionsOf(others);
+    return Stream.concat(ours.stream(), theirs.stream())
+        .filter(each -> !(ours.contains(each) && theirs.contains(each)))
+        .mapToLong(each -> each.getValue() - 1)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private static Set<Map.Entry<String, Long>> transitionsOf(List<Visit> visits) {
+    Set<Map.Entry<String, Long>> all = new HashSet<>();
+    for (Visit visit : visits) {
+      all.add(Map.entry(visit.zone(), visit.enteredAtMillis()));
+      all.add(Map.entry(visit.zone(), visit.endMillis()));
+    }
+    return all;
   }
 
   private static boolean areAlike(List<Visit> some, List<Visit> others) {

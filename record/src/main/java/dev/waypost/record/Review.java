@@ -321,6 +321,8 @@ final class Review {
       List<Visit> control = erased.restOf(runs.controlOf(track), standing, archive, present);
       found = new Control(found, control, standing, versions).sifted();
     }
+    boolean lacksPast = !isWarm && !canGoBack && !(isSound && window.isFromFirstPosition());
+    long settled = lacksPast ? Math.max(after, lastSettled(runs, run)) : after;
     Map<String, List<Visit>> truth = byZone(found);
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
@@ -339,8 +341,9 @@ final class Review {
           isWarm && !(isSound && window.isFromFirstPosition())
               ? rows.get(REMEMBERED_POSITIONS).timeMillis()
               : earliestWhenCold(theirs, isSound);
-      long first = Math.max(after, earliest);
       List<Visit> ours = truth.getOrDefault(zone, List.of());
+      boolean agree = (Splice.at(theirs, settled) == null) == (Splice.at(ours, settled) == null);
+      long first = Math.max(agree ? settled : after, earliest);
       long last = track.endsAtFault() ? Splice.clearOfFault(theirs, ours, until) : until;
       Splice splice = Splice.of(theirs, ours, earliest, first, last);
       if ((canGoBack && splice.afterMillis() > after)
@@ -363,10 +366,20 @@ final class Review {
 
   private long firstCompared() {
     long millis = dossier.fromMillis() - DATED_BACK_MILLIS;
+    return track.rows().isEmpty() ? millis : Math.min(millis, justBeforeStretch());
+  }
+
+  /// Up to when the late positions change nothing. Earlier reviews knew more of the past than a cold
+  /// run does, so what they have settled before then stands.
+  private long lastSettled(ReviewRuns runs, TimelyRun run)
+      throws IOException, UnreviewableException {
+    List<Visit> earlier = runs.of(uncorrected(Set.of())).visits();
+    return Math.min(Control.lastAgreedMillis(run.visits(), earlier), justBeforeStretch());
+  }
+
+  private long justBeforeStretch() {
     int number = Math.max(0, track.countBefore(dossier.fromMillis()) - DATED_BACK_POSITIONS);
-    return track.rows().isEmpty()
-        ? millis
-        : Math.min(millis, track.rows().get(number).timeMillis() - 1);
+    return track.rows().get(number).timeMillis() - 1;
   }
 
   /// A run knows nothing of a stay that was under way before its first position.

@@ -137,15 +137,16 @@ final class Timetable {
     return arrivals.getCount() >= moments && arrivals.getMax() - arrivals.getMin() > JITTER_MILLIS;
   }
 
-  /// Whether two rows in a row had this lead. If only the last of each batch has it, it is no trait
-  /// of the clock or the link, and would hold each position back until a date has overtaken it.
+  /// Whether rows with this lead follow one another as a rule. If only the last of each batch has
+  /// it, it is no trait of the clock or the link, and would hold each position back until a date
+  /// has overtaken it.
   private static boolean comeSingly(List<SavedRow> rows, long leadMillis) {
     return IntStream.range(1, rows.size())
-        .anyMatch(
-            i ->
-                Math.abs(rows.get(i).leadMillis() - leadMillis) <= JITTER_MILLIS
-                    && rows.get(i).keepsPaceWith(rows.get(i - 1))
-                    && rows.get(i).arrivalMillis() > rows.get(i - 1).arrivalMillis());
+            .filter(i -> rows.get(i).number() != rows.get(i - 1).number())
+            .filter(i -> Math.abs(rows.get(i).leadMillis() - leadMillis) <= JITTER_MILLIS)
+            .map(i -> rows.get(i).arrivalMillis() > rows.get(i - 1).arrivalMillis() ? 1 : -1)
+            .sum()
+        > 0;
   }
 
   /// To be asked for each position in turn.

@@ -1,5 +1,7 @@
 package dev.waypost.record;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static dev.waypost.engine.tick.Limits.DAY;
 import static dev.waypost.engine.tick.Limits.HOUR;
 import static dev.waypost.engine.tick.Limits.MINUTE;
@@ -301,10 +303,27 @@ class ReviewsKeepRightVisitsTest extends WithVan {
   @KnownBug("first-heard-has-no-late-visits")
   void andHasItsAlerts() throws IOException {
     sendTheStartAfterAnErasure();
-    assertThat(shard.alerts()).hasSize(2);
+    assertThat(shard.alerts()).filteredOn(alert -> alert.zone().equals("dock")).hasSize(2);
+  }
+
+  /// Had the van called at the dock in the erased minutes, its readers would have had that visit's
+  /// alerts, and those of an earlier one would be out of order. Nothing may tell the two apart.
+  @Test
+  void whichWouldBeOutOfOrderIfTheErasedPositionsHadBeenAtTheDock(@TempDir Path other)
+      throws IOException {
+    sendTheStartLate(trip(40, 5, 15), false);
+    assertThat(shard.alerts()).filteredOn(alert -> alert.has(Alert.LATE)).hasSize(2);
+    van = new Van(other);
+    shard = van.shard;
+    sendTheStartLate(trip(40, 5, 15, 30, 32), false);
+    assertThat(shard.alerts()).filteredOn(alert -> alert.has(Alert.LATE)).isEmpty();
   }
 
   private void sendTheStartAfterAnErasure() throws IOException {
+    sendTheStartLate(trip(40, 5, 15), true);
+  }
+
+  private void sendTheStartLate(List<Position> rows, boolean erases) throws IOException {
     shard.edit(DOCK);
     // It leaves so many zones that only the log can tell whether the dock is among them.
     shard.zones.edit(
@@ -319,9 +338,10 @@ class ReviewsKeepRightVisitsTest extends WithVan {
                         .states()
                         .stream())
             .toList());
-    List<Position> rows = trip(40, 5, 15);
     van.drive(rows.subList(25, 40));
-    shard.erase(Story.DEVICE, minute(30), minute(32));
+    if (erases) {
+      shard.erase(Story.DEVICE, minute(30), minute(32));
+    }
     shard.send(rows.subList(0, 25)).settle();
   }
 
@@ -390,6 +410,19 @@ class ReviewsKeepRightVisitsTest extends WithVan {
     }
     assertThat(Unjudged.since(shard.settle().record.notes, null, 0)).isEmpty();
     assertThat(van.visits()).containsExactly("10 to 20");
+  }
+
+  @Test
+  void bootsThatEachBeginAtTheSameTimeKeepTheirVisits() throws IOException {
+    shard.edit(DOCK);
+    for (int boot = 0; boot < 3; boot++) {
+      int epoch = boot;
+      van.upload(
+          trip(30 + 7 * boot, 10, 19 + 7 * boot).stream()
+              .map(row -> Position.of(OPERATOR, Story.DEVICE, row.seq(), row.timeMillis(), Town.lat(epoch), row.lonE7() / 1e7).withEpoch(epoch)).toList());
+    }
+    assertThat(van.visits()).containsExactly("10 to 19", "10 to 26", "10 to 33");
+    assertThat(Jobs.preview(shard, van.job()).differences()).isEmpty();
   }
 
   @Test

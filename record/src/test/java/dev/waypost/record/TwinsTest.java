@@ -46,7 +46,7 @@ class TwinsTest {
   /// In these, a date passes while a batch is on its way or within a long sleep, the filter has
   /// learnt its noise before a night, or an import fills a gap that reaches beyond a job's period.
   private static final int[] RAREST = {
-    11_116, 20_365, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080, 100_341
+    11_116, 20_365, 21_238, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080, 100_341
   };
 
   @TempDir Path folder;
@@ -104,6 +104,7 @@ class TwinsTest {
   @Test
   void aStepThatMayLieInEitherOfTwoSleepsIsNamed() {
     hold("hidden", IntStream.of(74, 83), (story, _) -> afterStep(story));
+    assertThat(namedAfterAStep).hasValue(2);
   }
 
   @Test
@@ -134,11 +135,27 @@ class TwinsTest {
     LoneShard shard =
         Story.shardWith(folder, List.of()).deliver(timely).settle().send(late).settle();
     LoneShard twin = Story.shardWith(folder, List.of()).deliver(all);
-    if (Unjudged.since(shard.record.notes, null, 0).isEmpty()) {
-      return butForClocks(differences(shard, twin));
+    List<Unjudged> named = Unjudged.since(shard.record.notes, null, 0);
+    List<String> wrong = butForClocks(differences(shard, twin));
+    if (named.isEmpty()) {
+      return wrong;
     }
     namedAfterAStep.incrementAndGet();
-    return List.of();
+    return billsOutside(named, shard).equals(billsOutside(named, twin)) ? List.of() : wrong;
+  }
+
+  private static List<String> billsOutside(List<Unjudged> named, LoneShard shard)
+      throws IOException {
+    return shard.visits().stream()
+        .filter(
+            visit ->
+                named.stream()
+                    .noneMatch(
+                        each ->
+                            visit.enteredAtMillis() <= each.toMillis()
+                                && visit.endMillis() >= each.fromMillis()))
+        .map(TwinsTest::bill)
+        .toList();
   }
 
   private static List<String> butForClocks(List<String> found) {
