@@ -1,18 +1,18 @@
 package dev.waypost.record;
 
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Alert;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Visit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Holds a run's visits against those of a control run, which had nothing that the live engine
 /// lacked. Where the two agree the new input has made no difference, so what the live engine

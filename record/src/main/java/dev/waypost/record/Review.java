@@ -369,8 +369,8 @@ final class Review {
     return track.rows().isEmpty() ? millis : Math.min(millis, justBeforeStretch());
   }
 
-  /// Up to when the late positions change nothing. Earlier reviews knew more of the past than a cold
-  /// run does, so what they have settled before then stands.
+  /// Up to when the late positions change nothing. Earlier reviews knew more of the past than a
+  /// cold run does, so what they have settled before then stands.
   private long lastSettled(ReviewRuns runs, TimelyRun run)
       throws IOException, UnreviewableException {
     List<Visit> earlier = runs.of(uncorrected(Set.of())).visits();

@@ -1,7 +1,5 @@
 package dev.waypost.record;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static dev.waypost.engine.tick.Limits.DAY;
 import static dev.waypost.engine.tick.Limits.HOUR;
 import static dev.waypost.engine.tick.Limits.MINUTE;
@@ -24,11 +22,13 @@ import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import dev.waypost.testing.KnownBug;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /// A review changes only what its late positions change.
 class ReviewsKeepRightVisitsTest extends WithVan {
@@ -419,7 +419,17 @@ class ReviewsKeepRightVisitsTest extends WithVan {
       int epoch = boot;
       van.upload(
           trip(30 + 7 * boot, 10, 19 + 7 * boot).stream()
-              .map(row -> Position.of(OPERATOR, Story.DEVICE, row.seq(), row.timeMillis(), Town.lat(epoch), row.lonE7() / 1e7).withEpoch(epoch)).toList());
+              .map(
+                  row ->
+                      Position.of(
+                              OPERATOR,
+                              Story.DEVICE,
+                              row.seq(),
+                              row.timeMillis(),
+                              Town.lat(epoch),
+                              row.lonE7() / 1e7)
+                          .withEpoch(epoch))
+              .toList());
     }
     assertThat(van.visits()).containsExactly("10 to 19", "10 to 26", "10 to 33");
     assertThat(Jobs.preview(shard, van.job()).differences()).isEmpty();

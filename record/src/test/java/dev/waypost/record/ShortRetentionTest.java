@@ -30,7 +30,9 @@ class ShortRetentionTest {
   @Test
   void aReviewLeavesWhatEarlierOnesHaveSettled() throws IOException {
     List<Integer> wrong = new ArrayList<>();
-    for (int seed = FIRST_SEED; seed < FIRST_SEED + Integer.getInteger("waypost.trips", 10); seed++) {
+    for (int seed = FIRST_SEED;
+        seed < FIRST_SEED + Integer.getInteger("waypost.trips", 10);
+        seed++) {
       var random = new Random(new SplittableRandom(seed).nextLong());
       List<Position> track = drive(random, seed % 3 > 0);
       LoneShard shard = shardWithStops();

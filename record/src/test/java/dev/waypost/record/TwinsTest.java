@@ -46,7 +46,8 @@ class TwinsTest {
   /// In these, a date passes while a batch is on its way or within a long sleep, the filter has
   /// learnt its noise before a night, or an import fills a gap that reaches beyond a job's period.
   private static final int[] RAREST = {
-    11_116, 20_365, 21_238, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080, 100_341
+    11_116, 20_365, 21_238, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080,
+    100_341
   };
 
   @TempDir Path folder;
