@@ -62,6 +62,28 @@ class ErasuresTest {
     }
   }
 
+  /// That is how a shard stands that an override has started empty.
+  @Test
+  void aShardThatLacksAnErasureWhichIsDoneKeepsNoneOfItsPositions() throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      var done = new Erasure("1", "acme", "van", 0, 1_760_000_000_000L, System.currentTimeMillis());
+      nodes.first().control().put(ErasureOrders.ALL, "1", done);
+
+      for (long seconds : List.of(1_759_999_000L, 1_760_001_000L)) {
+        nodes.call(
+            "POST",
+            "positions",
+            "{'device': 'van', 'time': %d, 'lat': 52, 'lon': 21}".formatted(seconds));
+      }
+
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(nodes.get("positions?format=json").findValuesAsText("time"))
+                      .containsExactly("2025-10-09T09:10:00Z"));
+    }
+  }
+
   /// An owner gets no later checkpoint that would overwrite it.
   @Test
   void aCheckpointThatNeverArrivedWholeGoesToo() throws Exception {

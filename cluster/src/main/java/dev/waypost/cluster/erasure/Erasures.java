@@ -6,6 +6,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
@@ -15,10 +16,12 @@ import dev.waypost.cluster.shard.ErasureNotes;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Provision;
 import dev.waypost.store.Erased;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -173,11 +177,27 @@ public final class Erasures {
     ControlView view = control.view();
     List<Erasure> open = ErasureOrders.open(view);
     List<Shard> owned = shards.local().stream().filter(Shard::isOwner).toList();
-    owned.forEach(shard -> attend(shard, open));
+    owned.forEach(shard -> attend(shard, withForgotten(open, shard, view)));
     shedding.round(open.stream().map(Erasure::id).toList());
     if (!open.isEmpty() && owned.stream().anyMatch(shard -> shard.slots().from() == 0)) {
       settle(open.stream().filter(order -> !isRestored(view, order)).toList());
     }
+  }
+
+  /// A shard lacks erasures that are done if an override has started it empty, or from a replica
+  /// that was behind.
+  private static List<Erasure> withForgotten(List<Erasure> open, Shard shard, ControlView view) {
+    if (!Level.rules(view).has(Provision.EXACT_ERASURE)) {
+      return open;
+    }
+    Erased erased = shard.history().erased();
+    Stream<Erasure> forgotten =
+        view.list(ErasureOrders.ALL).values().stream()
+            .filter(
+                order ->
+                    Stream.ofNullable(erased.withId(order.id())).noneMatch(Erased.Logged::isHidden))
+            .sorted(Comparator.comparingLong(Erasure::orderedMillis));
+    return Stream.concat(open.stream(), forgotten).distinct().toList();
   }
 
   /// Gives each order one turn in a shard. They share its entries, and one that fails holds up no
