@@ -314,9 +314,8 @@ final class Review {
     List<Visit> standing = erased.without(published(archive, present, window.period(), versions));
     Map<String, List<Visit>> published = byZone(standing);
     List<Visit> found = erased.restOf(run.visits(), standing, archive, present);
-    if (!erased.holes().isEmpty()
-        || (((!isWarm && !canGoBack) || track.hasTies())
-            && !(isSound && window.isFromFirstPosition()))) {
+    if (((!isWarm && !canGoBack) || track.hasTies())
+        && !(isSound && window.isFromFirstPosition())) {
       // The live engine knew more of the device's past than this run can.
       List<Visit> control = erased.restOf(runs.controlOf(track), standing, archive, present);
       found = new Control(found, control, standing, versions).sifted();
