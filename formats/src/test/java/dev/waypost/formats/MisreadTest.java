@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.position.PositionReader;
+import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.value.DateOrder;
 import dev.waypost.formats.value.TimeReader;
 import dev.waypost.formats.zone.ZoneOptions;
@@ -209,6 +210,37 @@ class MisreadTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{|'a': 1,|'b': 1,|'device': 'van',|'positions': [|@,|@|]|}",
+        "{|'device': 'van',|'positions':|[|@,|@|]|}",
+        "{'sent':|{'by': 1},|'device': 'van', 'positions': [@, @]}",
+        "{'sent': {'by': 1}|,|'device': 'van'|,|'positions': [@, @]}",
+        "<@|,@]}"
+      })
+  void aWrapperOfManyLinesMayStandAmongRowsOfOneLine(String layout) {
+    for (String lineEnd : List.of("\n", "\r\n")) {
+      Inputs.Positions read = underTopic("@|" + layout + "|@", lineEnd);
+
+      assertThat(read.refused()).isEmpty();
+      assertThat(read.rows())
+          .extracting(Position::device)
+          .containsExactly("topic", "van", "van", "topic");
+    }
+  }
+
+  /// For some lengths of the head, a row ends just where the look at the first line does.
+  @Test
+  void aWrapperOfOneLineMayBeLongerThanAnyRow() {
+    String rows = "'positions': [" + "@,".repeat(35_000) + "@]}";
+    int rowChars = FIX.length() + "{},".length();
+    int shortOfARowEnd = (LenientJson.SNIFFED_CHARS - "{'a': 1,'positions': [".length()) % rowChars;
+
+    assertThat(underTopic("{'a': 1," + " ".repeat(shortOfARowEnd) + rows, "\n").rows())
+        .hasSize(35_001);
+  }
+
   @Test
   void amongWrappersOfOneLineEachBrokenSyntaxCostsOneLine() {
     String whole = "{\"device\": \"van\", \"positions\": [{" + FIX + "}]}\n";
@@ -219,14 +251,16 @@ class MisreadTest {
   }
 
   /// In a layout, `<` begins the van's wrapper, `@` is a row and `|` a line end.
+  private static String jsonOf(String layout, String lineEnd) {
+    return layout
+        .replace("<", "{'device': 'van', 'positions': [")
+        .replace('\'', '"')
+        .replace("@", "{" + FIX + "}")
+        .replace("|", lineEnd);
+  }
+
   private static Inputs.Positions underTopic(String layout, String lineEnd) {
-    String json =
-        layout
-            .replace("<", "{'device': 'van', 'positions': [")
-            .replace('\'', '"')
-            .replace("@", "{" + FIX + "}");
-    return Inputs.positions(
-        json.replace("|", lineEnd), PositionOptions.DEFAULT.withDevice("topic"));
+    return Inputs.positions(jsonOf(layout, lineEnd), PositionOptions.DEFAULT.withDevice("topic"));
   }
 
   @ParameterizedTest
@@ -263,6 +297,7 @@ class MisreadTest {
           {'positions': [@], 'vin': ''};                   topic;
           @|<|{'cells': [|@,|@,|@,|@,|@,|@,;               topic;             3 4 5 6 7 8 9
           <{'la|@|@;                                       topic topic;       1
+          @|<@,{'seq':|<|@,|@,|@,|@,|@|]}|@;               topic van van van van van van topic; 2
           <|@|]}|@|{'la|@;                                 van topic topic;   5
           """)
   void brokenSyntaxInAWrapperOfManyLinesCostsOneLine(String layout, String devices, String lost) {
@@ -440,6 +475,32 @@ class MisreadTest {
       reader.fill(rows, Integer.MAX_VALUE);
     }
     assertThat(Inputs.decode(rows)).extracting(Position::operator).containsExactly("acme");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<|{'page': 1, 'positions': [|@|]},|{'positions': [|@|]}|]}",
+        "<|{'page': 1,|'positions': [|@|]|}|,|@]}",
+        "<@,|{'positions': [|@]}]}"
+      })
+  void alsoInASmallRequestAndInAPipe(String layout) {
+    var rows = new PositionWriter();
+    var topic = PositionOptions.DEFAULT.withDevice("topic");
+    PositionReader.readMessage(jsonOf(layout, "\n").getBytes(UTF_8), topic, rows, _ -> {});
+
+    assertThat(Inputs.decode(rows)).extracting(Position::device).containsExactly("van", "van");
+    assertThat(underTopic(layout, "\n").rows()).isEqualTo(Inputs.decode(rows));
+  }
+
+  @Test
+  void aPipeEndsWhereItCannotTellWhetherAWrapperLiesWithinAnother() {
+    for (String layout :
+        List.of(
+            "{|'device': 'van',|'positions': [|{|'positions': [|@|]|}|]|}",
+            "<|@,|{'positions': [|" + "@,|".repeat(35_000) + "@]}]}")) {
+      assertThatThrownBy(() -> underTopic(layout, "\n")).hasMessageContaining("indent it");
+    }
   }
 
   @Test

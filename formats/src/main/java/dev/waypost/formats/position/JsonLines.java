@@ -6,6 +6,7 @@ import dev.waypost.formats.value.Slice;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Hands a parser a wrapper of many lines, one line at a time. The last few stay in the text, since
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonLines extends Reader {
   private static final int HELD_LINES = 5;
   private static final String WRAPPER_NAME = '"' + Wrapper.MEMBER + '"';
+  private static final Pattern ENDS_AN_ITEM = Pattern.compile("^,\\s*($|\\{)|}\\s*,$");
 
   /// What comes after a row.
   enum Sequel {
@@ -107,6 +109,26 @@ final class JsonLines extends Reader {
     return next == null || next.charAt(0) == '{' ? sequel(text, nextLineStart) : Sequel.ARRAY;
   }
 
+  /// What follows the wrapper whose array begins on the line that the parser is in. Null if its end
+  /// is too far ahead.
+  @Nullable Sequel afterWrapper() throws IOException {
+    if (overlong) {
+      return null;
+    }
+    var lines = new Ahead(text, lineStart, PositionReader.MAX_ROW_CHARS);
+    int open = 0;
+    for (Slice line = lines.next(); line != null; line = lines.next()) {
+      if (open == 0 && line.charAt(0) == '{' && lines.count > 1) {
+        return Sequel.LINES;
+      }
+      open += openBrackets(line);
+      if (open < 0 || (open == 0 && ENDS_AN_ITEM.matcher(line).find())) {
+        return Sequel.ARRAY;
+      }
+    }
+    return text.peek(lines.at) == TextInput.END ? Sequel.NOTHING : null;
+  }
+
   /// Judges by the first few lines from an offset on.
   static Sequel sequel(TextInput text, int from) throws IOException {
     var lines = new Ahead(text, from);
@@ -139,23 +161,17 @@ final class JsonLines extends Reader {
     return !overlong && openBrackets(text.view(new Slice(), lineStart, nextLineStart)) <= 0;
   }
 
-  /// Whether the first lines name a wrapper's array, before another of them begins an object.
-  static boolean namesWrapper(TextInput text) throws IOException {
-    var lines = new Ahead(text, 0);
-    for (int i = 0; i < LenientJson.SNIFFED_LINES; i++) {
-      Slice line = lines.next();
-      if (line == null || (line.charAt(0) == '{') != (i == 0)) {
-        return false;
-      }
-      if (line.toString().contains(WRAPPER_NAME)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /// How many more arrays a line opens than it closes.
   static int openBrackets(CharSequence line) {
+    return leftOpen(line, '[', ']');
+  }
+
+  /// The same for objects.
+  static int openBraces(CharSequence line) {
+    return leftOpen(line, '{', '}');
+  }
+
+  private static int leftOpen(CharSequence line, char opening, char closing) {
     int open = 0;
     boolean quoted = false;
     boolean escaped = false;
@@ -163,7 +179,7 @@ final class JsonLines extends Reader {
       char c = line.charAt(i);
       quoted ^= c == '"' && !escaped;
       escaped = c == '\\' && !escaped;
-      open += quoted ? 0 : c == '[' ? 1 : c == ']' ? -1 : 0;
+      open += quoted ? 0 : c == opening ? 1 : c == closing ? -1 : 0;
     }
     return open;
   }
@@ -177,11 +193,16 @@ final class JsonLines extends Reader {
     private final TextInput text;
     private final int limit;
     private int at;
+    private int count;
 
     Ahead(TextInput text, int from) {
+      this(text, from, LenientJson.SNIFFED_CHARS);
+    }
+
+    Ahead(TextInput text, int from, int chars) {
       this.text = text;
       at = from;
-      limit = from + LenientJson.SNIFFED_CHARS;
+      limit = from + chars;
     }
 
     @Nullable Slice next() throws IOException {
@@ -191,6 +212,7 @@ final class JsonLines extends Reader {
         at = text.afterLineEnd(end);
         Slice line = text.view(new Slice(), start, end).trim();
         if (!line.isEmpty()) {
+          count++;
           return line;
         }
       }

@@ -78,7 +78,6 @@ final class JsonRows implements PositionRows {
   private int wrappers;
   private int lineEnd = -1;
   private long line;
-  private boolean lineGaveRow;
   private int item = -1;
 
   JsonRows(TextInput text, PositionOptions options) throws IOException {
@@ -89,11 +88,8 @@ final class JsonRows implements PositionRows {
     flat = new FlatObjects(names);
     brokenHead = new BrokenHead(names);
     firstLine = text.line();
-    JsonLayout layout = JsonLayout.of(text);
-    byLine = layout == JsonLayout.LINES;
-    if (layout == JsonLayout.WRAPPED_LINES) {
-      beginLines("");
-    } else if (layout == JsonLayout.DOCUMENT) {
+    byLine = JsonLayout.isOfLines(text);
+    if (!byLine) {
       parser = LenientJson.FACTORY.createParser(text);
     }
   }
@@ -120,8 +116,7 @@ final class JsonRows implements PositionRows {
           return true;
         }
         row.clear();
-        parser =
-            LenientJson.FACTORY.createParser(content.array(), content.start(), content.length());
+        parser = parserOfLine();
       }
       JsonParser json = parser;
       try {
@@ -146,6 +141,22 @@ final class JsonRows implements PositionRows {
     }
   }
 
+  /// It reads that line alone, unless a wrapper of many lines begins there.
+  private JsonParser parserOfLine() throws IOException {
+    if (JsonLayout.beginsWrapperOfManyLines(text, lineEnd)) {
+      lineEnd = -1;
+      return beginLines("");
+    }
+    Slice content = lineContent();
+    return LenientJson.FACTORY.createParser(content.array(), content.start(), content.length());
+  }
+
+  private Slice lineContent() {
+    Slice content = text.view(view, 0, lineEnd).trim();
+    boolean endsInComma = !content.isEmpty() && content.charAt(content.length() - 1) == ',';
+    return content.wrap(content.array(), content.start(), content.end() - (endsInComma ? 1 : 0));
+  }
+
   private void passBrokenLine(JsonParser json, JsonProcessingException e, Consumer<BadRow> refused)
       throws IOException {
     Slice content = text.view(view, 0, lineEnd).trim();
@@ -153,14 +164,6 @@ final class JsonRows implements PositionRows {
     boolean leftOpen = JsonLines.openBrackets(content) > 0;
     int end = lineEnd;
     lineEnd = -1;
-    if (!lineGaveRow && JsonLines.namesWrapper(text) && JsonLayout.beginsWrapperOfManyLines(text)) {
-      json.close();
-      wrapper = null;
-      firstItem = null;
-      inRow = false;
-      beginLines("");
-      return;
-    }
     boolean entered = wrapper != null;
     if (wrapper != null && leftOpen) {
       wrapper.hasRowLines |= last == '[';
@@ -303,14 +306,10 @@ final class JsonRows implements PositionRows {
       }
       text.skipIndent();
       line = text.line();
-      lineGaveRow = false;
       item = -1;
       lineEnd = text.lineEnd(0, PositionReader.MAX_ROW_CHARS);
       if (lineEnd < PositionReader.MAX_ROW_CHARS) {
-        Slice content = text.view(view, 0, lineEnd).trim();
-        boolean endsInComma = !content.isEmpty() && content.charAt(content.length() - 1) == ',';
-        return content.wrap(
-            content.array(), content.start(), content.end() - (endsInComma ? 1 : 0));
+        return lineContent();
       }
       refused.accept(
           refusal("the row is longer than " + PositionReader.MAX_ROW_CHARS + " characters"));
@@ -378,7 +377,6 @@ final class JsonRows implements PositionRows {
     if (firstItem == null) {
       markUsed(json);
       spansLines = usedLine > line;
-      lineGaveRow = true;
     }
     if (!isRow) {
       return false;
@@ -449,11 +447,20 @@ final class JsonRows implements PositionRows {
   }
 
   /// A wrapper of many lines that is not indented lies in the open one only if that has an end.
-  private boolean followsCutWrapper() {
-    return wrapper != null
-        && atMargin
-        && !notesLate
-        && (late == null || !late.ends(wrapper.number));
+  private boolean followsCutWrapper() throws IOException {
+    if (wrapper == null || !atMargin || notesLate) {
+      return false;
+    }
+    if (late != null) {
+      return !late.ends(wrapper.number);
+    }
+    JsonLines.Sequel sequel = lines == null ? null : lines.afterWrapper();
+    if (sequel == null && wrapper.namesAnything()) {
+      throw new FormatException(
+          "line %d: this wrapper may lie within that of line %d, or follow it: indent it, or name a file that can be read twice"
+              .formatted(line, wrapperLine));
+    }
+    return sequel != null && sequel != JsonLines.Sequel.ARRAY;
   }
 
   /// At the start of the array. Returns false at its end instead, if it is empty.

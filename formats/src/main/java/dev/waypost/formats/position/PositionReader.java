@@ -86,7 +86,7 @@ public final class PositionReader implements Closeable {
   /// row or two.
   public static void readMessage(
       byte[] message, PositionOptions options, PositionWriter out, Consumer<BadRow> refused) {
-    try (var reader = new PositionReader(TextInput.of(message), options, options, refused)) {
+    try (var reader = openMessage(message, options, refused)) {
       reader.fill(out, Integer.MAX_VALUE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

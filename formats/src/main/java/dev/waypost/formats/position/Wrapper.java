@@ -98,6 +98,11 @@ final class Wrapper {
     return field != PositionField.EPOCH || BOOT_COUNT.matcher(value).matches();
   }
 
+  /// Whether its rows inherit anything.
+  boolean namesAnything() {
+    return !values.isEmpty() || (outer != null && outer.namesAnything());
+  }
+
   boolean hasPlainDevice() {
     return plainDevice;
   }
