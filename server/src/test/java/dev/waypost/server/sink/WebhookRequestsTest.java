@@ -1,8 +1,10 @@
 package dev.waypost.server.sink;
 
+import static java.lang.Thread.State.TIMED_WAITING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.waypost.model.Alert;
 import io.vertx.core.MultiMap;
@@ -120,10 +122,12 @@ class WebhookRequestsTest {
         var _ = new Socket(address, port)) {
       var connections =
           new WebhookConnections(webhook.url(), networks("loopback", "127.0.0.2"), clients);
+      host.setSoTimeout(30_000);
       deliver(webhook, networks("loopback", "127.0.0.1"), 1); // It loads the client's classes.
       Thread lane =
           Thread.startVirtualThread(new FutureTask<>(() -> connections.post(Map::of, new byte[1])));
-      Thread.sleep(700);
+      // Its first wait with a time limit is the one for the connection.
+      await().atMost(30, TimeUnit.SECONDS).until(() -> lane.getState() == TIMED_WAITING);
       lane.interrupt();
       lane.join();
       host.accept().close();
