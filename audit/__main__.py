@@ -24,6 +24,8 @@ from .run import Run
 from .tamper import all_are_caught
 
 SHOWN_VIOLATIONS = 5
+# Of the example beside each broken check in the last lines, which may be all that a log of CI shows.
+GIST_HEAD, GIST_TAIL = 300, 150
 
 
 def parse() -> argparse.Namespace:
@@ -102,14 +104,20 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
             recorder.add("stuck", cause=str(stuck))
 
 
+def gist(violation: str) -> str:
+    line = " ".join(violation.split())
+    return line if len(line) <= GIST_HEAD + GIST_TAIL else f"{line[:GIST_HEAD]} ... {line[-GIST_TAIL:]}"
+
+
 def promises_held(path: Path) -> bool:
     record = Record(path)
     checks = Checks(record)
-    held = True
+    broken = []
     for check in checks.all():
         verdicts = list(check())
         wrong = [verdict for verdict in verdicts if verdict]
-        held &= not wrong
+        if wrong:
+            broken.append((check.__name__, wrong))
         outcome = f"BROKEN {len(wrong)} of" if wrong else "held" if verdicts else "not exercised"
         print(f"{check.__name__:15} {outcome} {len(verdicts) or ''}")
         for violation in wrong[:SHOWN_VIOLATIONS]:
@@ -125,8 +133,11 @@ def promises_held(path: Path) -> bool:
     print(f"faults          {dict(Counter(fault['name'] for fault in record.of('fault')))}")
     print(f"rounds rested   {checks.rounds_rested()}")
     print(f"stories told    {len(record.of('story'))}, and {len(record.of('story_void'))} too delayed to judge")
-    print("promises held" if held else f"PROMISES BROKEN: see {path}")
-    return held
+    for name, wrong in broken:
+        print(f"{name} ({len(wrong)}): {gist(wrong[0])}")
+    names = ", ".join(name for name, _ in broken)
+    print(f"PROMISES BROKEN ({names}): see {path}" if broken else "promises held")
+    return not broken
 
 
 def main() -> bool:

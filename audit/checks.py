@@ -100,8 +100,8 @@ class Checks:
                 self.replicas_agree, self.fair_share, self.abusers, self.slow_saves, self.other_load]
 
     def progress(self) -> Verdicts:
-        yield None if self._record.of("end") else "the run did not reach its end"
         yield from (event["cause"] for event in self._record.of("stuck"))
+        yield None if self._record.of("end") else "the run did not reach its end"
 
     def nothing_lost(self) -> Verdicts:
         for operator, final in self._finals.items():

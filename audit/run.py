@@ -163,8 +163,9 @@ class Run:
     def _guard(self, work: Callable[[], None]) -> None:
         try:
             work()
-        except Exception:
-            self._recorder.add("stuck", cause=traceback.format_exc())
+        except Exception as error:
+            calls = [f"{frame.name}:{frame.lineno}" for frame in traceback.extract_tb(error.__traceback__)]
+            self._recorder.add("stuck", cause=f"{' > '.join(calls[1:])}: {error!r}")
 
 
 def replay(launcher: Path, fleet: Fleet, folder: Path) -> list[Json]:
