@@ -87,6 +87,14 @@ class RepeatedImportTest extends OpenStore {
     assertThat(shapeAt("dock", 300)).isEqualTo(A.shape());
   }
 
+  @Test
+  void aPastDateInATableOfShapesCanBeMovedLater() throws IOException {
+    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(300));
+    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE));
+    assertThat(shapeAt("dock", 300)).isEqualTo(A.shape());
+    assertThat(shapeAt("dock", JUNE)).isEqualTo(B.shape());
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {JUNE, DECEMBER})
   void aFileThatIsImportedAgainUndoesNoEditWithinOrAfterItsDates(long end) throws IOException {
