@@ -25,6 +25,19 @@ These had a further look, by a model that wrote none of their code, and each has
 | `id=van;charging` has a flag, and `id=depot;7` has none | Whether the rest is joined by `&` or `;`; whether the tail is a word or a number; an escaped `%3B`; an `=` | Trackers mix the two joints in one URL, and ids end in words too. An escape or an `=` decides, and both are already used. The whole text is kept, since cutting it would merge devices | `OsmAndQueryTest.aBareFlagAfterAnIdIsTakenForPartOfIt` |
 | Before an override, a key was revoked while the survivor was away, or it was not | The survivor's log, term and saved view; other running nodes' views; the key's own text | The logs and views are already used, and are the same if none heard. A later term shows an election, not what was written. The key's text is fixed when it is made. Only the lost disks and whoever revoked it know. Revoking every key would silence every tracker, so keys stay, an override needs `--confirm`, and the manual says to check them | `OverriddenControlTest.aRevocationThatNoSurvivorHeardIsLikeNone` |
 
+## Disks, clocks, packs and erased zones
+
+A model that wrote none of their code or arguments read these six verdicts of "no fix is possible". It built none of the fixes that it names.
+
+| The case | What else was considered | Finding |
+|---|---|---|
+| [A disk went back](bugs/known-rolled-back-disk-loses-acknowledged.md), and its only witness is down | The second node's knowledge of its own pause; a reader's cursor from the lost time; a counter in the archive's bucket | Accepted. A pause says that the node missed something, but not whether anything was written. A cursor or a bucket would tell, but only after the vote or on clusters that have one. The safe rule, of hearing every voter after each start, stops a cluster whose power cut kills one machine. So serving is a choice, which the rescue on the witness's return makes bearable |
+| [A wiped lone founder](bugs/wiped-first-node-founds-second-cluster.md) answers as an empty cluster | Trackers that call with keys which it does not know | Accepted, since a cluster that was founded anew on purpose gets those calls too. That it stays apart once others have joined it is a choice, as the two clusters can then hear each other. Naming the other cluster among the status's problems is left to try |
+| [Most clocks are wrong together](bugs/most-clocks-wrong-expire-early.md) | The times in live positions; the date in an object store's answers | **Accepted only while no tracker reports.** After a real outage, devices that kept our time come to agree with the new clock. After a leap they all stay behind by its length. What is left to try is to drop nothing by age after a leap until such devices agree, or until a bounded wait has passed |
+| [A cut pack](bugs/old-releases-cut-pack-passes-for-whole.md) has no other copy | The shard's list of segments; a backup's list, which had no lengths in 0.3.0 | **Accepted only for some files.** Release 0.3.0 gave a plain file a pack's name only when it narrowed one after a split, or unpacked one into several with the same `madeStamp`. So in a shard that never split, a plain file between two that were made earlier is cut. That check is left to try. It would give an error, and bring back no row |
+| [A key works again](bugs/override-revives-revoked-key.md) after an override | The nodes outside the control group, and the keys' last use | Accepted. Running nodes' views are already used, and a key that fell silent may belong to a parked fleet |
+| [A removal's `episode`](bugs/removal-tells-erased-zone.md) tells its zone | A hash of the episode, with or without a salt; a removal that names only the device and the period | Accepted for the feed as it is documented. Whatever a holder of the episode can match, a guesser can match too. A removal by device and period would tell nothing, but every reader that deletes its copies by `episode` would then keep them |
+
 ## The unit of a plain `speed`
 
 The OsmAnd protocol's `speed` is in knots, and two apps fill it with metres a second. Their sources were read, but no app was run.

@@ -34,21 +34,41 @@ Its limit went from 3 to 3.2 s after it had failed. One second reader accepted t
 
 The objection is right if the length is 3 s. The product's short wait is now 3.2 s, as the manual says, and that length is a default which may move for a reason on record. The [reason](bugs/batching-shortens-waits.md) is that our own batching made a position which came within 3 s miss its wait. That gave a wrong alert where the longer wait gives one that is 0.2 s later, and still within promise 5. The limit follows the new length with no added slack, so it stays.
 
-## A second reading of this release's changes
+## Second readings of this release's changes
 
-A model that wrote none of them read the tests through 5f8de38f, and ran nothing. It found `CompactionSimulationTest`, `WaitsSimulationTest`, `TestShards`, the `platform` workload and `ManualIT` only partly restored.
-Of its other objections, those to `ArchivingTest`, `TwinsTest` and `OddCounterTest` were met. These stand:
+Three models that wrote none of them read the changes to tests: through 5f8de38f, through 8a49b286, and from there to the release. Only the third ran anything.
+Their objections to `ArchivingTest`, `TwinsTest`, `OddCounterTest` and `WaitsSimulationTest` were met.
+
+The third reader found `JourneyTest`, `SimulationTest`, `ReferenceModel`, `HiddenGapTest`, `TwinsTest`, `ShardsTest`, `MembershipTest` and the stage `upgrading` stricter than before. It accepted these changes too:
+
+| Change | Why it is no loosening |
+|---|---|
+| `EarlierTripTest` numbers its trips from 1 | It passes with the old numbers too |
+| `ErasureTwinTest` expects seed 56 to fail, and caps the trips that another twin excuses | The fix that mended that seed lost other visits and was undone. The cap is new, and 5,000 seeds meet it |
+| `RolledBackIT` finds a restored node's zone in `not-restored`, and not in force | The product changed on purpose, since a revoked key may have made that edit. Both facts are asserted |
+| `ArchivingTest` gives a lost object up before its erasure ends | That test had been expected to fail. The wait for an administrator is still a known issue |
+| The audit's standbys no longer rest by default | That is the nodes' own default now. `CompactionIT`, `TogetherIT` and the stages `audit`, `faults` and `slowness` ask for rest |
+| In `WorkdayTest`, a differing copy ends no pause | The contract says that a repeat is no sign of life, and the limits fell afterwards |
+| `RepeatedImportTest` lost its case of a postponed `effective_at` that 0.4.0 had passed over | That case does fail now, but the same input is an unchanged file after an edit between its dates, which [must undo nothing](bugs/import-again-undoes-later-edits.md). The plain postponement has a test again |
+
+These objections stand:
 
 - The cap of four threads in `record` and `engine-legacy` removes the load under which `bench --overload` once failed.
-- In `WorkdayTest`, a differing copy no longer ends a pause.
-- `RepeatedImportTest` lost its case of a postponed `effective_at`.
 - `TogetherIT` states a margin that avoids a bug, and does not check the order of an erased truck's alerts.
-
-Another such reader went on through 8a49b286. It found `WaitsSimulationTest` restored. Of its objections, these stand:
-
 - The `platform` workload checks only 1,000 devices of each operator before it gives the extra time.
 - `ManualIT`'s limit of CPU is too wide to catch a fourfold slowdown.
-- `TwinsTest.aStepThatMayLieInEitherOfTwoSleepsIsNamed` compares nothing once any stretch is named as unjudged.
 - The restored replicas of three simulations never keep outages in memory. [A patch](experiments/not-yet-tested/replica-with-room-for-outages.patch) adds one that does.
+- `CompactionSimulationTest` lets a story that is held back keep three quarters of its revisions, where 0.4.0 allowed half.
+- The cap of nine late positions in `HiddenGapTest` is the number of its stragglers, so it shows only that no other position is late.
+- Seed 8204165 of `SimulationTest` fails the new check that plain stragglers are mended, and has not been traced.
 
-Seed 8204165 of `SimulationTest` fails the new check that plain stragglers are mended, and has not been traced.
+## Tests that could fail by chance
+
+The third reader looked for fresh seeds that a known bug could fail, and for expected failures that could pass by luck, and found neither. The simulations of the engine, the record and erasure all have fixed seeds.
+Running the server's tests again and again on one core did show two races, and reading showed a third:
+
+| Test | The race | Failures on one core |
+|---|---|---|
+| `BinaryProtocolTest.goesRoundAnOwnerThatAcceptsConnectionsAndNeverAnswers` | It took the port of a stopped node before that was free | 37 of 79 |
+| `HttpGateTest.aRefusedOrFloodingOperatorHoldsUpNoOther` | It took an operator's whole share of memory before the last request had given its part back | 3 of 397 |
+| `WebhookRequestsTest.aRequestThatIsStillConnectingWhenItsLaneStopsIsNeverSent` | It trusted a sleep for the request to have begun, and would have hung otherwise | None of 4 |
