@@ -15,7 +15,7 @@ import java.util.Arrays;
 /// 2  metres east | north from there to the smoothed place
 /// 3  the last step in metres a second, east | north
 /// 4  step variance (24) | whiteness (8) | drift variance (24) | seconds of repeats (8)
-/// 5  a sign (2) | times moved up in a queue (2) | a sign (1) | usual interval in ms (27) |
+/// 5  signs (2) | times moved up in a queue (2) | a sign (1) | usual interval in ms (27) |
 ///    hash of where it last stood (13) | signs (6) | noise samples (13)
 /// 6  hashes of its four latest places
 /// 7  and of the four before
@@ -54,7 +54,10 @@ final class Track {
   /// A sign: the last step spanned a silence, so its mean velocity says little of the present.
   static final int RESUMED = 1 << 30;
 
-  private static final int HIGH_SIGNS = BRAKING | RESUMED;
+  /// A sign: an erasure has taken the last step, so the next has none to be held against.
+  static final int STEP_FORGOTTEN = 1 << 31;
+
+  private static final int HIGH_SIGNS = BRAKING | RESUMED | STEP_FORGOTTEN;
   private static final int LOW_SIGNS = FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS | TRACKED;
   private static final int INTERVAL = BRAKING - 1;
   private static final int MOVE_UPS_SHIFT = 28;
@@ -205,7 +208,7 @@ final class Track {
     repeatedSeconds = (int) variances & 0xff;
     intervalMillis = high(habits) & INTERVAL;
     samples = (int) habits & SAMPLES;
-    moveUps = (high(habits) & ~RESUMED) >>> MOVE_UPS_SHIFT;
+    moveUps = (high(habits) & ~HIGH_SIGNS) >>> MOVE_UPS_SHIFT;
     signs = (high(habits) & HIGH_SIGNS) | ((int) habits & LOW_SIGNS);
     stoodPlace = (int) habits >>> STOOD_PLACE_SHIFT;
   }
@@ -223,6 +226,7 @@ final class Track {
     boolean isKnown = high(row[at + 4] & ~BESIDE_VARIANCES) != 0;
     if (isKnown) {
       loadLearned(row[at + 4], row[at + 5]);
+      set(STEP_FORGOTTEN, true);
     }
     return isKnown;
   }

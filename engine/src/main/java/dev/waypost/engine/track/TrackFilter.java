@@ -279,7 +279,10 @@ public final class TrackFilter {
   private void follow(Track t) {
     boolean stands = Standstill.continues(t, step);
     boolean queued = Standstill.isInQueue(t, step);
-    StepNoise.learn(t, step);
+    if (!t.has(Track.STEP_FORGOTTEN)) {
+      StepNoise.learn(t, step);
+    }
+    t.set(Track.STEP_FORGOTTEN, false);
     if (stands) {
       dragged = Standstill.average(t, step);
       if (queued && !Standstill.isInQueue(t, step)) {
