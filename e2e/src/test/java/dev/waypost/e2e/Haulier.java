@@ -21,9 +21,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.awaitility.core.ConditionFactory;
 
 /// An operator that follows an [Itinerary] in real time. While the cluster does not answer it falls
 /// behind, and then does all that is due at once.
@@ -36,10 +41,17 @@ final class Haulier implements AutoCloseable {
   final WaypostClient client;
   final HttpApi http;
 
-  private final Instant start;
+  /// The second by which each retired truck's retirement had been confirmed.
+  final Map<String, Double> retired = new ConcurrentHashMap<>();
 
-  Haulier(ClientOptions admin, boolean strict, Itinerary itinerary, Instant start)
+  private final Instant start;
+  private final CalmTime calm;
+  private final Queue<Itinerary.Recompute> unapplied = new ConcurrentLinkedQueue<>();
+  private volatile int undoneSecond;
+
+  Haulier(ClientOptions admin, boolean strict, Itinerary itinerary, Instant start, CalmTime calm)
       throws IOException {
+    this.calm = calm;
     this.strict = strict;
     this.itinerary = itinerary;
     this.start = start;
@@ -78,10 +90,13 @@ final class Haulier implements AutoCloseable {
         }
         for (Itinerary.Retire retire : only(Itinerary.Retire.class, due)) {
           http.delete("/v1/devices/" + retire.device());
+          retired.put(retire.device(), secondOf(Instant.now()));
         }
         for (Itinerary.Recompute period : only(Itinerary.Recompute.class, due)) {
+          unapplied.add(period);
           recomputations.add(clerk.submit(() -> recompute(period)));
         }
+        undoneSecond = second;
       }
     }
     for (Future<?> recomputation : recomputations) {
@@ -89,12 +104,23 @@ final class Haulier implements AutoCloseable {
     }
   }
 
+  /// When the oldest work that it has yet to finish was due, or else the itinerary's end.
+  Instant doneUntil() {
+    int second = undoneSecond;
+    Itinerary.Recompute oldest = unapplied.peek();
+    return timeOf(oldest == null ? second : Math.min(second, oldest.to()));
+  }
+
   Instant timeOf(int second) {
     return start.plusSeconds(second);
   }
 
   double secondOf(JsonNode time) {
-    return Duration.between(start, Instant.parse(time.asText())).toMillis() / 1000.0;
+    return secondOf(Instant.parse(time.asText()));
+  }
+
+  private double secondOf(Instant time) {
+    return Duration.between(start, time).toMillis() / 1000.0;
   }
 
   JsonNode get(String path) throws IOException {
@@ -168,11 +194,20 @@ final class Haulier implements AutoCloseable {
 
   /// As the manual says, it is done again if it disagreed about a stay that was still going on.
   private void recompute(Itinerary.Recompute period) {
-    await("all of " + period + " is judged")
-        .atMost(Shuttles.PATIENCE)
+    patiently("all of " + period + " is judged")
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofSeconds(3))
         .until(() -> recomputeOnce(period), job -> job.required("unjudged_devices").asInt() == 0);
+    unapplied.remove();
+  }
+
+  /// A recomputation needs the archive and every shard, so the time that faults last does not
+  /// count.
+  private ConditionFactory patiently(String what) {
+    Duration limit = calm.elapsed().plus(Shuttles.PATIENCE);
+    return await(what)
+        .forever()
+        .failFast("Not in time: " + what, () -> calm.elapsed().compareTo(limit) > 0);
   }
 
   private JsonNode recomputeOnce(Itinerary.Recompute period) throws IOException {
@@ -187,8 +222,7 @@ final class Haulier implements AutoCloseable {
 
   private JsonNode awaitState(String path, String state) {
     JsonNode found =
-        await(path)
-            .atMost(Shuttles.PATIENCE)
+        patiently(path)
             .until(() -> get(path), now -> !now.required("state").asText().equals("running"));
     assertThat(found.required("state").asText()).as("%s", found).isEqualTo(state);
     return found;

@@ -3,6 +3,7 @@ package dev.waypost.e2e;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
@@ -29,6 +31,9 @@ final class Laws {
 
   /// How many seconds away a position can decide a transition, unless the operator is strict.
   private static final int FILTERS_REACH = 20;
+
+  /// How long a silent device is given to report, before an edit is applied where it stands.
+  private static final int GRACE_SECONDS = 10;
 
   /// Its times are seconds of the run.
   private record Stay(String device, String zone, double from, double to) {
@@ -47,6 +52,9 @@ final class Laws {
   private final FeedReader alerts;
   private final Map<String, Erase> erased;
 
+  /// The second of each device's last position.
+  private final Map<String, Integer> last;
+
   Laws(Haulier haulier, Shell shell) {
     this.haulier = haulier;
     this.shell = shell;
@@ -54,6 +62,7 @@ final class Laws {
     changes = new VisitReader(haulier.http);
     alerts = new FeedReader(haulier.http, "/v1/alerts", "alerts");
     erased = itinerary.all(Erase.class).stream().collect(toMap(Erase::device, erase -> erase));
+    last = itinerary.fixes.stream().collect(toMap(Fix::device, Fix::second, Math::max));
   }
 
   void check(SoftAssertions softly) throws IOException, InterruptedException, ExecutionException {
@@ -106,12 +115,12 @@ final class Laws {
     softly.assertThat(log).map(alert -> alert.required("id")).doesNotHaveDuplicates();
     Map<String, JsonNode> open = new HashMap<>();
     for (JsonNode alert : log) {
-      String pair = deviceOf(alert) + " " + alert.required("zone");
+      String pair = pairOf(alert);
       boolean enters = alert.required("type").asText().equals("enter");
-      JsonNode before = enters ? open.put(pair, alert.required("episode")) : open.remove(pair);
-      if (!erased.containsKey(deviceOf(alert))) {
+      JsonNode before = enters ? open.put(pair, alert) : open.remove(pair);
+      if (!enters || before == null || !mayHaveLostItsExit(before, alert)) {
         softly
-            .assertThat(before)
+            .assertThat(before == null ? null : before.required("episode"))
             .as("the open episode at %s", alert)
             .isEqualTo(enters ? null : alert.required("episode"));
       }
@@ -131,22 +140,30 @@ final class Laws {
                     0))
         .isEmpty();
 
-    List<String> comparable = new ArrayList<>(itinerary.punctual);
-    log.stream()
-        .filter(alert -> alert.has("presumed"))
-        .map(Laws::deviceOf)
-        .forEach(comparable::remove);
-    softly.assertThat(comparable).hasSizeGreaterThan(itinerary.punctual.size() / 2);
     List<JsonNode> twin = new ArrayList<>();
     for (String line : replay("")) {
       twin.add(JSON.readTree(line));
     }
-    assertSame(softly, "punctual trucks' alerts", brief(log, comparable), brief(twin, comparable));
+    // While a haulier is held up its trucks are silent, and what is then presumed may be wrong.
+    Set<String> presumed =
+        log.stream().filter(alert -> alert.has("presumed")).map(Laws::pairOf).collect(toSet());
+    softly
+        .assertThat(brief(twin, presumed))
+        .as("%s: alerts that can be compared", haulier.name)
+        .hasSizeGreaterThan(brief(twin, Set.of()).size() / 2);
+    assertSame(softly, "punctual trucks' alerts", brief(log, presumed), brief(twin, presumed));
   }
 
-  private static List<String> brief(List<JsonNode> log, List<String> devices) {
+  /// Whether an erasure lies between one enter and the next.
+  private boolean mayHaveLostItsExit(JsonNode enter, JsonNode next) {
+    Stay between = stay(deviceOf(enter), "", enter.required("time"), next.required("time"));
+    return isNearErasure(between, FILTERS_REACH);
+  }
+
+  private List<String> brief(List<JsonNode> log, Set<String> pairsLeftOut) {
     return log.stream()
-        .filter(alert -> devices.contains(deviceOf(alert)))
+        .filter(alert -> itinerary.punctual.contains(deviceOf(alert)))
+        .filter(alert -> !pairsLeftOut.contains(pairOf(alert)))
         .filter(alert -> !alert.required("zone").asText().equals(Itinerary.REDRAWN))
         .map(
             alert ->
@@ -192,6 +209,7 @@ final class Laws {
         softly,
         "visits",
         billed.stream()
+            .flatMap(stay -> endsBeforeRetirement(stay) ? toLastPosition(stay) : Stream.of(stay))
             .filter(
                 stay -> !isNearErasure(stay, reach) && touched.stream().noneMatch(stay::isWithin))
             .toList(),
@@ -200,23 +218,32 @@ final class Laws {
 
   /// A device that is retired, or was never live, ends its stays at its last position.
   private List<Stay> twinsStays() throws IOException, InterruptedException {
-    Map<String, Integer> last =
-        itinerary.fixes.stream().collect(toMap(Fix::device, Fix::second, Math::max));
     return replay("--visits").stream()
         .skip(1)
         .map(row -> row.split(",", -1))
         .map(cells -> stay(cells[1], cells[2], new TextNode(cells[5]), new TextNode(cells[6])))
-        .map(
+        .flatMap(
             stay ->
                 last.get(stay.device) == itinerary.seconds - 1
-                    ? stay
-                    : new Stay(
-                        stay.device,
-                        stay.zone,
-                        stay.from,
-                        Math.min(stay.to, last.get(stay.device))))
-        .filter(stay -> stay.from <= stay.to)
+                    ? Stream.of(stay)
+                    : toLastPosition(stay))
         .toList();
+  }
+
+  /// Whether it ends at a date of its zone whose grace was over before its truck was retired. That
+  /// takes a retirement that was held up, and the silent truck is then rightly reclassified.
+  private boolean endsBeforeRetirement(Stay stay) {
+    return stay.to + GRACE_SECONDS <= haulier.retired.getOrDefault(stay.device, 0.0)
+        && itinerary.all(Itinerary.Edit.class).stream()
+            .filter(edit -> edit.zone().equals(stay.zone))
+            .anyMatch(edit -> stay.to == edit.from() + 0.5 || stay.to == edit.until() + 0.5);
+  }
+
+  private Stream<Stay> toLastPosition(Stay stay) {
+    double to = Math.min(stay.to, last.get(stay.device));
+    return stay.from <= to
+        ? Stream.of(new Stay(stay.device, stay.zone, stay.from, to))
+        : Stream.empty();
   }
 
   private List<String> replay(String options) throws IOException, InterruptedException {
@@ -261,6 +288,10 @@ final class Laws {
                 .sorted())
         .as("%s: %s", haulier.name, what)
         .isEmpty();
+  }
+
+  private static String pairOf(JsonNode alert) {
+    return deviceOf(alert) + " " + alert.required("zone");
   }
 
   private static String deviceOf(JsonNode item) {

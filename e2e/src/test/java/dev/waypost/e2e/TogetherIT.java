@@ -1,6 +1,7 @@
 package dev.waypost.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.waypost.client.ClientOptions;
 import dev.waypost.fleet.drive.RunClocks;
@@ -40,12 +41,9 @@ class TogetherIT {
   private static final long SEED = Long.getLong("waypost.seed", 1);
   private static final int SECONDS = Integer.getInteger("waypost.seconds", 300);
 
-  /// Positions come up to 35 s late, a review may wait a minute, and it leaves out the oldest
-  /// minute that is kept. The rest is for faults.
   private static final String RETENTION =
-      "waypost retention --positions 200s --alerts 200s --backlog 1s --keep-local 15s --archive s3://"
-          + S3Server.BUCKET
-          + "/history";
+      "waypost retention --positions %1$ds --alerts %1$ds --backlog 1s --keep-local 15s --archive s3://%2$s/history"
+          .formatted(Archivist.LEAST_SECONDS, S3Server.BUCKET);
 
   private static final List<Fault> FAULTS =
       List.of(Fault.KILL, Fault.KILL_TWO, Fault.RESTART, Fault.PAUSE, Fault.CUT, Fault.DROP);
@@ -54,6 +52,7 @@ class TogetherIT {
   Path folder;
 
   private final Random random = new Random(SEED);
+  private final CalmTime calm = new CalmTime();
   private final List<Shell.Job> backups = new ArrayList<>();
 
   @Test
@@ -78,19 +77,25 @@ class TogetherIT {
       ClientOptions admin = cluster.clientOptions().withPatience(Shuttles.PATIENCE);
       Instant start = Instant.now().plusSeconds(3).truncatedTo(ChronoUnit.SECONDS);
       System.out.println("The second 0 is " + start);
-      try (var strict = new Haulier(admin, true, new Itinerary(random.nextLong(), SECONDS), start);
-          var usual = new Haulier(admin, false, new Itinerary(random.nextLong(), SECONDS), start)) {
+      try (var strict = newHaulier(admin, true, start);
+          var usual = newHaulier(admin, false, start);
+          var _ = new Archivist(admin, List.of(strict, usual))) {
         List<Laws> laws = List.of(new Laws(strict, shell), new Laws(usual, shell));
         List<Future<?>> work = List.of(begin(strict), begin(usual));
         disturb(bed, store, shell, start.plusSeconds(SECONDS - 20L));
         for (Future<?> each : work) {
           each.get();
         }
+        await("a compaction")
+            .atMost(Shuttles.PATIENCE)
+            .pollInterval(Duration.ofSeconds(1))
+            .until(
+                () -> logsOf(cluster).anyMatch(line -> line.contains("zone catalog is compacted")));
         for (Laws each : laws) {
           each.check(softly);
         }
       } finally {
-        checkUpkeep(softly, cluster);
+        checkLogs(softly, cluster);
       }
       assertThat(cluster.status().required("shards")).as("a split").hasSizeGreaterThan(8);
       assertARestoreAnswersAlike(cluster, shell);
@@ -103,6 +108,12 @@ class TogetherIT {
       backup.process().descendants().forEach(ProcessHandle::destroy);
       backup.process().destroy();
     }
+  }
+
+  private Haulier newHaulier(ClientOptions admin, boolean strict, Instant start)
+      throws IOException {
+    var itinerary = new Itinerary(random.nextLong(), SECONDS);
+    return new Haulier(admin, strict, itinerary, start, calm);
   }
 
   private static Future<?> begin(Haulier haulier) {
@@ -130,33 +141,34 @@ class TogetherIT {
       if (round % 2 == 1 && backups.stream().noneMatch(job -> job.process().isAlive())) {
         backups.add(shell.start("waypost backup saved"));
       }
+      calm.setCalm(false);
       if (round % 3 == 0) {
         store.returnErrors();
       }
       saboteur.inflict(FAULTS.get(random.nextInt(FAULTS.size())), length);
       store.heal();
+      calm.setCalm(true);
       bed.cluster().awaitHealthy();
     }
   }
 
   /// No disk was harmed, so no replica may have been set aside.
-  private static void checkUpkeep(SoftAssertions softly, LocalCluster cluster) throws IOException {
+  private static void checkLogs(SoftAssertions softly, LocalCluster cluster) throws IOException {
+    softly
+        .assertThat(logsOf(cluster))
+        .as("troubles in the nodes' logs")
+        .filteredOn(line -> Stream.of(" aside", " ERROR ").anyMatch(line::contains))
+        .isEmpty();
+  }
+
+  private static Stream<String> logsOf(LocalCluster cluster) throws IOException {
     List<String> logs = new ArrayList<>();
     for (LocalNode node : cluster.nodes()) {
       // Ratis says this of an answer that it drops as a leader steps down. We then give that.
       String dropped = ".*applying txn.*\\R.*IllegalStateException: available = -.*";
       Files.readString(node.logFile()).replaceAll("(?m)^" + dropped, "").lines().forEach(logs::add);
     }
-    softly
-        .assertThat(logs)
-        .as("troubles in the nodes' logs")
-        .filteredOn(line -> Stream.of(" aside", " ERROR ").anyMatch(line::contains))
-        .isEmpty();
-    softly
-        .assertThat(logs)
-        .as("compactions")
-        .filteredOn(line -> line.contains("The zone catalog is compacted"))
-        .isNotEmpty();
+    return logs.stream();
   }
 
   private void assertARestoreAnswersAlike(LocalCluster cluster, Shell shell)
