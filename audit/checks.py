@@ -16,10 +16,14 @@ from .record import Json, Record, millis
 
 # None if the thing was right, else what was wrong with it.
 Verdicts = Iterator[str | None]
+PROBES = ("probe_device", "probe_track", "probe_visits", "probe_zone")
 LONGEST_CURSOR = 512
 PROMISED_P99_S = 5
 CLOCK_SLACK_MS = 3000
 SMALL_GAP_S, READING_S = 3, 1
+SHORT_WAIT_S = 3.2  # The manual adds 0.2 s to every wait, for batching.
+# A delay counts from 0.5 s on, and is remembered by half as much again, for up to 20 s.
+UNCOUNTED_DELAY_S, DELAY_MEMORY_S = 0.3, 20
 
 
 def grouped(items: Iterable[Json], *names: str) -> dict[tuple[Any, ...], list[Json]]:
@@ -96,8 +100,8 @@ class Checks:
     def all(self) -> list[Callable[[], Verdicts]]:
         return [self.progress, self.nothing_lost, self.exactly_once, self.alternation, self.lingers, self.latency,
                 self.exact_alerts, self.same_as_replay, self.readers, self.sinks, self.never_stale, self.visits,
-                self.answers, self.stories, self.verbatim, self.seen_stays, self.old_cursors, self.failover,
-                self.replicas_agree, self.fair_share, self.abusers, self.slow_saves, self.other_load]
+                self.answers, self.stories, self.short_waits, self.verbatim, self.seen_stays, self.old_cursors,
+                self.failover, self.replicas_agree, self.fair_share, self.abusers, self.slow_saves, self.other_load]
 
     def progress(self) -> Verdicts:
         yield from (event["cause"] for event in self._record.of("stuck"))
@@ -239,7 +243,7 @@ class Checks:
         tracks = {(operator, track[0].device): track for operator in self._acknowledged
                   for track in self._tracks(operator)}
         logs = grouped((alert for final in self._finals.values() for alert in final["alerts"]), "operator", "device")
-        for kind in ("probe_device", "probe_track", "probe_visits", "probe_zone"):
+        for kind in PROBES:
             for probe in (each for each in self._record.of(kind) if each["status"] in (200, 404)):
                 operator, subject, began = probe["operator"], probe["subject"], probe["began"]
                 answer = probe["answer"] if probe["status"] == 200 else {}
@@ -249,6 +253,8 @@ class Checks:
                 if kind == "probe_device":
                     judged = answer.get("position", {}).get("seq", 0)
                     missing = [row for count, row in enumerate(rows, 1) if judged < row.seq == count]
+                    if self._awaits_look_up(probe, answer):
+                        missing = missing[answer["held"]:]
                 elif kind == "probe_track":
                     missing = sorted(set(map(as_saved, rows)) - set(map(saved, answer.get("positions", []))))
                 elif kind == "probe_visits":
@@ -261,6 +267,14 @@ class Checks:
                     missing = [revision.number for at, revision in self._revisions[operator][subject]
                                if at < began and revision.number > len(answer.get("revisions", []))]
                 yield f"{probe['node']}{probe['path']} at {began:.1f} lacks {missing[:3]}" if missing else None
+
+    def _awaits_look_up(self, probe: Json, answer: Json) -> bool:
+        """Later positions wait while a differing copy is looked up. The answer must say so, and count them."""
+        if not any(wait["reason"] == "look_up" for wait in answer.get("waits", [])):
+            return False
+        sent = [row for row, send in self._acknowledged[probe["operator"]].items()
+                if row.device == probe["subject"] and send["began"] < probe["at"]]
+        return len({row[:3] for row in sent}) < len(sent)
 
     def _stale_pages(self) -> Verdicts:
         for (operator, reader), pages in self._pages.items():
@@ -299,8 +313,7 @@ class Checks:
         for entry in self._record.answered("entry"):
             wanted = {"saved": len(entry["rows"]), "malformed": []}
             yield None if matches(entry["answer"], wanted) else f"got {entry['answer']}, wanted {wanted}"
-        for kind in ("request", "send", "entry", "edit", "page", "probe_device", "probe_track", "probe_visits",
-                     "probe_zone", "probe_period"):
+        for kind in ("request", "send", "entry", "edit", "page", *PROBES, "probe_period"):
             for event in (each for each in self._record.of(kind) if each["status"] >= 400):
                 status, headers = event["status"], event["headers"]
                 holds = (headers.get("content-type", "").startswith("application/problem+json")
@@ -314,6 +327,17 @@ class Checks:
         for claim in self._record.of("claim"):
             yield (None if matches(claim["got"], claim["wanted"])
                    else f"{claim['operator']}: {claim['what']}: got {claim['got']}, wanted {claim['wanted']}")
+
+    def short_waits(self) -> Verdicts:
+        """Only its operator's own delay or a slow node may lengthen a wait, by twice the delay at most. A slow node
+        shows in the probes, which only read, and so wait for no operator's positions."""
+        for wait in self._record.of("short_wait"):
+            delay_s = max([wait["own_delay_s"], *(
+                probe["at"] - probe["began"] for kind in PROBES for probe in self._record.answered(kind)
+                if probe["began"] < wait["at"] < probe["at"] + DELAY_MEMORY_S)])
+            most_s = SHORT_WAIT_S + (2 * delay_s if delay_s > UNCOUNTED_DELAY_S else 0)
+            long = [each for each in wait["waits"] if each.get("ends_in_s", 0) > most_s]
+            yield f"{wait['operator']} waits for over {most_s:.2f} s: {long}" if long else None
 
     def verbatim(self) -> Verdicts:
         """Each field of each of the ledger's rows reads back as it was sent, in the order of first arrival."""

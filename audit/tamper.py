@@ -50,6 +50,11 @@ def answer_from_the_past(kind: str) -> Callable[[Record], None]:
     return lambda record: record.answered(kind)[-1].update(status=404)
 
 
+def excuse_an_old_answer(held: int, reason: str) -> Callable[[Record], None]:
+    return lambda record: record.answered("probe_device")[-1].update(
+        answer={"held": held, "waits": [{"reason": reason}]})
+
+
 def claim_to_be_caught_up(record: Record) -> None:
     polls = [page for page in record.answered("page") if "caught_up" in page["answer"]]
     polls[0]["answer"]["caught_up"], polls[0]["began"] = True, polls[-1]["at"]
@@ -91,6 +96,8 @@ TAMPERINGS: list[tuple[str, str, Callable[[Record], object]]] = [
     ("never_stale", "claim to be caught up", claim_to_be_caught_up),
     *(("never_stale", f"forget for a {kind}", answer_from_the_past(kind))
       for kind in ("probe_device", "probe_track", "probe_zone")),
+    ("never_stale", "hold positions for no reason", excuse_an_old_answer(10_000, "counter")),
+    ("never_stale", "blame a look-up for positions that are not held", excuse_an_old_answer(0, "look_up")),
     ("visits", "hide a visit", lambda record: record.of("final")[0]["visits"].pop()),
     ("answers", "miscount saved rows", lambda record: record.answered("send")[0]["answer"].update(saved=0)),
     ("stories", "drop a story's alert", silence_a_story),
@@ -107,6 +114,8 @@ TAMPERINGS: list[tuple[str, str, Callable[[Record], object]]] = [
     ("abusers", "refuse with no Retry-After", add("abuse", name="flood", tally={"200": 1, "malformed 429": 1})),
     ("abusers", "leave an abuser unjudged", add("owed", path="", got={"devices": []}, wanted={"devices": [{}]})),
     ("slow_saves", "stop a wait", add("slow_wait", waited_s=40, saves_s=[0.6])),
+    ("short_waits", "lengthen a wait with no delay",
+     add("short_wait", at=0, operator="", own_delay_s=0, waits=[{"ends_in_s": 3.21}])),
     ("other_load", "fail bench", add("load", code=1, last_line="bench day: promises=broken")),
 ]
 

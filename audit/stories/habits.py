@@ -8,18 +8,14 @@ from ..record import Json, iso
 from ..stage import FAR, IN, OUT, START_MS, YARD, Stage, alert, now_ms, story, trip, without
 
 HOUR_MS = 3_600_000
-SHORT_WAIT_S = 3.2  # The manual adds 0.2 s to every wait, for batching.
-# A delay counts from 0.5 s on, and is remembered by half as much again.
-UNCOUNTED_DELAY_S = 0.3
 
 
 def waits_briefly(stage: Stage, rows: list[Json]) -> None:
-    """Only a delay of this operator's own positions may lengthen its wait, by twice itself at most."""
+    """The check `short_waits` says how long is too long."""
     stage.send(rows)
     waits = stage.api.get("devices", "truck")["waits"]
-    delayed = time.monotonic() >= stage.undelayed_until and stage.slowest_send_s > UNCOUNTED_DELAY_S
-    most_s = SHORT_WAIT_S + (2 * stage.slowest_send_s if delayed else 0)
-    stage.claim("no long wait", [wait for wait in waits if wait.get("ends_in_s", 0) > most_s], [])
+    own_delay_s = stage.slowest_send_s if time.monotonic() >= stage.undelayed_until else 0
+    stage.api.recorder.add("short_wait", operator=stage.operator, waits=waits, own_delay_s=own_delay_s)
 
 
 def is_heard_again(stage: Stage, before: list[Json], after: list[Json]) -> None:

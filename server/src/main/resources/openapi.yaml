@@ -1757,7 +1757,7 @@ components:
         reason:
           type: string
           description: A later release may add others.
-          examples: [first_heard, small_gap, outage, possible_glitch, counter, time, late_backlog, zone_edit, near_edge, turn, set_aside]
+          examples: [first_heard, small_gap, outage, possible_glitch, counter, look_up, time, late_backlog, zone_edit, near_edge, turn, set_aside]
         detail: { type: string }
         ends_in_s: { type: number, format: double }
     Retirement:

@@ -114,6 +114,15 @@ class VettingTest {
   }
 
   @Test
+  void positionsThatAwaitALookUpSaySo() throws IOException {
+    Position odd = Trip.at(OUT.east(500), 1, trip.timeMillis);
+    trip.answerNone().stay(OUT, 5).send(odd).stay(OUT, 2);
+    assertThat(trip.status().held()).isEqualTo(3);
+    assertThat(trip.waits()).containsExactly("look_up");
+    assertThat(trip.restart().seconds(1).waits()).doesNotContain("look_up");
+  }
+
+  @Test
   void aFileIsLookedUpInThePagesThatItHasSpilled() {
     List<Integer> spilled = new ArrayList<>();
     var replay =

@@ -104,8 +104,8 @@ final class Pacer {
     long backlogWanted = !backlogFits ? Long.MAX_VALUE : untilTurn > 0 ? portion : 1;
     if (readyLive >= liveWanted || readyBacklog >= backlogWanted || (wanted && untilTurn == 0)) {
       int held = (int) (PORTION_HELD_POSITIONS * now.cores());
-      // Even with no room it gets some, or live positions that fill every place would starve it.
-      long least = backlogBytes == 0 ? 1 : 0;
+      // Even with no room it rides along, since on a slow disk any trickle fills every place.
+      long least = Math.max(0, portion / 2 - backlogBytes);
       long allowed =
           now.liveWaits() ? (backlogRests ? 0 : portion / 2) : backlogFits ? portion : least;
       if (judgingHeld || now.yields() || (now.liveWaits() && (readyBacklog > 0 || backlogRests))) {

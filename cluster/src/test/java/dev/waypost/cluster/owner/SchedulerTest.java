@@ -72,6 +72,17 @@ class SchedulerTest {
   }
 
   @Test
+  void andATrickleOfBacklogKeepsUpWithThem() {
+    commitMillis = 600;
+    for (int i = 0; i < 200; i++) {
+      offer(false, new byte[100]);
+      offer(true, new byte[100]);
+      run(50, false, false);
+      assertThat(scheduler.queue().readyBytes(true)).isEqualTo(scheduler.queue().readyBytes(false));
+    }
+  }
+
+  @Test
   void aLiveBatchIsLoggedAtOnceAmidBacklog() {
     offer(true, 1_000);
     for (int i = 0; i < 20; i++) {

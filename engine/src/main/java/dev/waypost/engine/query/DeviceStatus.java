@@ -21,8 +21,8 @@ public record DeviceStatus(
   /// One thing that the device waits for.
   ///
   /// @param reason `first_heard`, `small_gap`, `outage`, `possible_glitch`, `near_edge`, `counter`,
-  ///   `time`, `late_backlog`, `zone_edit` or `turn`
+  ///   `look_up`, `time`, `late_backlog`, `zone_edit` or `turn`
   /// @param detail the same for a person to read
-  /// @param endsInMillis when it ends if nothing more comes, unless only a position can end it
+  /// @param endsInMillis when it ends if nothing more comes, unless a position or a look-up ends it
   public record Wait(String reason, String detail, @Nullable Long endsInMillis) {}
 }

@@ -201,6 +201,10 @@ public final class Queries implements EngineQuestions {
     if (device.has(Device.BUSY) && device.ledger().awaited != Ledger.Awaited.NOTHING) {
       waits.add(orderWait(device.ledger()));
     }
+    if (Inquiries.isAwaited(device)) {
+      String detail = "a position that may be a repeat is being looked up in its saved track";
+      waits.add(new Wait("look_up", detail, null));
+    }
     if (device.has(Device.LEAP)) {
       String detail = "seq " + device.seq() + " has a time far ahead, which the next may disprove";
       waits.add(new Wait("time", detail, endsIn(device.leap().deadline(device))));
