@@ -48,18 +48,32 @@ class StoredDataIT {
   @ParameterizedTest(allowZeroInvocations = true)
   @MethodSource("archives")
   void whatAReleaseStoredOpensWholeAndGoesOn(Path archive) throws Exception {
-    Path opened = folder.resolve("opened");
-    Shell shell = new Shell(opened);
+    Shell read = unpack(archive, "read");
+    assertThat(onceOpen("read", read, EVERYTHING)).isEqualTo(rewound(read.read("everything")));
+    Shell goOn = unpack(archive, "go-on");
+    assertThat(onceOpen("go-on", goOn, GO_ON)).isEqualTo(goOn.read("after-cursor"));
+    try (var node = restore(folder.resolve("read"), "restored")) {
+      read.export("WAYPOST_URL", node.urls());
+      assertThat(read.start(EVERYTHING).output()).isEqualTo(rewound(read.read("backed-up")));
+    }
+  }
+
+  private Shell unpack(Path archive, String name) throws Exception {
+    Shell shell = new Shell(folder.resolve(name));
     shell.lines("'%s' -xf '%s'".formatted(JAR, archive));
     shell.lines("waypost cluster override --data node/node-0 --confirm");
-    try (var node = start(opened.resolve("node"), List.of())) {
-      shell.use(node).export("WAYPOST_KEY", shell.read("key").strip());
-      assertThat(shell.start(EVERYTHING).output()).isEqualTo(rewound(shell.read("everything")));
-      assertThat(shell.start(GO_ON).output()).isEqualTo(shell.read("after-cursor"));
-    }
-    try (var node = restore(opened, "restored")) {
-      shell.export("WAYPOST_URL", node.urls());
-      assertThat(shell.start(EVERYTHING).output()).isEqualTo(rewound(shell.read("backed-up")));
+    return shell;
+  }
+
+  /// Some archives hold a zone edit that reaches silent trucks after 10 s. So each script has a
+  /// node of its own, and only its first command depends on the time.
+  private String onceOpen(String name, Shell shell, String script) throws Exception {
+    try (var node = start(folder.resolve(name).resolve("node"), List.of())) {
+      return shell
+          .use(node)
+          .export("WAYPOST_KEY", shell.read("key").strip())
+          .start(script)
+          .output();
     }
   }
 
@@ -68,10 +82,8 @@ class StoredDataIT {
   @ValueSource(strings = {"0.1.0.zip", "0.2.0.zip", "0.3.0.zip"})
   @EnabledIfSystemProperty(named = "waypost.rounds", matches = ".*")
   void whatAReleaseStoredGoesOnAfterACompaction(String archive) throws Exception {
-    Shell shell = new Shell(folder);
-    shell.lines("'%s' -xf '%s'".formatted(JAR, ARCHIVES.resolve(archive)));
-    shell.lines("waypost cluster override --data node/node-0 --confirm");
-    try (var node = start(folder.resolve("node"), List.of())) {
+    Shell shell = unpack(ARCHIVES.resolve(archive), "opened");
+    try (var node = start(folder.resolve("opened/node"), List.of())) {
       shell
           .use(node)
           .lines(
