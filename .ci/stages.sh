@@ -44,9 +44,7 @@ stage_audit() {
   WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --rest auto --tamper
 }
 
-# Its cold nodes must keep promise 5 from their first second, so it has both its lane's cores and the nodes'.
 stage_stories() {
-  if [[ -n ${NODE_CORES:-} ]]; then taskset -pc "$LANE_CORES,$NODE_CORES" "$BASHPID"; fi
   WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --port 11000 --seed 7 --duration 90 --calm 15 --abuse 0
 }
 

@@ -56,3 +56,9 @@ modules at a time, so that the small ones overlap the engine's tests. And the ma
 The tests of erasure, recomputing and buckets made `verify` the longest lane again. Test classes that only compute now run in several JVMs at once, in `engine`, `engine-legacy`, `record`, `catalog`, `geo` and `cli`,
 and three short tests with a cluster run at once where two did. No test changed. Two runs in a row from a clean clone of 8ed2a2cc then took 24.7 and 24.8 minutes. Beside other heavy work a run takes 45 to 50 minutes and fails
 on starved clusters, even if that work has idle priority.
+
+## A place for the long audit
+
+The audit of 90 s first ran in a lane, on ten cores that four other lanes also used. Its p99 was 3.58, 4.74 and 5.004 s in three runs, where promise 5 allows 5 s. Its cold nodes use nearly six cores in their first seconds, and
+every stage syncs to the same disk. Niceness did not shield it, since the kernel shares a core between sessions first. It now starts when every lane but `verify` has ended, on the 16 cores that `verify` does not use.
+Its limits, seed and workload are the same. That adds about a minute to the whole run.
