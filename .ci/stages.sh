@@ -45,7 +45,7 @@ stage_audit() {
 }
 
 stage_stories() {
-  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --port 11000 --seed 7 --duration 90 --calm 15 --abuse 0
+  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --seed 7 --duration 90 --calm 15 --abuse 0
 }
 
 # Every long test that has no stage of its own.
