@@ -115,7 +115,13 @@ public final class Comparison {
         all.getOrDefault(millis, List.of()),
         nearest(all.subMap(millis - reachMillis, true, millis, true).descendingMap()),
         nearest(all.subMap(millis, true, millis + reachMillis, true)),
-        step != null && !step.isGap(lookUp.intervalMillis()));
+        step != null && !step.isGap(lookUp.intervalMillis()),
+        this::isAsked);
+  }
+
+  private boolean isAsked(Sighting saved) {
+    Sighting twin = held.get(saved.timeMillis());
+    return twin != null && twin.hasPlaceOf(saved) && !saved.cameBefore(twin);
   }
 
   private static List<Sighting> nearest(Map<Long, List<Sighting>> side) {

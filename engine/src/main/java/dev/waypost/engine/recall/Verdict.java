@@ -1,6 +1,7 @@
 package dev.waypost.engine.recall;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// What a device's saved track says of one position.
@@ -18,8 +19,14 @@ public enum Verdict {
   /// @param before the nearest up to that time
   /// @param after the nearest from then on
   /// @param whole whether the earlier track lacks no position at that time
+  /// @param isAsked tells those that are in question with it, and so show no earlier track
   static Verdict on(
-      Sighting one, List<Sighting> at, List<Sighting> before, List<Sighting> after, boolean whole) {
+      Sighting one,
+      List<Sighting> at,
+      List<Sighting> before,
+      List<Sighting> after,
+      boolean whole,
+      Predicate<Sighting> isAsked) {
     List<Sighting> copies =
         at.stream().filter(saved -> saved.hasPlaceOf(one) && !one.cameBefore(saved)).toList();
     if (copies.size() > 1) {
@@ -30,10 +37,12 @@ public enum Verdict {
         Stream.of(copies, before, after)
             .flatMap(List::stream)
             .anyMatch(saved -> saved.hasPlaceOf(one) && saved.cameBefore(one));
+    List<Sighting> ends = after.stream().filter(isAsked.negate()).toList();
     boolean elsewhere =
         whole
             || before.stream()
-                .anyMatch(from -> after.stream().anyMatch(to -> one.isFarFrom(from, to)));
+                .filter(isAsked.negate())
+                .anyMatch(from -> ends.stream().anyMatch(to -> one.isFarFrom(from, to)));
     if (hasBeenThere) {
       return UNKNOWN;
     }
