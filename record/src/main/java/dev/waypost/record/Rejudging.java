@@ -226,6 +226,9 @@ public final class Rejudging implements AutoCloseable {
     var device = new Reviewer.Case(job.operator(), track.device());
     met.add(track.device());
     Present present = Reviewer.presentOf(host, device);
+    // The shard is asked here, since its failure is not that of a device.
+    long silentMillis =
+        host.betweenEntries(now -> now.engine().unobservedMillis(job.operator(), track.device()));
     var run = new HindsightRun(job, track, archive, present);
     try {
       TrueVisits truth = visitsOf(run);
@@ -235,7 +238,7 @@ public final class Rejudging implements AutoCloseable {
         comparison.needsEarlier = true;
         comparison.needsLater = true;
       }
-      noteLostSleep(truth, run, comparison);
+      noteLostSleep(truth, run, silentMillis, comparison);
       if (widens(track, comparison)) {
         return;
       }
@@ -244,7 +247,7 @@ public final class Rejudging implements AutoCloseable {
         int before = comparison.size();
         truth = truth.controlledBy(visitsOf(control));
         comparison = truth.compare(job, archive, present);
-        noteLostSleep(truth, run, comparison);
+        noteLostSleep(truth, run, silentMillis, comparison);
         if (comparison.size() < before
             && run.knowsAll()
             && present.isSettled()
@@ -275,7 +278,7 @@ public final class Rejudging implements AutoCloseable {
   /// Names the time before a device's first kept position, if it slept then and a revision has been
   /// dated back to there. Retention has dropped the place at which it stood. A visit shows that it
   /// was there at all, and so does a silence that the engine has counted and the track lacks.
-  private void noteLostSleep(TrueVisits truth, HindsightRun run, TrueVisits.Comparison comparison) {
+  private void noteLostSleep(TrueVisits truth, HindsightRun run, long silentMillis, TrueVisits.Comparison comparison) {
     if (keptFromMillis == Long.MIN_VALUE || truth.stretches().isEmpty()) {
       return;
     }
@@ -285,7 +288,7 @@ public final class Rejudging implements AutoCloseable {
     if (first.start() == TrueVisits.Edge.FAULT
         || !(comparison.hasVisitBeforeTrack
             || (sleptMillis > Limits.MINUTE
-                && host.betweenEntries(now -> now.engine().unobservedMillis(job.operator(), device))
+                && silentMillis
                     >= run.unobservedMillis() + sleptMillis - Limits.SECOND))) {
       return;
     }
