@@ -278,7 +278,8 @@ public final class Rejudging implements AutoCloseable {
   /// Names the time before a device's first kept position, if it slept then and a revision has been
   /// dated back to there. Retention has dropped the place at which it stood. A visit shows that it
   /// was there at all, and so does a silence that the engine has counted and the track lacks.
-  private void noteLostSleep(TrueVisits truth, HindsightRun run, long silentMillis, TrueVisits.Comparison comparison) {
+  private void noteLostSleep(
+      TrueVisits truth, HindsightRun run, long silentMillis, TrueVisits.Comparison comparison) {
     if (keptFromMillis == Long.MIN_VALUE || truth.stretches().isEmpty()) {
       return;
     }
@@ -288,8 +289,7 @@ public final class Rejudging implements AutoCloseable {
     if (first.start() == TrueVisits.Edge.FAULT
         || !(comparison.hasVisitBeforeTrack
             || (sleptMillis > Limits.MINUTE
-                && silentMillis
-                    >= run.unobservedMillis() + sleptMillis - Limits.SECOND))) {
+                && silentMillis >= run.unobservedMillis() + sleptMillis - Limits.SECOND))) {
       return;
     }
     Unjudged sleep =
