@@ -78,6 +78,17 @@ class ErasureNotesTest {
   }
 
   @Test
+  @KnownBug("lost-object-holds-up-erasures")
+  void soDoesThatOfAVisitWhoseExitWasInALostObject() throws IOException {
+    shard.log(List.of(), IntStream.rangeClosed(1, 16));
+    shard.history().cut();
+    shard.log(List.of(), IntStream.rangeClosed(17, 22));
+    shard.loseNewestAlerts();
+    erase(order(17, 18));
+    assertThat(alertSeqs()).containsExactly(5L, 10L);
+  }
+
+  @Test
   void aReviewBringsNoErasedVisitBackAndStillCorrectsOthers() throws IOException {
     shard.log(List.of(), IntStream.rangeClosed(1, 62).filter(seq -> seq < 43 || seq > 51));
     erase(order(17, 27));

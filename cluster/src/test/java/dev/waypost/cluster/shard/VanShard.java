@@ -26,9 +26,14 @@ import dev.waypost.record.Recomputed;
 import dev.waypost.record.ReviewVerdict;
 import dev.waypost.record.Reviewer;
 import dev.waypost.store.AlertPlace;
+import dev.waypost.store.Archived;
 import dev.waypost.store.Erased;
 import dev.waypost.store.ErasedVisits;
+import dev.waypost.store.Hours;
+import dev.waypost.store.LostSegments;
+import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
+import dev.waypost.store.SegmentId;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
 import dev.waypost.store.Visit;
@@ -37,6 +42,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -99,6 +105,28 @@ final class VanShard {
   /// Goes on from a checkpoint.
   void reopen() throws IOException {
     open(shard.capture());
+  }
+
+  /// Goes on with a hole in the place of the newest segment of alerts, as if its object was lost.
+  void loseNewestAlerts() throws IOException {
+    history().cut();
+    ShardState.Image image = shard.capture();
+    Preamble whole = image.preamble();
+    Manifest manifest = whole.manifest();
+    List<SegmentId> alerts = new ArrayList<>(manifest.alerts().segments());
+    var hours = new Hours(List.of(new Hours.Run(0, 1)));
+    alerts.add(alerts.removeLast().with(new Archived("s3://lost", 1, 4096, hours, false)));
+    var listed =
+        new Manifest(
+            manifest.slots(),
+            manifest.stamp(),
+            manifest.positions(),
+            new Manifest.Series(alerts, manifest.alerts().headAfterStamp()),
+            manifest.alertsDroppedStamp(),
+            manifest.purged(),
+            manifest.lengths());
+    Manifest rest = new LostSegments(listed, List.of(), new SegmentFolder(folder)).replace();
+    open(image, new Preamble(whole.ledger(), whole.notes(), rest));
   }
 
   byte[] checkpoint() throws IOException {
@@ -279,9 +307,12 @@ final class VanShard {
   }
 
   private void open(ShardState.Image image) throws IOException {
+    open(image, image.preamble());
+  }
+
+  private void open(ShardState.Image image, Preamble preamble) throws IOException {
     var bytes = new ByteArrayOutputStream();
     image.engine().writeTo(bytes);
-    Preamble preamble = image.preamble();
     var history =
         ShardHistory.open(
             new SegmentFolder(folder), SlotRange.ALL, preamble.manifest(), Runnable::run);
