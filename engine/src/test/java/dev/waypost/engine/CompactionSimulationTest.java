@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.Story.Trouble;
+import dev.waypost.engine.pipeline.UndecidedPositions;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.grid.IndexOptions;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// Seeded [Story] runs in which the catalog is compacted every minute or so. For a long run, add
@@ -42,9 +44,14 @@ class CompactionSimulationTest {
 
   @Test
   void aHorizonThatEveryDeviceHasPassedChangesNoAlert() {
-    // Only a long run meets positions that are undecided for longer than the horizon's age.
-    boolean isLong = System.getProperty("seeds") != null;
-    SimulationTest.forEach(Story.seeds(20), seed -> compareWithUncompacted(seed, isLong));
+    SimulationTest.forEach(Story.seeds(20), seed -> compareWithUncompacted(seed, true));
+  }
+
+  /// In these stories, no position is undecided for longer than the horizon's age.
+  @Test
+  void norDoesOneThatWaitsForNobody() {
+    SimulationTest.forEach(
+        LongStream.rangeClosed(1, 20), seed -> compareWithUncompacted(seed, false));
   }
 
   @Test
@@ -93,9 +100,11 @@ class CompactionSimulationTest {
     Random random = new Random(seed);
     Replica plain = new Replica(story, IndexOptions.DEFAULT);
     Replica compacted = new Replica(story, IndexOptions.DEFAULT);
-    // In about one story of a thousand, a late visit holds the last compactions back.
+    // In about one story of a thousand, a late visit holds the last compactions back. That story
+    // goes on until the visit is decided, and must then have shrunk like any other.
     boolean isHeldBack = false;
-    for (int second = 0, step = 1; second < 4 * 3_600; second += step) {
+    for (int second = 0, step = 1; second < 4 * 3_600 || isHeldBack; second += step) {
+      assertThat(1_000L * (second - LAST_SECOND)).isLessThan(UndecidedPositions.LONGEST_MILLIS);
       for (Replica replica : List.of(plain, compacted)) {
         replica.apply(
             Tick.of(Story.millis(second), 1_000L * step, replica.versionAt(second)),
@@ -106,7 +115,7 @@ class CompactionSimulationTest {
       if (second < LAST_SECOND - 100 && random.nextInt(60) == 0) {
         compact(compacted, second, 450_000, waits);
       } else if (second >= 7_200 && second % 3_600 == 0) {
-        isHeldBack |= waits && compacted.engine.undecidedSinceMillis() < Long.MAX_VALUE;
+        isHeldBack = waits && compacted.engine.undecidedSinceMillis() < Long.MAX_VALUE;
         compact(compacted, second, 0, waits);
       }
     }
@@ -114,7 +123,7 @@ class CompactionSimulationTest {
     SimulationTest.checkPromises(alerts);
     SimulationTest.assertSamePairs(alerts, plain.finish());
     assertThat(compacted.zones.catalog().revisions().count())
-        .isLessThan(plain.zones.catalog().revisions().count() * (isHeldBack ? 3 : 2) / 4);
+        .isLessThan(plain.zones.catalog().revisions().count() / 2);
   }
 
   private static Set<String> takeMended(Replica replica) {
@@ -141,17 +150,18 @@ class CompactionSimulationTest {
   private static void compareReplicas(long seed, Trouble trouble) throws IOException {
     Story story = story(seed, trouble);
     Random random = new Random(seed);
-    List<Replica> both =
-        List.of(new Replica(story, IndexOptions.DEFAULT), new Replica(story, IndexOptions.DEFAULT));
+    List<Replica> all =
+        Stream.generate(() -> new Replica(story, IndexOptions.DEFAULT)).limit(3).toList();
     Map<Integer, List<Arrival>> bySecond =
         story.arrivals.stream().collect(groupingBy(Arrival::second));
-    both.getLast().spill = LongPastTest.NO_ROOM;
+    Replica cramped = all.get(1);
+    cramped.spill = LongPastTest.NO_ROOM;
     int horizon = -400;
     for (int second = 0; second < LAST_SECOND; second++) {
       boolean compacts = random.nextInt(40) == 0;
       horizon = compacts ? random.nextInt(horizon, second + 1) : horizon;
       var allowance = new Allowance(1 + random.nextInt(10), Map.of("filtered", 1), Set.of());
-      for (Replica replica : both) {
+      for (Replica replica : all) {
         replica.apply(
             Tick.of(Story.millis(second), 1_000, replica.versionAt(second)).within(allowance),
             bySecond.getOrDefault(second, List.of()));
@@ -159,13 +169,16 @@ class CompactionSimulationTest {
           replica.compact(Story.millis(horizon), Story.millis(0));
         }
       }
-      assertThat(both.getLast().engine.digest()).isEqualTo(both.getFirst().engine.digest());
+      assertThat(all.getLast().engine.digest()).isEqualTo(all.getFirst().engine.digest());
+      assertThat(cramped.engine.digest()).isEqualTo(all.getFirst().engine.digest());
       if (random.nextInt(50) == 0) {
-        both.getLast().restore(Replica.bytes(both.getFirst().engine.capture()), SlotRange.ALL);
+        cramped.restore(Replica.bytes(cramped.engine.capture()), SlotRange.ALL);
+        all.getLast().restore(Replica.bytes(all.getFirst().engine.capture()), SlotRange.ALL);
       }
     }
-    List<Alert> alerts = both.getFirst().finish();
+    List<Alert> alerts = all.getFirst().finish();
     SimulationTest.checkPromises(alerts);
-    assertThat(both.getLast().finish()).isEqualTo(alerts);
+    assertThat(all.getLast().finish()).isEqualTo(alerts);
+    assertThat(cramped.finish()).isEqualTo(alerts);
   }
 }
