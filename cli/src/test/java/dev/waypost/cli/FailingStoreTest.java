@@ -16,6 +16,7 @@ import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.store.DamagedSegmentException;
 import dev.waypost.store.SegmentId;
 import dev.waypost.testing.S3Server;
 import dev.waypost.testing.StoreProxy;
@@ -25,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
@@ -206,6 +208,36 @@ class FailingStoreTest {
       assertThatThrownBy(() -> nodes.get("positions?format=json&from=2025-06-01T00:00:00Z"))
           .hasFieldOrPropertyWithValue("status", 410);
       assertThat(nodes.run("backup", folder.resolve("saved").toString()).exitCode()).isZero();
+    }
+  }
+
+  @Test
+  @Timeout(180)
+  void aLostObjectThatASinkAwaitsStopsNoRetention(@TempDir Path folder) throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.call("POST", "sinks", nodes.unusedWebhook(""));
+      nodes.putZone("yard", "'tags': []");
+      nodes.park("van");
+      nodes.call("PUT", "retention", "{'archive': '%s', 'keep_local_s': 1}".formatted(url));
+      SegmentId lost =
+          await()
+              .until(
+                  () ->
+                      objectsOf(nodes).stream()
+                          .filter(id -> id.kind() == SegmentId.Kind.ALERTS)
+                          .findFirst(),
+                  Optional::isPresent)
+              .orElseThrow();
+      new BucketStore(lost.object().place()).delete(lost.objectName());
+      assertThatThrownBy(() -> nodes.first().shards().archiveReads().verify(lost))
+          .isInstanceOf(DamagedSegmentException.class);
+
+      nodes.call("PATCH", "retention", "{'positions_s': 1, 'alerts_s': 1}");
+
+      await()
+          .until(
+              () -> nodes.ownerOf("van").history().segments(),
+              left -> !left.isEmpty() && left.stream().noneMatch(id -> id.spooled().isEmpty()));
     }
   }
 

@@ -256,7 +256,8 @@ public final class Node implements AutoCloseable {
 
   /// See [Bequest].
   public void bequeath() throws IOException {
-    new Bequest(stateFolder(), raft(), catalog, control()).write(catalogFolder(), Founding.VERSION);
+    new Bequest(stateFolder(), raft(), catalog, control(), archive)
+        .write(catalogFolder(), Founding.VERSION, config().restoreArchive());
   }
 
   /// Gives away the groups that this node owns, ahead of [#close].

@@ -115,7 +115,7 @@ class RolledBackIT {
     cluster = LocalCluster.onFreePorts(folder.resolve("first"), 1, 1);
     cluster.withNodeArguments(_ -> List.of("--initial-shards", "3")).start().awaitHealthy();
     putZone(A, "old", 100);
-    done(A, "POST", "positions", "device,seq,lat,lon\nbefore,1,52,21\n");
+    done(A, "POST", "positions", "device,seq,lat,lon\nbefore,1,52,21\nprivate,1,52,21\n");
     new Shell(folder.resolve("shell")).use(cluster).lines("waypost backup saved");
     cluster.close();
     List<String> restore = List.of("--restore", folder.resolve("shell/saved").toString());
@@ -131,6 +131,7 @@ class RolledBackIT {
         .start()
         .awaitHealthy();
     putZone(A, "new", 102);
+    String erasure = done(A, "POST", "erasures", "{\"device\": \"private\"}").get("id").asText();
     done(A, "POST", "positions", "device,seq,lat,lon\nalone,1,52,21\n");
     cluster.start(B, C);
 
@@ -143,8 +144,14 @@ class RolledBackIT {
     assertThat(send(B, cluster.adminKey(), "GET", "zones/new", "").statusCode()).isEqualTo(404);
     assertThat(DurableFiles.list(cluster.node(A).dataFolder().resolve("state/not-restored")))
         .anySatisfy(file -> assertThat(file).content().contains("\"radius_m\":102"));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .until(
+            () -> done(B, "GET", "erasures/" + erasure, "").get("state").asText().equals("done"));
     assertThat(send(B, cluster.adminKey(), "GET", "positions", "").body())
-        .containsOnlyOnce("before");
+        .containsOnlyOnce("before")
+        .doesNotContain("private");
   }
 
   private void putZone(int node, String id, int radius) throws Exception {

@@ -6,6 +6,7 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.PauseWatch;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.rescue.LostErasures;
 import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.formats.zone.GeoJson;
 import dev.waypost.server.api.ActivityApi;
@@ -149,7 +150,17 @@ public final class Server implements AutoCloseable {
             node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
     var rescue =
         new EditRescue(node.catalog(), new NotRestored(node.stateFolder()), GeoJson::writeLines);
-    rescuing = new Chore("restore lost zone edits", Duration.ofSeconds(1), rescue::runOnce);
+    operatorRemoval = new OperatorRemoval(node, keys);
+    var lostErasures = new LostErasures(node.stateFolder());
+    rescuing =
+        new Chore(
+            "restore lost erasures and zone edits",
+            Duration.ofSeconds(1),
+            () -> {
+              // An erased operator's name may have zones again, so erasures come first.
+              lostErasures.repeat(node.control(), keys::isLive, operatorRemoval::removeRestored);
+              rescue.runOnce();
+            });
     routes =
         new Routes(vertx, signIns, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
 
@@ -189,7 +200,6 @@ public final class Server implements AutoCloseable {
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
     new StorageApi(node).addTo(routes);
     new BackupAgeApi(node.control(), System::currentTimeMillis, registry).addTo(routes);
-    operatorRemoval = new OperatorRemoval(node, keys);
     new ErasuresApi(node, operatorRemoval).addTo(routes);
     node.erasures()
         .attach(order -> sinks.readAgain(order.operator()), List.of(malformedCopies::erase));

@@ -138,7 +138,7 @@ public final class Archiving {
     return lost.isEmpty()
         ? List.of()
         : reads.current().get().stream()
-            .filter(id -> lost.contains(id) && id.spooled().isEmpty() && !sent.containsKey(id))
+            .filter(id -> lost.contains(id) && !sent.containsKey(id))
             .toList();
   }
 
@@ -169,10 +169,11 @@ public final class Archiving {
     return givenUp;
   }
 
-  /// Sends an empty object in place of one that was [#givenUp].
+  /// Sends an empty object in place of one that was [#givenUp]. That of a spool is a spool too.
   public void sendHoleFor(SegmentId lost, SlotRange slots, long upload) throws IOException {
     var hole = SegmentId.hole(lost.kind(), slots, lost.afterStamp(), lost.lastStamp());
-    var _ = sendInstead(lost, hole, out -> LostSegments.writeHole(hole, out), upload);
+    SegmentId listed = lost.awaitsThinning() ? hole.toBeThinnedTo(lost.spooled()) : hole;
+    var _ = sendInstead(lost, listed, out -> LostSegments.writeHole(hole, out), upload);
   }
 
   private SegmentId sendInstead(

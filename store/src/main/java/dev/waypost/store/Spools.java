@@ -62,11 +62,12 @@ public final class Spools {
     };
   }
 
-  /// Readies some of the spools that are still whole for the next checkpoint. For one thread.
+  /// Readies some of the spools that are still whole for the next checkpoint. A hole stays as it
+  /// is, so that readers hear of it. For one thread.
   public void thin() throws IOException {
     List<SegmentId> whole =
         reads.current().get().stream()
-            .filter(SegmentId::awaitsThinning)
+            .filter(id -> id.awaitsThinning() && !id.isHole())
             .limit(MOST_SEGMENTS)
             .toList();
     thinned.keySet().retainAll(whole);

@@ -391,6 +391,29 @@ class ArchivingTest {
   }
 
   @Test
+  void aLostObjectCanBeGivenUpAlsoOnceItIsASpool() throws IOException {
+    spoolInAnOutage();
+    bucket.down = false;
+    SegmentId lost = owner.segments().getFirst();
+    bucket.objects.remove(lost.objectName());
+    assertThatThrownBy(owner.spools()::thin).isInstanceOf(DamagedSegmentException.class);
+    assertThat(owner.archiving().awaitedRepair()).isPresent();
+    bucket.objects.put(lost.objectName() + ".lost", new byte[0]);
+    assertThat(owner.archiving().givenUp()).containsExactly(lost);
+
+    owner.archiving().sendHoleFor(lost, owner.slots(), ++uploads);
+    save(owner);
+    owner.spools().thin();
+    owner = open("owner", save(owner));
+
+    var within = AlertPlace.after(lost.afterStamp() + 1);
+    var page = owner.alerts().read("acme", SlotRange.ALL, within, Long.MAX_VALUE, 1);
+    assertThat(page.expired()).isTrue();
+    assertThat(page.next()).isEqualTo(AlertPlace.after(lost.lastStamp()));
+    assertThat(owner.segments()).allMatch(id -> id.spooled().equals(List.of("acme")));
+  }
+
+  @Test
   void anExpiredObjectIsNeededUntilItsSpoolIsSaved() throws IOException {
     List<Alert> alerts = alertsOf(owner);
     Manifest saved = archive();

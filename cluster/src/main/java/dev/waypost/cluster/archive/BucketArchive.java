@@ -9,6 +9,7 @@ import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.model.MalformedException;
@@ -26,6 +27,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// A node's part in keeping history in a bucket. Each owner sends its own shards' segments, and the
 /// member with the least id deletes objects for all.
@@ -43,6 +46,7 @@ public final class BucketArchive implements AutoCloseable {
   private final Archiver archiver;
   private final NeededObjects needed;
   private final Orphans orphans;
+  private final GivenUpArchive givenUp;
   private final Map<String, Sweeper> sweepers = new ConcurrentHashMap<>();
   private final List<Chore> chores;
 
@@ -74,12 +78,14 @@ public final class BucketArchive implements AutoCloseable {
     var scrubber =
         new Scrubber(this::ownedObjects, shards.archiveReads()::verify, System::nanoTime);
     needed = new NeededObjects(shards, raft, exports, peers, control, marks);
+    givenUp = new GivenUpArchive(stateFolder, shards.buckets()::at, System::nanoTime);
     chores =
         List.of(
             new Chore("archive history", PAUSE, archiver::round),
             new Chore("mark the archive", Marks.PAUSE, () -> marks.round(places())),
             new Chore("check the archive", Scrubber.PAUSE, scrubber::round),
-            new Chore("sweep the archive", PAUSE, this::sweep));
+            new Chore("sweep the archive", PAUSE, this::sweep),
+            new Chore("empty the archive of a given-up cluster", PAUSE, () -> emptyGivenUp(raft)));
   }
 
   /// Each cluster has a folder of its own, so that none deletes another's objects.
@@ -124,12 +130,33 @@ public final class BucketArchive implements AutoCloseable {
   /// Why these erasures, which no replica holds anything of, are not done yet. It does not block.
   public Optional<String> sweepFor(List<String> erasures) {
     if (!isSweeping()) {
-      return Optional.empty();
+      return givenUp.awaited();
     }
     // Asking is what starts a sweep, so every place is asked.
     List<String> reasons =
         places().stream().flatMap(place -> sweeperOf(place).awaitedBy(erasures).stream()).toList();
-    return reasons.stream().findFirst();
+    return reasons.stream().findFirst().or(givenUp::awaited);
+  }
+
+  /// Leaves this cluster's places to the state that follows it, as a [GivenUpArchive].
+  ///
+  /// @param restoredTo where a restore has sent objects, which no owner may have noted yet
+  public void giveUp(@Nullable String restoredTo, Path nextState) throws IOException {
+    Stream<String> restored =
+        Optional.ofNullable(restoredTo).map(url -> placeOf(url, clusterId)).stream();
+    GivenUpArchive.keep(
+        Stream.concat(places().stream(), restored)
+            .filter(place -> place.endsWith("/" + clusterId))
+            .distinct()
+            .toList(),
+        nextState);
+  }
+
+  private void emptyGivenUp(RaftHost raft) throws IOException {
+    if (givenUp.awaited().isPresent()) {
+      givenUp.round(
+          new DroppedRows(raft).neededObjects().stream().map(id -> id.object().place()).toList());
+    }
   }
 
   private Sweeper sweeperOf(String place) {

@@ -16,6 +16,7 @@ import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Keepers;
 import dev.waypost.cluster.control.Level;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -241,6 +243,11 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   /// folder. If they are `untrusted`, that is left to an administrator.
   public void keepFor(Path folder, long afterVersion, boolean untrusted) throws IOException {
     new LostEdits(folder).keep(copy.store(), afterVersion, untrusted);
+  }
+
+  /// The operators whose erasure is under way. It blocks.
+  Set<String> operatorsBeingErased() {
+    return ErasureOrders.operatorsErasedBy(ErasureOrders.open(control.refresh()));
   }
 
   LostEdits lostEdits() {

@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,17 +64,24 @@ public final class EditRescue {
         notRestored.keep(
             file.getFileName() + ".operators.json", out -> out.write(Json.write(operators)));
       }
+      Set<String> erased = catalog.operatorsBeingErased();
       List<Zone> zones =
           lot.zones().stream()
+              .filter(lost -> !revivesAny(erased, lost.states().getLast()))
               .filter(lost -> lot.untrusted() || !restore(lost))
               .flatMap(lost -> lost.states().stream())
               .toList();
       if (!zones.isEmpty()) {
-        notRestored.keep(file.getFileName() + ".geojson", out -> geoJson.write(zones, out));
+        notRestored.keep(file.getFileName() + NotRestored.ZONES, out -> geoJson.write(zones, out));
       }
       keepUnlessSaved(LostEdits.decode(lot.unconfirmed()));
       Files.delete(file);
     }
+  }
+
+  /// An erasure waits for every node, so it is still open when one returns with such a zone.
+  private static boolean revivesAny(Set<String> erasedOperators, Zone last) {
+    return erasedOperators.contains(last.operator()) && !last.deleted();
   }
 
   private void keepUnlessSaved(List<Zone> unconfirmed) throws IOException {
@@ -86,7 +94,7 @@ public final class EditRescue {
                         .noneMatch(revision -> revision.zone().equals(zone)))
             .toList();
     if (!zones.isEmpty()) {
-      notRestored.keepUnconfirmed(".geojson", out -> geoJson.write(zones, out));
+      notRestored.keepUnconfirmed(NotRestored.ZONES, out -> geoJson.write(zones, out));
     }
   }
 

@@ -3,6 +3,8 @@ package dev.waypost.cluster.control;
 import dev.waypost.model.Erasure;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /// The control tables of erasure. An order is kept for good, so that a restore can repeat it.
 public final class ErasureOrders {
@@ -11,9 +13,13 @@ public final class ErasureOrders {
   /// Those that are not done.
   public static final Table<Stage> OPEN = new Table<>("open-erasures", Stage.class);
 
+  /// The id of the key that gave each order, if the cluster then had one node. Only such a cluster
+  /// can give way to another, in which that key may have been revoked.
+  public static final Table<String> KEY_IDS = new Table<>("erasure-keys", String.class);
+
   /// A restored cluster serves no client while any erasure is at one of the first two.
   public enum Stage {
-    /// It was ordered after the backup that this cluster began from.
+    /// It was ordered after the backup that this cluster began from, or on a node that was apart.
     AFTER_BACKUP,
     /// The backup lists it, but may have copied a shard before that had heard of it.
     IN_BACKUP,
@@ -25,6 +31,14 @@ public final class ErasureOrders {
   /// Whether a restored cluster has yet to bring it into force.
   public static boolean isRestored(ControlView view, Erasure order) {
     return view.get(OPEN, order.id()).filter(stage -> stage != Stage.ERASING).isPresent();
+  }
+
+  /// The operators that some of these orders erase as a whole.
+  public static Set<String> operatorsErasedBy(List<Erasure> orders) {
+    return orders.stream()
+        .filter(order -> order.device() == null)
+        .map(Erasure::operator)
+        .collect(Collectors.toSet());
   }
 
   /// The oldest first.

@@ -70,10 +70,16 @@ public final class LostRows {
     }
   }
 
-  /// Keeps another cluster's changes after a version, for an administrator to make again.
+  /// Keeps another cluster's changes after a version, for an administrator to make again. Its
+  /// erasures are seen to otherwise.
   public static void keepUnrestored(ControlView view, long after, Path stateFolder)
       throws IOException {
-    List<Row> rows = changes(after, view, ControlView.EMPTY);
+    Set<String> erasures =
+        Set.of(ErasureOrders.ALL.name(), ErasureOrders.OPEN.name(), ErasureOrders.KEY_IDS.name());
+    List<Row> rows =
+        changes(after, view, ControlView.EMPTY).stream()
+            .filter(row -> !erasures.contains(row.table()))
+            .toList();
     if (!rows.isEmpty()) {
       new NotRestored(stateFolder).keep("settings.json", out -> out.write(Json.write(rows)));
     }
@@ -100,13 +106,25 @@ public final class LostRows {
   void restoreTo(Control control) throws IOException {
     for (Path file : files()) {
       Lot lot = CheckedFile.read(file, Lot.class).orElseThrow();
-      control.refresh();
-      List<Row> left = lot.rows.stream().filter(row -> !restore(row, lot.shared, control)).toList();
+      ControlView view = control.refresh();
+      Set<String> erased = ErasureOrders.operatorsErasedBy(ErasureOrders.open(view));
+      List<Row> left =
+          lot.rows.stream()
+              .filter(row -> !revivesAny(erased, row, view) && !restore(row, lot.shared, control))
+              .toList();
       if (!left.isEmpty()) {
         notRestored.keep(file.getFileName() + ".json", out -> out.write(Json.write(left)));
       }
       Files.delete(file);
     }
+  }
+
+  /// Whether it is a key, a sink or the like that an operator's erasure did not know of.
+  private static boolean revivesAny(Set<String> erasedOperators, Row lost, ControlView view) {
+    return lost.value() != null
+        && erasedOperators.contains(lost.value().path("operator").asText())
+        && !lost.table().equals(ErasureOrders.ALL.name())
+        && view.row(lost.table(), lost.key()).isEmpty();
   }
 
   /// Returns false if that might undo a later change.

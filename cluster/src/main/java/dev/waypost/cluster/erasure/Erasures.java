@@ -92,15 +92,19 @@ public final class Erasures {
 
   /// Saves an order through `writer`, unless one has its id. Returns the one that is saved, once
   /// nothing that it covers can be read.
-  public Erasure order(Erasure wanted, Control writer) {
+  public Erasure order(Erasure wanted, String keyId, Control writer) {
     writer.commitOrRefuse(
         view -> {
           Change change = new Change().ifUnchanged(view, ErasureOrders.ALL, wanted.id());
-          return view.get(ErasureOrders.ALL, wanted.id()).isPresent()
-              ? change
-              : change
-                  .put(ErasureOrders.ALL, wanted.id(), wanted)
-                  .put(ErasureOrders.OPEN, wanted.id(), ErasureOrders.Stage.ERASING);
+          if (view.get(ErasureOrders.ALL, wanted.id()).isPresent()) {
+            return change;
+          }
+          if (view.members().size() == 1) {
+            change.put(ErasureOrders.KEY_IDS, wanted.id(), keyId);
+          }
+          return change
+              .put(ErasureOrders.ALL, wanted.id(), wanted)
+              .put(ErasureOrders.OPEN, wanted.id(), ErasureOrders.Stage.ERASING);
         });
     Erasure saved = control.refresh().get(ErasureOrders.ALL, wanted.id()).orElseThrow();
     try {
@@ -131,7 +135,8 @@ public final class Erasures {
     }
   }
 
-  private void hideRestored(Predicate<String> isInCatalog, Consumer<Erasure> removeOperator) {
+  /// One try of [#awaitRestored].
+  public void hideRestored(Predicate<String> isInCatalog, Consumer<Erasure> removeOperator) {
     if (restoredIn(control.view()).isEmpty()) {
       return;
     }

@@ -2,12 +2,16 @@ package dev.waypost.cluster.erasure;
 
 import dev.waypost.cluster.archive.BucketArchive;
 import dev.waypost.cluster.backup.Exports;
+import dev.waypost.cluster.catalog.EditRescue;
 import dev.waypost.cluster.catalog.ZoneErasure;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.LostRows;
 import dev.waypost.cluster.identity.CheckedFile;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
+import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.membership.joining.NeighbourCalls;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.raft.SoundCopy;
@@ -20,7 +24,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -60,16 +63,21 @@ public record Leftovers(
   /// Deletes what was set aside as damaged or stale, and says what is left, if anything is. Call it
   /// only while every replica in the cluster runs, so that no such copy can be needed.
   Optional<String> sweep(List<Erasure> orders) throws IOException {
-    boolean takesZones = orders.stream().anyMatch(order -> order.device() == null);
+    Set<String> operators = ErasureOrders.operatorsErasedBy(orders);
+    boolean takesZones = !operators.isEmpty();
     if (takesZones) {
+      if (EditRescue.hasWorkIn(stateFolder) || LostRows.isAnyIn(stateFolder)) {
+        return Optional.of("it has yet to see to changes that the cluster lost");
+      }
+      new NotRestored(stateFolder).erase(operators);
       zones.dropSetAside();
     }
     Predicate<String> holdsAny =
         group ->
             GroupPlacement.isShard(group) || (takesZones && group.equals(GroupPlacement.CATALOG));
     List<Path> unique = new ArrayList<>();
-    for (Map.Entry<Path, String> copy : raft.setAsideCopies(holdsAny).entrySet()) {
-      discard(copy.getKey(), copy.getValue().equals(RaftHost.OVERRIDDEN), unique);
+    for (Path copy : raft.setAsideCopies(holdsAny).keySet()) {
+      discard(copy, RaftHost.mayBeUnique(copy), unique);
     }
     for (Path state : DataFolder.keptBeside(stateFolder)) {
       discard(state, wasOverridden(state), unique);

@@ -211,13 +211,28 @@ public final class RaftHost implements AutoCloseable {
     Map<Path, String> reasons = new TreeMap<>();
     for (Path group : DurableFiles.list(directory.resolve("set-aside"))) {
       for (Path copy : DurableFiles.list(group)) {
-        Path reason = copy.resolve(ReplicaFolder.REASON);
         if (wanted.test(String.valueOf(group.getFileName()))) {
-          reasons.put(copy, Files.exists(reason) ? Files.readString(reason).strip() : "");
+          reasons.put(copy, reasonOf(copy));
         }
       }
     }
     return reasons;
+  }
+
+  private static String reasonOf(Path copy) throws IOException {
+    Path reason = copy.resolve(ReplicaFolder.REASON);
+    return Files.exists(reason) ? Files.readString(reason).strip() : "";
+  }
+
+  /// Notes that an override goes on without the copies of a group that are set aside here.
+  public void passOverCopiesOf(String name) throws IOException {
+    replicaFolder(name).markCopiesPassedOver();
+  }
+
+  /// Whether a copy that was set aside may hold what an override gave up.
+  public static boolean mayBeUnique(Path copy) throws IOException {
+    return reasonOf(copy).equals(OVERRIDDEN)
+        || Files.exists(copy.resolve(ReplicaFolder.PASSED_OVER));
   }
 
   /// Whether the newest copy of a group may still lack some of its files.

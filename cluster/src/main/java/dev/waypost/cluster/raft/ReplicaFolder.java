@@ -35,6 +35,10 @@ final class ReplicaFolder {
   private static final int FORMAT = 1;
   private static final int COPIES_KEPT = 2;
   static final String REASON = "reason";
+
+  /// An empty file in a copy that was already set aside when its group was overridden.
+  static final String PASSED_OVER = "passed-over";
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /// The reason for which release 0.4.0 set aside replicas that only lacked a part of the catalog.
@@ -221,6 +225,14 @@ final class ReplicaFolder {
     }
   }
 
+  void markCopiesPassedOver() throws IOException {
+    for (Path path : DurableFiles.list(setAside)) {
+      if (new ReplicaFolder(group, path, setAside).holdsData()) {
+        DurableFiles.write(path.resolve(PASSED_OVER), _ -> {});
+      }
+    }
+  }
+
   /// Of those that were set aside and hold data.
   Optional<ReplicaFolder> newestCopy() throws IOException {
     for (Path path : DurableFiles.list(setAside).reversed()) {
@@ -236,6 +248,7 @@ final class ReplicaFolder {
     DurableFiles.deleteTree(root);
     DurableFiles.move(copy.root, root);
     DurableFiles.deleteTree(root.resolve(REASON));
+    DurableFiles.deleteTree(root.resolve(PASSED_OVER));
     DurableFiles.deleteTree(root.resolve(SoundCopy.SEARCHED));
   }
 

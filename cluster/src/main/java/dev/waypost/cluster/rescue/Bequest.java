@@ -1,5 +1,6 @@
 package dev.waypost.cluster.rescue;
 
+import dev.waypost.cluster.archive.BucketArchive;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
@@ -13,14 +14,18 @@ import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /// All that a lone node has acknowledged, in the files from which its next cluster rescues it.
-public record Bequest(Path stateFolder, RaftHost raft, Catalog catalog, Control control) {
+public record Bequest(
+    Path stateFolder, RaftHost raft, Catalog catalog, Control control, BucketArchive archive) {
   /// Once this returns, the node starts over with those files, even after a crash. No client may be
   /// served meanwhile.
   ///
   /// @param foundedAt the control version after which rows are somebody's changes
-  public void write(Path catalogFolder, long foundedAt) throws IOException {
+  /// @param restoreArchive what the node was given as `--restore-archive`
+  public void write(Path catalogFolder, long foundedAt, @Nullable String restoreArchive)
+      throws IOException {
     Path draft = stateFolder.resolve(DataFolder.BEQUEST + ".tmp");
     DurableFiles.deleteTree(draft);
     DurableFiles.createDirectories(draft);
@@ -34,6 +39,8 @@ public record Bequest(Path stateFolder, RaftHost raft, Catalog catalog, Control 
     catalog.keepFor(
         draft.resolve(catalogFolder.getFileName()), restored.orElse(0L), restored.isPresent());
     LostRows.keepUnrestored(control.view(), foundedAt, draft);
+    new LostErasures(draft).keep(control.view());
+    archive.giveUp(restoreArchive, draft);
     DurableFiles.move(draft, stateFolder.resolve(DataFolder.BEQUEST));
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.rescue;
 
+import dev.waypost.cluster.archive.GivenUpArchive;
 import dev.waypost.cluster.catalog.EditRescue;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.LostRows;
@@ -9,7 +10,7 @@ import dev.waypost.cluster.shard.DroppedRows;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/// What a node has yet to save again, of which it may have the only copy.
+/// What a node has yet to save again or to delete, of which no other may know.
 public final class Unrescued {
   private Unrescued() {}
 
@@ -20,6 +21,8 @@ public final class Unrescued {
       return !SoundCopy.unsearchedIn(raft, GroupPlacement::isShard).isEmpty()
           || !new DroppedRows(raft).files().isEmpty()
           || LostRows.isAnyIn(stateFolder)
+          || new LostErasures(stateFolder).isAny()
+          || GivenUpArchive.isIn(stateFolder)
           || EditRescue.hasWorkIn(stateFolder);
     } catch (IOException _) {
       return true;

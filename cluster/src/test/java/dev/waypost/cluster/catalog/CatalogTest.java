@@ -14,11 +14,13 @@ import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.identity.CheckedFile;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
@@ -31,10 +33,12 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneCodec;
 import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.SlotRange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -376,6 +380,26 @@ class CatalogTest {
     assertThat(catalog(node).store().records(1, Integer.MAX_VALUE))
         .containsExactlyElementsOf(catalog(0).store().records(1, Integer.MAX_VALUE));
     assertThat(catalog(0).forked()).isNotDone();
+  }
+
+  @Test
+  void aLostZoneOfAnOperatorThatHasSinceBeenErasedIsNeitherMadeNorKept() throws Exception {
+    found(NODES.subList(0, 1), 1);
+    edit(0, List.of(zone("first", "{}")), null);
+    var home = new LostEdits.Revised(1, List.of(ZoneCodec.encode(zone("home", "{}"))));
+    Path waiting = DurableFiles.createDirectories(folder.resolve("n0/lost-edits"));
+    CheckedFile.write(
+        waiting.resolve("one.edits"),
+        new LostEdits.Lot(List.of(), List.of(home), List.of(), false));
+    control.put(ErasureOrders.ALL, "e1", new Erasure("e1", "acme", null, 0, 1, 1));
+    control.put(ErasureOrders.OPEN, "e1", ErasureOrders.Stage.ERASING);
+
+    List<Zone> kept = new ArrayList<>();
+    new EditRescue(catalog(0), new NotRestored(folder), (zones, _) -> kept.addAll(zones)).runOnce();
+
+    assertThat(waiting).isEmptyDirectory();
+    assertThat(kept).isEmpty();
+    assertThat(catalog(0).checked().get("acme", "home")).isEmpty();
   }
 
   /// Whether or not it was acknowledged, this replica has the same bytes.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.Erasure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,20 @@ class LostRowsTest {
     comeBack(SHARED, group);
 
     assertThat(group.view()).isSameAs(ahead);
+  }
+
+  @Test
+  void aKeyOfAnOperatorThatHasSinceBeenErasedDoesNotComeBack() throws IOException {
+    record Key(String operator) {}
+    var keys = new Table<>("operators-keys", Key.class);
+    Change issued = new Change().put(keys, "a", new Key("acme")).put(keys, "b", new Key("beta"));
+    var group = new MemoryControl(VersionGaps.enter(50, SHARED));
+    group.put(ErasureOrders.ALL, "e1", new Erasure("e1", "acme", null, 0, 1, 1));
+    group.put(ErasureOrders.OPEN, "e1", ErasureOrders.Stage.ERASING);
+
+    comeBack(with(SHARED, issued), group);
+
+    assertThat(group.view().list(keys)).containsOnlyKeys("b");
   }
 
   private Path comeBack(ControlView own, Control group) throws IOException {

@@ -302,6 +302,10 @@ class MembershipTest {
     Files.write(RaftHost.setAsideCopyIn(raft, "shard-0").orElseThrow().resolve("flushed"), sound);
     assertThat(cluster.admin(0).override(true)).singleElement().asString().contains("goes on from");
 
+    // A damaged copy may have entries that the survivor lacks, so no erasure may delete it.
+    Path damaged = cluster.node(0).foothold().raft().directory();
+    assertThat(RaftHost.mayBeUnique(RaftHost.setAsideCopyIn(damaged, "shard-0").orElseThrow()))
+        .isTrue();
     cluster.write();
   }
 

@@ -4,17 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 class OverriddenControlTest {
@@ -67,29 +72,47 @@ class OverriddenControlTest {
     }
   }
 
-  /// The survivor is down meanwhile, so its disk says the same of both keys.
-  @Test
-  void aRevocationThatNoSurvivorHeardIsLikeNone(@TempDir Path root) throws IOException {
-    try (var cluster = new ToyCluster(root)) {
-      cluster.start(0, 1, 2).awaitHealthy();
-      List<String> keys = List.of("stolen", "sound");
-      keys.forEach(key -> cluster.control(0).put(REVOKED, key, false));
-      cluster.awaitEqualLogs();
-      cluster.stop(0);
-      await()
-          .atMost(Duration.ofSeconds(90))
-          .ignoreExceptions()
-          .until(() -> cluster.control(1).commit(new Change().put(REVOKED, "stolen", true)));
-      assertThat(cluster.control(1).refresh().get(REVOKED, "stolen")).contains(true);
-      cluster.stop(1, 2);
+  /// The survivor is down during a revocation, so its disk says the same of both keys.
+  @Nested
+  @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+  class ARevocationThatNoSurvivorHeard {
+    private ControlView overridden = ControlView.EMPTY;
+    private ControlView revokedAgain = ControlView.EMPTY;
 
-      cluster.start(0).admin(0).override(true);
+    @BeforeAll
+    void override(@TempDir Path root) throws IOException {
+      try (var cluster = new ToyCluster(root)) {
+        cluster.start(0, 1, 2).awaitHealthy();
+        List.of("stolen", "sound").forEach(key -> cluster.control(0).put(REVOKED, key, false));
+        cluster.awaitEqualLogs();
+        cluster.stop(0);
+        await()
+            .atMost(Duration.ofSeconds(90))
+            .ignoreExceptions()
+            .until(() -> cluster.control(1).commit(new Change().put(REVOKED, "stolen", true)));
+        assertThat(cluster.control(1).refresh().get(REVOKED, "stolen")).contains(true);
+        cluster.stop(1, 2);
 
-      for (String key : keys) {
-        assertThat(cluster.control(0).refresh().get(REVOKED, key)).as(key).contains(false);
+        cluster.start(0).admin(0).override(true);
+
+        overridden = cluster.control(0).refresh();
+        cluster.control(0).put(REVOKED, "stolen", true);
+        revokedAgain = cluster.control(0).refresh();
       }
-      cluster.control(0).put(REVOKED, "stolen", true);
-      assertThat(cluster.control(0).refresh().get(REVOKED, "stolen")).contains(true);
+    }
+
+    @Test
+    void isLikeNone() {
+      for (String key : List.of("stolen", "sound")) {
+        assertThat(overridden.get(REVOKED, key)).as(key).contains(false);
+      }
+      assertThat(revokedAgain.get(REVOKED, "stolen")).contains(true);
+    }
+
+    @Test
+    @KnownBug("override-revives-revoked-key")
+    void staysInForce() {
+      assertThat(overridden.get(REVOKED, "stolen")).contains(true);
     }
   }
 }

@@ -221,10 +221,15 @@ public final class Keys implements Authenticator {
   @Override
   public void checkLive(Caller caller) {
     pauses.awaitNews();
-    Stored stored = find(caller.keyId());
-    if (stored == null ? !caller.keyId().equals(admin().holder().keyId()) : stored.revoked()) {
+    if (!isLive(caller.keyId())) {
       throw new Problem(401, "this key has been revoked");
     }
+  }
+
+  /// As far as this node has heard.
+  public boolean isLive(String keyId) {
+    Stored stored = find(keyId);
+    return stored == null ? keyId.equals(admin().holder().keyId()) : !stored.revoked();
   }
 
   @Override

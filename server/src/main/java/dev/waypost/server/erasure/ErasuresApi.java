@@ -147,7 +147,9 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
   }
 
   private void carryOut(Call call, Erasure wanted) {
-    Erasure order = node.erasures().order(wanted, new RequestControl(node.control(), call));
+    Erasure order =
+        node.erasures()
+            .order(wanted, call.caller().keyId(), new RequestControl(node.control(), call));
     if (!order.equals(
         new Erasure(
             wanted.id(),

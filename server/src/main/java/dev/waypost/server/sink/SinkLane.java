@@ -6,6 +6,7 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.server.sink.SavedPlaces.Standing;
 import dev.waypost.store.AlertLog;
 import dev.waypost.store.AlertPlace;
+import dev.waypost.store.DamagedSegmentException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -115,9 +116,21 @@ final class SinkLane {
     return first;
   }
 
+  /// As [#firstUndelivered]. What is damaged counts as undelivered, so that it holds up no other
+  /// operator's retention.
+  static long firstToKeep(Standing standing, Shard shard) throws IOException {
+    try {
+      return firstUndelivered(standing, shard);
+    } catch (DamagedSegmentException _) {
+      return standing.place().runs().stream()
+          .mapToLong(run -> run.place().stamp())
+          .reduce(Long.MAX_VALUE, Math::min);
+    }
+  }
+
   /// The stamp of the first alert that is still to be delivered, or one past the last that is
   /// known.
-  static long firstUndelivered(Standing standing, Shard shard) throws IOException {
+  private static long firstUndelivered(Standing standing, Shard shard) throws IOException {
     long first = Long.MAX_VALUE;
     for (FeedCursor.Run run : standing.place().runs()) {
       AlertPlace next = run.place();

@@ -71,8 +71,7 @@ public final class Sinks implements AutoCloseable {
   public Map<String, Long> undelivered(Shard shard) throws IOException {
     Map<String, Long> first = new HashMap<>();
     for (Standing standing : standingsIn(shard)) {
-      first.merge(
-          standing.sink().operator(), SinkLane.firstUndelivered(standing, shard), Math::min);
+      first.merge(standing.sink().operator(), SinkLane.firstToKeep(standing, shard), Math::min);
     }
     return first;
   }

@@ -312,6 +312,7 @@ public final class Overrides {
       case SALVAGE -> keeper.salvage(order.placement());
       case GO_ON_ALONE -> Objects.requireNonNull(group, "the replica is gone").forceAlone();
     }
+    raft.passOverCopiesOf(name);
     return true;
   }
 }

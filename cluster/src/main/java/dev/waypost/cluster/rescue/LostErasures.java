@@ -1,0 +1,98 @@
+package dev.waypost.cluster.rescue;
+
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.control.ErasureOrders.Stage;
+import dev.waypost.cluster.identity.CheckedFile;
+import dev.waypost.cluster.identity.NotRestored;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.model.Erasure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/// The erasures that a lone node took before it gave way to its first cluster. That cluster repeats
+/// those which it would have taken itself, and the rest are [NotRestored].
+public final class LostErasures {
+  private static final String FILE = "lost-erasures";
+
+  private record Ordered(Erasure order, String keyId) {}
+
+  /// @param knownRemovals the ids of the operators' erasures that the lone node knew of
+  private record Lot(List<Ordered> orders, List<String> knownRemovals) {}
+
+  private final Path file;
+  private final NotRestored notRestored;
+
+  public LostErasures(Path stateFolder) {
+    file = stateFolder.resolve(FILE);
+    notRestored = new NotRestored(stateFolder);
+  }
+
+  void keep(ControlView lone) throws IOException {
+    List<Ordered> orders = new ArrayList<>();
+    lone.list(ErasureOrders.KEY_IDS)
+        .forEach(
+            (id, key) ->
+                orders.add(new Ordered(lone.get(ErasureOrders.ALL, id).orElseThrow(), key)));
+    if (!orders.isEmpty()) {
+      CheckedFile.write(file, new Lot(orders, removalsIn(lone).map(Erasure::id).toList()));
+    }
+  }
+
+  boolean isAny() {
+    return Files.exists(file);
+  }
+
+  /// Each step may be repeated. For one thread.
+  ///
+  /// @param isLive whether this cluster accepts the key with an id
+  /// @param removeOperators sees to the orders that are at [Stage#AFTER_BACKUP]
+  public void repeat(Control control, Predicate<String> isLive, Runnable removeOperators)
+      throws IOException {
+    if (!isAny()) {
+      return;
+    }
+    Lot lot = CheckedFile.read(file, Lot.class).orElseThrow();
+    ControlView view = control.refresh();
+    List<Erasure> refused = new ArrayList<>();
+    for (Ordered lost : lot.orders) {
+      Erasure order = lost.order;
+      if (view.get(ErasureOrders.ALL, order.id()).isPresent()) {
+        continue;
+      }
+      if (isLive.test(lost.keyId) && !mayHaveNewOwner(order.operator(), lot, view)) {
+        Stage stage = order.device() == null ? Stage.AFTER_BACKUP : Stage.ERASING;
+        control.commit(
+            new Change()
+                .ifUnchanged(view, ErasureOrders.ALL, order.id())
+                .put(ErasureOrders.ALL, order.id(), order)
+                .put(ErasureOrders.OPEN, order.id(), stage));
+      } else {
+        refused.add(order);
+      }
+    }
+    removeOperators.run();
+    if (!refused.isEmpty()) {
+      notRestored.keep("erasures.json", out -> out.write(Json.write(refused)));
+    }
+    Files.delete(file);
+  }
+
+  /// The name of an erased operator can be given to another, whom the order did not mean.
+  private static boolean mayHaveNewOwner(String operator, Lot lot, ControlView view) {
+    return removalsIn(view)
+        .anyMatch(
+            each -> each.operator().equals(operator) && !lot.knownRemovals.contains(each.id()));
+  }
+
+  private static Stream<Erasure> removalsIn(ControlView view) {
+    return view.list(ErasureOrders.ALL).values().stream().filter(each -> each.device() == null);
+  }
+}
