@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/// A van with no `seq` drives rounds of 30 s past a dock, and retention then drops its track.
+/// A van drives past a dock, mostly in rounds of 30 s with no `seq`. Retention then drops its
+/// track.
 class DroppedTrackTest {
   private final Road road = new Road().zone("dock", 250, 350, ZoneRules.DEFAULT);
   private final List<Position> taken = new ArrayList<>();
@@ -47,6 +48,19 @@ class DroppedTrackTest {
   @KnownBug("replay-after-retention-judged-again")
   void soIsOneOfOverAQuarterOfAnHour() {
     aPartThatIsSentAgainAtItsOwnPaceIsHarmless(1_200, 30, 1_200);
+  }
+
+  @Test
+  @KnownBug("resend-under-short-retention-alerts-twice")
+  void soIsACountedPartThatIsSentAgainAtOnceAfterAReboot() {
+    for (int i = 0; i < 70; i++) {
+      taken.add(road.at(i < 10 ? i + 1 : i - 9, i, 10 * i));
+      road.arrives(i, taken.getLast());
+    }
+    road.play().seconds(30).engine.recalls().answerFrom(new KeptTracks(Spill.HEAP));
+    taken.subList(20, 42).forEach(position -> road.arrives(120, position));
+    assertThat(road.visited()).containsExactly("dock");
+    assertThat(road.trip.count(Counter.RESTARTS)).isOne();
   }
 
   /// It may send the very same as that replay: nothing is kept that says where it was at the time.
