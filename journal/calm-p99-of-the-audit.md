@@ -2,7 +2,7 @@
 
 ## Problem
 
-The audit of 90 s failed on a busy machine, with a calm p99 of 5.00 s. Only its last lines were kept, and they did not name the check. Elsewhere it had had 3.6 to 7 s.
+The audit of 90 s failed on a busy machine, with a calm p99 of 5.00 s. Its last lines did not name the checks. Its record, which turned up later, had a p99 just over 5 s after all nodes stalled for 0.9 s in the first second, and [a wrong epoch](bugs/several-differing-copies-begin-an-epoch.md). Elsewhere it had had 3.6 to 7 s.
 
 ## What it measures
 
@@ -40,4 +40,4 @@ Linux shares cores between sessions first, if `sched_autogroup_enabled` is set. 
 | Warm the nodes up, or make requests cheaper | This is speed work |
 | Give the audit cores and a disk of its own | Chosen for CI. Promise 5 is for a healthy cluster |
 
-Two other checks could fail on a slow machine, and either may have been the one: [a look-up](bugs/look-up-is-an-unnamed-wait.md) and [a lengthened wait](bugs/audit-forbids-a-documented-delay.md). The audit's last lines now name each broken check.
+Two other checks could fail on a slow machine: [a look-up](bugs/look-up-is-an-unnamed-wait.md) and [a lengthened wait](bugs/audit-forbids-a-documented-delay.md). The audit's last lines now name each broken check.

@@ -11,8 +11,10 @@ import dev.waypost.model.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,31 @@ class DifferingCopyTest {
     trip.live(second.subList(1, 20));
     assertThat(trip.status().held()).isZero();
     trip.live(second.subList(20, 66)).seconds(100).stay(IN, 1).expect("enter A 1:67");
+  }
+
+  /// The new count comes at once after an outage of ours. It lacks its second position, so all of
+  /// it is held beside the copies.
+  @Test
+  void norDoSeveral() {
+    trip.stepMillis = 500;
+    List<Position> all = new ArrayList<>();
+    for (int i = 0; i < 180; i++) {
+      trip.seq = i == 114 ? 1 : trip.seq;
+      all.addAll(trip.record(OUT.east(20 * i), 1));
+    }
+    Set<String> paused = Set.of(Trip.OPERATOR);
+    trip.live(all.subList(0, 108)).pass(Duration.ofSeconds(38), paused, Set.of());
+    Iterator<Integer> copies = List.of(66, 86, 50, 64, 90, 74).iterator();
+    for (int i = 108; i < 180; i += 6) {
+      trip.pass(Duration.ofMillis(100), paused, Set.of()).send(all.get(i));
+      if (i >= 114 && copies.hasNext()) {
+        Position first = all.get(copies.next() - 1);
+        var north = new Trip.Place(first.lonE7() / 1e7, 50.003);
+        trip.send(Trip.at(north, first.seq(), first.timeMillis()));
+      }
+      trip.send(all.subList(i == 114 ? i + 2 : i + 1, i + 6));
+    }
+    trip.seconds(1).seconds(4).seconds(100).stay(IN, 1).seconds(100).expect("enter A 1:67");
   }
 
   @Test

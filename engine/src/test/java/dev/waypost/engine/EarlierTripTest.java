@@ -7,6 +7,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,6 +30,42 @@ class EarlierTripTest {
     trip.send(roundTrip(counted, order.charAt(order.length() - 1) - '0')).seconds(4).seconds(200);
     assertThat(trip.alerts().stream().filter(alert -> !alert.has(Alert.LATE))).isEqualTo(before);
     assertThat(trip.count(Counter.LATE)).isEqualTo(POSITIONS);
+  }
+
+  /// The van is first heard as it comes back. Its buffer begins where it stands by then.
+  @ParameterizedTest
+  @CsvSource({
+    "true, 6, 8, 0",
+    "true, 1, 8, 0",
+    "true, 12, 4, 0",
+    "true, 6, 8, 900",
+    "false, 6, 8, 0",
+    "false, 1, 8, 0",
+    "false, 12, 4, 0"
+  })
+  void soIsTheFirstBatchOfItsBuffer(boolean givesEpoch, int heard, int batch, int sleptSeconds) {
+    checkBuffer(givesEpoch, heard, batch, sleptSeconds);
+  }
+
+  @Test
+  @KnownBug("first-batch-of-a-buffer-begins-an-epoch")
+  void evenIfItHasNoEpochAndHasSleptSince() {
+    checkBuffer(false, 6, 8, 900);
+  }
+
+  private static void checkBuffer(boolean givesEpoch, int heard, int batch, int sleptSeconds) {
+    List<Position> rows = new ArrayList<>();
+    for (int i = 0; i < 42; i++) {
+      long millis = Trip.START_MILLIS + 10_000L * (i - 42) - (i < 20 ? 1_000L * sleptSeconds : 0);
+      Position row = Trip.at(Trip.IN.east(143 * Math.min(10, Math.min(i, 41 - i))), i + 1, millis);
+      rows.add(givesEpoch ? row.withEpoch(1) : row);
+    }
+    Trip trip = Trip.nearA().strict();
+    List<Alert> before = trip.send(rows.subList(42 - heard, 42)).seconds(7).alerts();
+    trip.send(rows.subList(0, batch)).seconds(1).seconds(6);
+    trip.send(rows.subList(batch, 42 - heard)).seconds(4).seconds(200);
+    assertThat(trip.alerts().stream().filter(alert -> !alert.has(Alert.LATE))).isEqualTo(before);
+    assertThat(trip.count(Counter.LATE)).isEqualTo(42 - heard);
   }
 
   @ParameterizedTest

@@ -54,23 +54,26 @@ final class Past {
   /// left out. `arriving` is the run of a position that has just come, which others may follow at
   /// once. If the runs are in disorder, the ledger is then left unsettled.
   List<Run> sort(Device device, Ledger ledger, long now, @Nullable Run arriving) {
-    Run copy =
-        world.has(Provision.STRAYS_BEGIN_NO_EPOCH) && !ledger.held.isEmpty()
-            ? DifferingCopy.inTheWay(ledger)
-            : null;
-    if (copy == null) {
+    if (ledger.held.isEmpty() || !world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
       return lineUpWithoutRepeats(device, ledger, now, arriving);
     }
-    long end = copy.arrivedAt + device.operator().outageWaitMillis;
-    if (now >= end || isLeftBehind(ledger, ledger.judged.getLast(), copy)) {
-      copy.seen = true;
-      drop(device, ledger, copy);
-      return lineUpWithoutRepeats(device, ledger, now, arriving);
+    long waitMillis = device.operator().outageWaitMillis;
+    List<Run> aside = new ArrayList<>();
+    for (Run copy : DifferingCopy.inTheWay(ledger)) {
+      if (now >= copy.arrivedAt + waitMillis
+          || isLeftBehind(ledger, ledger.judged.getLast(), copy)) {
+        copy.seen = true;
+        drop(device, ledger, copy);
+      } else {
+        ledger.held.remove(copy);
+        aside.add(copy);
+      }
     }
-    ledger.held.remove(copy);
     List<Run> line = lineUpWithoutRepeats(device, ledger, now, arriving);
-    ledger.held.add(copy);
-    ledger.letGoAt = Math.min(ledger.letGoAt, end);
+    for (Run copy : aside) {
+      ledger.held.add(copy);
+      ledger.letGoAt = Math.min(ledger.letGoAt, copy.arrivedAt + waitMillis);
+    }
     return line;
   }
 
