@@ -37,7 +37,7 @@ The objection is right if the length is 3 s. The product's short wait is now 3.2
 ## Second readings of this release's changes
 
 Three models that wrote none of them read the changes to tests: through 5f8de38f, through 8a49b286, and from there to the release. Only the third ran anything.
-Their objections to `ArchivingTest`, `TwinsTest`, `OddCounterTest` and `WaitsSimulationTest` were met.
+Their objections to `ArchivingTest`, `TwinsTest`, `OddCounterTest`, `WaitsSimulationTest` and `CompactionSimulationTest` were met, and `TogetherIT` now checks the order of an erased truck's alerts.
 
 The third reader found `JourneyTest`, `SimulationTest`, `ReferenceModel`, `HiddenGapTest`, `TwinsTest`, `ShardsTest`, `MembershipTest` and the stage `upgrading` stricter than before. It accepted these changes too:
 
@@ -50,15 +50,19 @@ The third reader found `JourneyTest`, `SimulationTest`, `ReferenceModel`, `Hidde
 | The audit's standbys no longer rest by default | That is the nodes' own default now. `CompactionIT`, `TogetherIT` and the stages `audit`, `faults` and `slowness` ask for rest |
 | In `WorkdayTest`, a differing copy ends no pause | The contract says that a repeat is no sign of life, and the limits fell afterwards |
 | `RepeatedImportTest` lost its case of a postponed `effective_at` that 0.4.0 had passed over | That case does fail now, but the same input is an unchanged file after an edit between its dates, which [must undo nothing](bugs/import-again-undoes-later-edits.md). The plain postponement has a test again |
+| `TogetherIT` [allows for senders that faults hold up](bugs/together-races-its-own-work.md) | It had asserted what is not promised. It does get more time, for recomputations during faults and for its compaction, but it compares more alerts, and its visits as exactly |
+| `StoredDataIT` [opens each archive twice](bugs/stored-data-test-races-an-edit.md) | It makes the same three comparisons. Its race is narrower, and not gone |
+| The audit's `never_stale` [accepts positions that await a look-up](bugs/look-up-is-an-unnamed-wait.md) | Only after a differing copy, and only if the answer names that wait and counts them |
+| The stage `stories` has [cores of its own](ci-time.md#a-place-for-the-long-audit) | Its limits, seed and workload are the same, and 0.4.0 had no such stage. It no longer shows how promise 5 fares on a busy machine |
 
 These objections stand:
 
 - The cap of four threads in `record` and `engine-legacy` removes the load under which `bench --overload` once failed.
-- `TogetherIT` states a margin that avoids a bug, and does not check the order of an erased truck's alerts.
+- `TogetherIT` states a margin that avoids a bug.
 - The `platform` workload checks only 1,000 devices of each operator before it gives the extra time.
 - `ManualIT`'s limit of CPU is too wide to catch a fourfold slowdown.
-- The restored replicas of three simulations never keep outages in memory. [A patch](experiments/not-yet-tested/replica-with-room-for-outages.patch) adds one that does.
-- `CompactionSimulationTest` lets a story that is held back keep three quarters of its revisions, where 0.4.0 allowed half.
+- The restored replicas of `SimulationTest` never keep outages in memory. [A patch](experiments/not-yet-tested/replica-with-room-for-outages.patch) adds one that does.
+- The audit's `short_waits` replaces a claim that [was wrong](bugs/audit-forbids-a-documented-delay.md), but allows more for 20 s after any slow read, which cold nodes are likely to have. No exact test of its three stories makes up for that yet.
 - The cap of nine late positions in `HiddenGapTest` is the number of its stragglers, so it shows only that no other position is late.
 - Seed 8204165 of `SimulationTest` fails the new check that plain stragglers are mended, and has not been traced.
 
