@@ -75,8 +75,15 @@ final class BackupRun {
   static Outcome take(HttpApi http, ObjectStore store) throws IOException {
     try (var writer = BackupWriter.beginIn(store)) {
       var run = new BackupRun(http, store, writer);
-      Backup backup = run.fetchAll();
-      awaitRestores(store);
+      Backup backup;
+      try {
+        backup = run.fetchAll();
+        awaitRestores(store);
+      } catch (IOException | RuntimeException e) {
+        try (Closeable _ = writer::abandon) {
+          throw e;
+        }
+      }
       writer.finish(backup);
       return new Outcome(backup, run.lost);
     }

@@ -11,12 +11,16 @@ import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.backup.BackupHold;
 import dev.waypost.cluster.backup.BackupWriter;
 import dev.waypost.cluster.objects.FolderStore;
+import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.restore.Holding;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.SegmentId;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +52,34 @@ class BackupTest {
       }
       assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
     }
+  }
+
+  @Test
+  void aRunThatFailsLeavesNothingThatTheNextCannotUse() throws Exception {
+    var saved = new FolderStore(folder.resolve("saved"));
+    InvocationHandler full =
+        (_, method, arguments) -> {
+          if (method.getName().equals("write") && arguments[0].toString().endsWith(".catalog")) {
+            throw new IOException("the disk is full");
+          }
+          try {
+            return method.invoke(saved, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        };
+    var store =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, full);
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.park("van");
+
+      assertThatThrownBy(() -> BackupRun.take(nodes.client().http(), store))
+          .hasMessage("the disk is full");
+    }
+
+    assertThat(saved.list("backup-files").keySet()).allMatch(name -> name.endsWith(".segment"));
   }
 
   @ParameterizedTest

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /// list.
 public final class BackupWriter implements Closeable {
   private static final String LOCK = "backup.lock";
+  private static final String SEGMENT = ".segment";
 
   private final ObjectStore store;
   private final Closeable claim;
@@ -89,7 +90,7 @@ public final class BackupWriter implements Closeable {
 
   /// Those of the earlier backup, and of any that never finished.
   public List<String> foundSegments() {
-    return found.keySet().stream().filter(name -> name.endsWith(".segment")).sorted().toList();
+    return found.keySet().stream().filter(name -> name.endsWith(SEGMENT)).sorted().toList();
   }
 
   /// Throws unless a segment that was found is sound.
@@ -158,6 +159,16 @@ public final class BackupWriter implements Closeable {
     unneeded.removeAll(needed);
     for (String name : unneeded) {
       store.delete(Backup.FILES + "/" + name);
+    }
+  }
+
+  /// In place of [#finish]: deletes what it wrote that no later backup can use, which is all but
+  /// the segments.
+  public void abandon() throws IOException {
+    for (String name : written) {
+      if (!name.endsWith(SEGMENT)) {
+        store.delete(Backup.path(name));
+      }
     }
   }
 
