@@ -30,6 +30,7 @@ interface Destination extends AutoCloseable {
   /// @throws Backoff.Failure one of those that the listener has heard of
   void deliver(List<Alert> alerts, Listener listener) throws Backoff.Failure, InterruptedException;
 
+  /// Waits for no receiver, since all of a node's sinks wait for this.
   @Override
   void close();
 }

@@ -56,6 +56,7 @@ final class KafkaDestination implements Destination {
   private final Sink.Kafka settings;
   private final ZoneDetails details;
   private final KafkaWindow window;
+  private final Object opening = new Object();
   private @Nullable KafkaGate gate;
   private boolean closed;
 
@@ -212,18 +213,31 @@ final class KafkaDestination implements Destination {
     return new Backoff.Failure("Kafka: no broker has acknowledged the last alerts");
   }
 
-  private synchronized KafkaGate gate() throws InterruptedException {
-    if (closed) {
-      throw new InterruptedException();
-    }
-    if (gate == null) {
-      gate =
+  /// A new producer looks up its brokers' names, for which [#close] must not wait.
+  private KafkaGate gate() throws InterruptedException {
+    synchronized (opening) {
+      synchronized (this) {
+        if (closed) {
+          throw new InterruptedException();
+        }
+        if (gate != null) {
+          return gate;
+        }
+      }
+      var fresh =
           new KafkaGate(
               new KafkaProducer<>(
                   configuration(), new ByteArraySerializer(), new ByteArraySerializer()));
-      keepNoBatches(gate.producer);
+      keepNoBatches(fresh.producer);
+      synchronized (this) {
+        if (!closed) {
+          gate = fresh;
+          return fresh;
+        }
+      }
+      fresh.close();
+      throw new InterruptedException();
     }
-    return gate;
   }
 
   /// Kafka's pool keeps each buffer of its own size for good, even while the sink is idle. So it is
@@ -290,7 +304,8 @@ final class KafkaDestination implements Destination {
       last = gate;
     }
     if (last != null) {
-      discard(last);
+      last.shut();
+      Thread.startVirtualThread(() -> discard(last));
     }
   }
 }

@@ -24,13 +24,14 @@ final class KafkaGate implements InvocationHandler {
   final KafkaProducer<byte[], byte[]> producer;
   final Set<Destination.Listener> lanes = ConcurrentHashMap.newKeySet();
 
+  private final Sender sender;
   private final Object connections;
   private @Nullable Thread asking;
-  private boolean closed;
+  private volatile boolean closed;
 
   KafkaGate(KafkaProducer<byte[], byte[]> producer) {
     this.producer = producer;
-    Object sender = get(KafkaProducer.class, "sender", producer);
+    sender = (Sender) get(KafkaProducer.class, "sender", producer);
     connections = get(Sender.class, "client", sender);
     Class<?>[] type = {KafkaClient.class};
     set(
@@ -43,6 +44,10 @@ final class KafkaGate implements InvocationHandler {
   @Override
   public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments)
       throws Throwable {
+    // Nothing else ends a new producer's wait for a broker that hangs.
+    if (closed && method.getName().equals("connectionFailed")) {
+      return true;
+    }
     boolean hasRecords =
         arguments != null
             && arguments[0] instanceof ClientRequest request
@@ -74,14 +79,20 @@ final class KafkaGate implements InvocationHandler {
     return !closed;
   }
 
-  /// Nothing more is sent after this.
+  /// Waits for the producer's thread, which may be looking up a name.
   void close() {
+    shut();
+    producer.close(Duration.ZERO);
+  }
+
+  /// No request begins after this. It does not wait.
+  void shut() {
     synchronized (this) {
       closed = true;
       if (asking != null) {
         asking.interrupt();
       }
     }
-    producer.close(Duration.ZERO);
+    sender.forceClose();
   }
 }
