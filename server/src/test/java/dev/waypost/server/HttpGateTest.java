@@ -3,6 +3,7 @@ package dev.waypost.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.WaypostClient;
@@ -200,6 +201,8 @@ class HttpGateTest {
     assertThat(json(refused, 503).get("detail").asText()).contains("disk");
     assertThat(refused.headers().firstValue("Retry-After")).contains("30");
 
+    // The answer can come before its request has given its memory back.
+    await().until(() -> nodes.budget.heldBytes() == 0);
     Caller flooder = nodes.keys.authenticate(rival);
     nodes.budget.take(flooder, 128 << 20);
     json(post("/v1/positions", rival, ONE), 429);

@@ -1,5 +1,7 @@
 package dev.waypost.server;
 
+import static org.awaitility.Awaitility.await;
+
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
@@ -29,7 +31,6 @@ import io.netty.channel.ChannelPipeline;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.net.NetSocketInternal;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,6 +138,8 @@ final class TestNodes implements AutoCloseable {
 
   void stop(int node) {
     deployments.get(node).forEach(id -> vertx.undeploy(id).await());
+    // A listener that is closed keeps its port until its event loop next looks at it.
+    await().atMost(Duration.ofMinutes(1)).until(() -> areFree(ports.get(node)));
   }
 
   void start(int node) {
@@ -186,18 +189,23 @@ final class TestNodes implements AutoCloseable {
   /// Looks below the ephemeral range, where no outgoing connection can take a port meanwhile. Below
   /// the ports that `FreePorts` and `TestPeers` give out, whose nodes may be down just now.
   private static int freePorts() {
-    IOException taken = null;
     for (int attempt = 0; attempt < 100; attempt++) {
       int port = 11_000 + (int) (Math.random() * 1_990);
-      try (var _ = new ServerSocket(port);
-          var _ = new ServerSocket(port + 1);
-          var _ = new ServerSocket(port + 2)) {
+      if (areFree(port)) {
         return port;
-      } catch (IOException e) {
-        taken = e;
       }
     }
-    throw new UncheckedIOException(taken);
+    throw new IllegalStateException("found no free ports");
+  }
+
+  private static boolean areFree(int first) {
+    try (var _ = new ServerSocket(first);
+        var _ = new ServerSocket(first + 1);
+        var _ = new ServerSocket(first + 2)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   static final class OneNodeControl implements Control {
