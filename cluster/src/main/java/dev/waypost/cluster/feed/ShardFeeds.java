@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Reads one shard's part of the feed from its owner.
 ///
-/// What any replica has applied is committed, so even a deposed owner can never give a wrong alert,
-/// only too few. Only a reader that must know that it has everything pays for a confirmation.
+/// An owner answers only while no other can have taken over, since that one may have erased alerts.
+/// Only a reader that must know that it has everything always pays for a confirmation.
 final class ShardFeeds {
   /// The stamp at which the alerts that a restore did not have count as dropped.
   static final long LOST_BEFORE_RESTORE = 1;

@@ -28,7 +28,8 @@ interface ShardPort {
   /// Has this node's owners answer a question, at whichever freshness it is asked.
   void serve(String name, Handler handler);
 
-  /// The same, for a question about visits, of which a shard may know more than its history does.
+  /// The same, for a question about visits, of which a shard may know more than its history does,
+  /// or about alerts. No deposed owner answers it, since the next may have erased them.
   default void serveVisits(String name, VisitsHandler handler) {
     serve(name, (history, question) -> handler.answer(history, history.visits(), question));
   }
@@ -56,18 +57,22 @@ interface ShardPort {
 
       @Override
       public void serve(String name, Handler handler) {
-        serveVisits(name, (history, _, question) -> handler.answer(history, question));
+        serveAtBoth(
+            name, Freshness.COMMITTED, (history, _, asked) -> handler.answer(history, asked));
       }
 
       @Override
       public void serveVisits(String name, VisitsHandler handler) {
-        for (Freshness freshness : Freshness.values()) {
-          shards.serve(
-              name + "." + freshness,
-              freshness,
-              (shard, question) ->
-                  handler.answer(shard.history(), KeptAmendments.visitsOf(shard), question));
-        }
+        serveAtBoth(name, Freshness.UNOPPOSED, handler);
+      }
+
+      // A question that asks only for what is committed gets the `least` freshness.
+      private void serveAtBoth(String name, Freshness least, VisitsHandler handler) {
+        Shards.Handler answer =
+            (shard, question) ->
+                handler.answer(shard.history(), KeptAmendments.visitsOf(shard), question);
+        shards.serve(name + "." + Freshness.CURRENT, Freshness.CURRENT, answer);
+        shards.serve(name + "." + Freshness.COMMITTED, least, answer);
       }
 
       @Override

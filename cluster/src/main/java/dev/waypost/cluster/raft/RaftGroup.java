@@ -172,6 +172,12 @@ public final class RaftGroup {
     return call(ReadBarrier::pass);
   }
 
+  /// Whether this is the leader, and a majority has followed it too recently to have elected
+  /// another. Unlike [#barrier] it asks nobody, and trusts that clocks run at about the same rate.
+  public boolean isUnopposed() {
+    return read(ReadBarrier::isUnopposed, false);
+  }
+
   /// On the leader: makes the replicas now open on these nodes the voters. New ones catch up first.
   public CompletableFuture<Void> setVoters(List<NodeId> nodes) {
     return call(replica -> replica.membership().setVoters(nodes));

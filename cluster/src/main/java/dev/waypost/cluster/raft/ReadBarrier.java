@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.ByteReader;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,21 @@ final class ReadBarrier {
         CompletableFuture.allOf(answers)
             .whenComplete((_, _) -> confirmed.completeExceptionally(replica.notLeader()));
     return confirmed;
+  }
+
+  /// See [RaftGroup#isUnopposed].
+  static boolean isUnopposed(Replica replica) {
+    long sinceNanos = System.nanoTime() - RatisSettings.ELECTION_MIN.toNanos();
+    Set<Voter> agreed = new HashSet<>(Set.of(replica.self()));
+    for (Follower follower : replica.followers()) {
+      if (follower.askedNanos() - sinceNanos > 0) {
+        agreed.add(follower.voter());
+      }
+    }
+    RaftConfiguration configuration = replica.division().getRaftConf();
+    return replica.isLeader()
+        && isMajority(agreed, Voter.allOf(configuration.getCurrentPeers()))
+        && isMajority(agreed, Voter.allOf(configuration.getPreviousPeers()));
   }
 
   private static boolean isMajority(Set<Voter> agreed, List<Voter> voters) {

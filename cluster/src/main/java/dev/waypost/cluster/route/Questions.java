@@ -160,7 +160,8 @@ final class Questions {
     if (shard == null || question == null) {
       throw new NotLeaderException(group.name() + " does not answer " + name + " yet");
     }
-    if (question.freshness() == Freshness.CURRENT) {
+    if (question.freshness() == Freshness.CURRENT
+        || (question.freshness() == Freshness.UNOPPOSED && !group.isUnopposed())) {
       Peers.await(group.barrier());
     }
     SlotRange slots = shard.slots();

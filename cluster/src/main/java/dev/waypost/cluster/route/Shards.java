@@ -83,6 +83,9 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   public enum Freshness {
     /// It has everything acknowledged before the question. This costs a round trip.
     CURRENT,
+    /// No other owner has acknowledged anything yet. This costs a round trip only if its followers
+    /// have been silent.
+    UNOPPOSED,
     /// What it has is committed, but a deposed owner may lack the newest.
     COMMITTED
   }
