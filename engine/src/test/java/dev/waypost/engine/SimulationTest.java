@@ -579,8 +579,9 @@ class SimulationTest {
     Replica restarted = new Replica(story, TINY_CACHE);
     Replica recut = new Replica(story, IndexOptions.DEFAULT);
     List<Replica> halves = List.of(new Replica(story, TINY_CACHE), new Replica(story, TINY_CACHE));
-    List<Replica> all = List.of(plain, restarted, recut, halves.get(0), halves.get(1));
-    restarted.spill = LongPastTest.NO_ROOM;
+    Replica cramped = new Replica(story, IndexOptions.DEFAULT);
+    cramped.spill = LongPastTest.NO_ROOM;
+    List<Replica> all = List.of(plain, restarted, cramped, recut, halves.get(0), halves.get(1));
     restarted.versionAt(Story.SECONDS);
     Map<Integer, List<Arrival>> bySecond =
         story.arrivals.stream().collect(groupingBy(Arrival::second));
@@ -597,6 +598,7 @@ class SimulationTest {
       boolean forced = random.nextInt(300) == 0;
       if (shared != null) {
         restarted.restore(before, SlotRange.ALL);
+        cramped.restore(Replica.bytes(cramped.engine.capture()), SlotRange.ALL);
       }
       for (Replica replica : all) {
         long version = replica.versionAt(second);
@@ -626,6 +628,7 @@ class SimulationTest {
             .isEqualTo(before);
       }
       assertThat(restarted.engine.digest()).isEqualTo(plain.engine.digest());
+      assertThat(cramped.engine.digest()).isEqualTo(plain.engine.digest());
       if (second == splitAt) {
         alertsBeforeSplit = plain.log.alerts();
         for (int i = 0; i < 2; i++) {
@@ -638,6 +641,7 @@ class SimulationTest {
     List<Alert> alerts = plain.finish();
     checkPromises(alerts);
     assertThat(restarted.finish()).isEqualTo(alerts);
+    assertThat(cramped.finish()).isEqualTo(alerts);
     assertThat(restarted.log.toByteArray()).isEqualTo(plain.log.toByteArray());
     assertThat(Trip.status(restarted.engine, null, 5))
         .isEqualTo(Trip.status(plain.engine, null, 5));
@@ -657,7 +661,8 @@ class SimulationTest {
     Random random = new Random(seed);
     Replica plain = new Replica(story, IndexOptions.DEFAULT);
     Replica restless = new Replica(story, TINY_CACHE);
-    restless.spill = LongPastTest.NO_ROOM;
+    Replica cramped = new Replica(story, IndexOptions.DEFAULT);
+    cramped.spill = LongPastTest.NO_ROOM;
     int stride = 1 + random.nextInt(4) * random.nextInt(6);
     Map<Integer, List<Arrival>> byTick =
         story.arrivals.stream().collect(groupingBy(arrival -> arrival.second() / stride));
@@ -677,10 +682,15 @@ class SimulationTest {
               second % 300 > 280 ? Set.of(Tick.EVERYONE) : Set.of(),
               new Tick.Portion(random.nextInt(3) * random.nextInt(200), random.nextInt(3) * 20L));
       restless.versionAt(second + random.nextInt(3) * random.nextInt(20));
-      for (Replica replica : List.of(plain, restless)) {
+      cramped.versionAt(second);
+      for (Replica replica : List.of(plain, restless, cramped)) {
         replica.apply(tick, byTick.getOrDefault(second / stride, List.of()));
       }
       assertThat(restless.engine.digest()).isEqualTo(plain.engine.digest());
+      assertThat(cramped.engine.digest()).isEqualTo(plain.engine.digest());
+      if (second / stride % 50 == 0) {
+        cramped.restore(Replica.bytes(cramped.engine.capture()), SlotRange.ALL);
+      }
       switch (random.nextInt(20)) {
         case 0 -> restless.restore(Replica.bytes(restless.engine.capture()), SlotRange.ALL);
         case 1 -> restless.restore(Replica.bytes(plain.engine.capture()), SlotRange.ALL);
@@ -692,6 +702,7 @@ class SimulationTest {
     List<Alert> alerts = plain.finish();
     checkPromises(alerts);
     assertThat(restless.finish()).isNotEmpty().isEqualTo(alerts);
+    assertThat(cramped.finish()).isEqualTo(alerts);
   }
 
   static void assertSamePairs(List<Alert> actual, List<Alert> expected) {
