@@ -494,6 +494,20 @@ class MisreadTest {
   }
 
   @Test
+  void aBundleThatIsCutAnywhereGivesNoRowToTheTopic() {
+    String batch = "{'page': 1, 'positions': [|@,|@|]}";
+    String json = jsonOf("<|" + batch + ",|" + batch + "|]}", "\n");
+    var topic = PositionOptions.DEFAULT.withDevice("topic");
+    for (int length = json.indexOf('}') + 1; length < json.length(); length++) {
+      String cut = json.substring(0, length);
+      var rows = new PositionWriter();
+      PositionReader.readMessage(cut.getBytes(UTF_8), topic, rows, _ -> {});
+
+      assertThat(Inputs.decode(rows)).as(cut).extracting(Position::device).containsOnly("van");
+    }
+  }
+
+  @Test
   void aPipeEndsWhereItCannotTellWhetherAWrapperLiesWithinAnother() {
     for (String layout :
         List.of(

@@ -126,7 +126,9 @@ final class JsonLines extends Reader {
         return Sequel.ARRAY;
       }
     }
-    return text.peek(lines.at) == TextInput.END ? Sequel.NOTHING : null;
+    // If it is cut off too, then one cut explains both.
+    Sequel atEnd = open > 0 ? Sequel.ARRAY : Sequel.NOTHING;
+    return text.peek(lines.at) == TextInput.END ? atEnd : null;
   }
 
   /// Judges by the first few lines from an offset on.

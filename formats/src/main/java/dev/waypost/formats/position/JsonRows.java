@@ -390,6 +390,7 @@ final class JsonRows implements PositionRows {
       return false;
     }
     if (wrapper != null) {
+      wrapper.hasPlainRows = true;
       wrapper.complete(row, plainDevice);
     }
     return true;
@@ -446,21 +447,20 @@ final class JsonRows implements PositionRows {
         match.field() == PositionField.DEVICE && !value.isBlank() && plainNames.find(name) != null;
   }
 
-  /// A wrapper of many lines that is not indented lies in the open one only if that has an end.
+  /// A wrapper of many lines that is not indented lies in the open one, unless that was cut off
+  /// before it. If the text just ends after it, that is taken to be so only among plain rows.
   private boolean followsCutWrapper() throws IOException {
-    if (wrapper == null || !atMargin || notesLate) {
+    if (wrapper == null || !atMargin || notesLate || (late != null && late.ends(wrapper.number))) {
       return false;
-    }
-    if (late != null) {
-      return !late.ends(wrapper.number);
     }
     JsonLines.Sequel sequel = lines == null ? null : lines.afterWrapper();
     if (sequel == null && wrapper.namesAnything()) {
       throw new FormatException(
-          "line %d: this wrapper may lie within that of line %d, or follow it: indent it, or name a file that can be read twice"
+          "line %d: this wrapper may lie within that of line %d, or follow a cut in that one: indent it, or end that one"
               .formatted(line, wrapperLine));
     }
-    return sequel != null && sequel != JsonLines.Sequel.ARRAY;
+    return sequel == JsonLines.Sequel.LINES
+        || (sequel == JsonLines.Sequel.NOTHING && wrapper.hasPlainRows);
   }
 
   /// At the start of the array. Returns false at its end instead, if it is empty.

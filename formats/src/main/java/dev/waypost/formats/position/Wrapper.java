@@ -55,6 +55,9 @@ final class Wrapper {
   /// Whether it has been seen to put rows on lines of their own.
   boolean hasRowLines;
 
+  /// Whether it has had a row that is no wrapper.
+  boolean hasPlainRows;
+
   boolean isOnOneLine;
 
   /// @param before the members that came before the rows
