@@ -3,6 +3,9 @@
 import { element } from "./dom.js";
 import { clock, moment } from "./words.js";
 
+/** It has no other spelling. */
+const PLAIN_ID = /^[!-~]+( +[!-~]+)*$/;
+
 /** Release 0.3.0 may have kept any value under this name. @param {unknown} devices */
 export function devicesText(devices) {
   return [devices ?? []].flat().join(", ");
@@ -31,9 +34,9 @@ export function jobFields(stored, properties) {
   devices.addEventListener("input", () => {
     const ids = devices.value.split("\n").filter((id) => id.trim() !== "");
     // The node takes an array letter for letter, but finds a pasted id's device if the list comes as text.
-    const typed = JSON.stringify(ids);
+    const isExact = ids.every((id) => PLAIN_ID.test(id) || [before].flat().includes(id));
     if (ids.length === 0) properties.only_devices = undefined;
-    else properties.only_devices = typed === JSON.stringify(before) ? before : typed;
+    else properties.only_devices = isExact ? ids : JSON.stringify(ids);
   });
   const end = endOf(stored);
   // A save that leaves the end out keeps it. The zone's panel can cancel it.

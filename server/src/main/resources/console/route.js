@@ -58,9 +58,16 @@ export function forgetAlerts() {
     .forEach((name) => sessionStorage.removeItem(name));
 }
 
-/** What a form's fields hold, whose names are those of a view. @param {HTMLFormElement} form @returns {Route} */
+/**
+ * What a form's fields hold, whose names are those of a view. Blanks may be a part of a device's id.
+ * @param {HTMLFormElement} form @returns {Route}
+ */
 export function typedInto(form) {
-  return Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
+  const fields = [...new FormData(form)].map(([name, value]) => {
+    const trimmed = String(value).trim();
+    return [name, name === "device" && trimmed ? value : trimmed];
+  });
+  return Object.fromEntries(fields);
 }
 
 /** Changes the address without showing anything anew. @param {Route} changes */

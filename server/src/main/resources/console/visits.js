@@ -37,23 +37,37 @@ export async function showVisits(route, signal) {
   onSubmit(form, () => go({ page: "visits", ...typedInto(form) }));
   const results = element("div", { id: "visits" }, quiet("Loading…"));
   const canRecompute = session.manages && route.first && route.last && !route.recomputation;
-  const again = button("Recompute these days", () => recomputeAs({ page: "visits", ...typedInto(form) }));
+  const again = button("Recompute these days", () => recomputeAs({ page: "visits", ...typedInto(form) }, signal));
   byId("visits-page").replaceChildren(form, canRecompute ? actions(again) : "", results);
   try {
     if (route.recomputation) await showRecomputation(results, route, signal);
-    else await list(results, queryOf(route), FIRST_VISITS, signal);
+    else await list(results, queryOf(await asMeant(route, signal)), FIRST_VISITS, signal);
   } catch (error) {
     if (!isAbort(error)) results.replaceChildren(element("p", { className: "bad" }, reasonFor(error)));
   }
 }
 
-/** It must change no visit that the form leaves out. @param {Route} typed */
-function recomputeAs(typed) {
+/** It must change no visit that the form leaves out. @param {Route} typed @param {AbortSignal} signal */
+async function recomputeAs(typed, signal) {
   if (typed.tag || typed.minutes) {
     throw new Refusal(0, "A recomputation goes only by zone, device and days. Clear the tag and the least dwell.");
   }
   if (!typed.first || !typed.last) throw new Refusal(0, "Choose the first and the last day.");
-  return recompute(typed, queryOf({ ...typed, period: "" }));
+  const meant = await asMeant(typed, signal);
+  return recompute(meant, queryOf({ ...meant, period: "" }));
+}
+
+/** Blanks round a device's id are left out, unless a device has them. @param {Route} route @param {AbortSignal} signal */
+async function asMeant(route, signal) {
+  const { device } = route;
+  if (!device || device === device.trim()) return route;
+  try {
+    await patiently(signal, () => requireKnown({ device }, signal));
+    return route;
+  } catch (error) {
+    if (!isRefusal(error, 404)) throw error;
+    return { ...route, device: device.trim() };
+  }
 }
 
 /** A mistyped id must not pass for one with no visits. @param {import("./api.js").Query} query @param {AbortSignal} signal */

@@ -561,6 +561,22 @@ class ConsoleIT {
   }
 
   @Test
+  void anIdKeepsItsBlanksIfADeviceHasThem() throws Exception {
+    String key = strictKey();
+    post("zones", ZONES);
+    post("positions", "{\"device\": \"van  \", \"seq\": 1, \"lat\": 52, \"lon\": 21}");
+    await().until(() -> get("visits").get("visits").size() == 1);
+    open(key, "&page=visits&device=bus");
+    tab.see("visits", "has no device");
+
+    tab.find(By.name("device")).clear();
+    tab.find(By.name("device")).sendKeys("van  ");
+    tab.press("visit-filters", "Show");
+
+    tab.see("visits", "1 visit");
+  }
+
+  @Test
   void theNextKeyInATabSeesNoAlertOfTheLast() throws Exception {
     String key = strictKey();
     String next = nextOperatorsKey();
