@@ -202,7 +202,9 @@ public final class Server implements AutoCloseable {
     new BackupAgeApi(node.control(), System::currentTimeMillis, registry).addTo(routes);
     new ErasuresApi(node, operatorRemoval).addTo(routes);
     node.erasures()
-        .attach(order -> sinks.readAgain(order.operator()), List.of(malformedCopies::erase));
+        .attach(
+            order -> sinks.readAgain(order.operator(), order.device()),
+            List.of(malformedCopies::erase));
     new ClusterApi(node.admin()).addTo(routes);
     new ActivityApi(node, shards.saving()).addTo(routes);
     new OperatorsApi(edits, keys, node.queries(), node.control()).addTo(routes);

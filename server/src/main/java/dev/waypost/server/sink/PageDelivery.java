@@ -41,6 +41,7 @@ final class PageDelivery implements AutoCloseable {
 
   private final Outlet outlet;
   private final OwnerLease ownership;
+  private final InHand inHand;
   private final Consumer<Backoff.Failure> onFailure;
   private final PageRoom.Lease pageLease;
   private final PageRoom.Lease takenLease;
@@ -54,7 +55,9 @@ final class PageDelivery implements AutoCloseable {
   /// keeps its id.
   private int limit;
 
-  PageDelivery(Outlet outlet, OwnerLease ownership, Consumer<Backoff.Failure> onFailure) {
+  PageDelivery(
+      Outlet outlet, OwnerLease ownership, InHand inHand, Consumer<Backoff.Failure> onFailure) {
+    this.inHand = inHand;
     this.outlet = outlet;
     this.ownership = ownership;
     this.onFailure = onFailure;
@@ -66,12 +69,15 @@ final class PageDelivery implements AutoCloseable {
   AlertLog.Page next(Source source) throws IOException, InterruptedException {
     limit = backoff.isFailing() ? outlet.requestAlerts() : outlet.pageAlerts();
     while (true) {
-      try (pageLease) {
+      try (pageLease;
+          inHand) {
+        inHand.beginReading();
         Loaded loaded = load(source);
-        if (loaded != null) {
+        if (loaded == null) {
+          Thread.sleep(PAUSE_FOR_ROOM);
+        } else if (inHand.take(loaded.wanted)) {
           return send(loaded);
         }
-        Thread.sleep(PAUSE_FOR_ROOM);
       } catch (Backoff.Failure failure) {
         backoff.pauseAfter(failure);
       }

@@ -292,7 +292,12 @@ final class ShardDelivery {
     }
   }
 
-  /// Has a sink's lane let go of its outlet. It keeps its place.
+  /// Has a sink's lane let go of its outlet. It keeps its place. See [InHand#disown].
+  synchronized boolean disown(String sinkId, String device) {
+    SinkLane lane = bySink.get(sinkId);
+    return lane == null || lane.inHand.disown(device);
+  }
+
   synchronized void stop(String sinkId) {
     Optional.ofNullable(bySink.get(sinkId)).ifPresent(SinkLane::stop);
   }

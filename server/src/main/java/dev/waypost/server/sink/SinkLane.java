@@ -26,6 +26,8 @@ final class SinkLane {
   /// The first alert from that place on has this stamp.
   private record Waiting(LanePlace place, long stamp) {}
 
+  final InHand inHand = new InHand();
+
   private final Outlet outlet;
   private final Shard shard;
   private final OwnerLease ownership;
@@ -148,7 +150,8 @@ final class SinkLane {
   }
 
   private void run() {
-    try (var pages = new PageDelivery(outlet, ownership, failure -> error = failure.getMessage())) {
+    try (var pages =
+        new PageDelivery(outlet, ownership, inHand, failure -> error = failure.getMessage())) {
       for (boolean more = true; more && !stopped; ) {
         more = step(pages) || staysBusy();
       }

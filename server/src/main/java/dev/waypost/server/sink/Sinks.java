@@ -86,10 +86,20 @@ public final class Sinks implements AutoCloseable {
     view.ofOperator(Sink.TABLE, operator).forEach(sink -> change.delete(Sink.TABLE, sink.id()));
   }
 
-  /// Has an operator's sinks drop the pages in hand, and read them again.
-  public synchronized void readAgain(String operator) {
+  /// Has an operator's sinks drop the pages in hand and read them again, if they have an alert of
+  /// this device.
+  ///
+  /// @param device null for any
+  public synchronized void readAgain(String operator, @Nullable String device) {
     reconcile();
-    reopen(followed.ofOperator(Sink.TABLE, operator).stream().map(Sink::id).toList(), followed);
+    List<String> holding = new ArrayList<>();
+    for (Sink sink : followed.ofOperator(Sink.TABLE, operator)) {
+      if (device == null
+          || deliveries.values().stream().anyMatch(each -> !each.disown(sink.id(), device))) {
+        holding.add(sink.id());
+      }
+    }
+    reopen(holding, followed);
   }
 
   /// By the majority of the nodes' clocks.

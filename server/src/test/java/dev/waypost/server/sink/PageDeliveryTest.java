@@ -116,6 +116,33 @@ class PageDeliveryTest {
   }
 
   @Test
+  void anErasureConcernsALaneOnlyIfItsPageHasThatDevice() throws Exception {
+    var inHand = new InHand();
+    List<Boolean> disowned = new CopyOnWriteArrayList<>();
+    Handler<HttpServerRequest> erasesMeanwhile =
+        request -> {
+          disowned.add(inHand.disown("van-0"));
+          disowned.add(inHand.disown("van-1"));
+          answer(request, 204);
+        };
+    var reads = new AtomicInteger();
+    PageDelivery.Source erasesWhatItReadsFirst =
+        _ -> {
+          assertThat(inHand.disown("van-0")).isTrue();
+          return page("acme", reads.getAndIncrement(), 1);
+        };
+
+    try (var pages =
+        new PageDelivery(outlet("acme", 0, 1, erasesMeanwhile), ownership, inHand, _ -> {})) {
+      var _ = pages.next(erasesWhatItReadsFirst);
+    }
+
+    assertThat(reads).hasValue(2);
+    assertThat(disowned).containsExactly(true, false);
+    assertThat(inHand.disown("van-1")).isTrue();
+  }
+
+  @Test
   void anOwnerThatWasFrozenSendsNothingUntilItKnowsThatItStillIsOne() throws Exception {
     var requests = new AtomicInteger();
     Handler<HttpServerRequest> freezesTheSender =
@@ -164,7 +191,8 @@ class PageDeliveryTest {
   private Future<?> lane(Outlet outlet, int alerts, IntConsumer onRead) {
     return lanes.submit(
         () -> {
-          try (var pages = new PageDelivery(outlet, ownership, _ -> failures.release())) {
+          try (var pages =
+              new PageDelivery(outlet, ownership, new InHand(), _ -> failures.release())) {
             for (int done = 0; done < alerts; ) {
               int from = done;
               PageDelivery.Source source =
