@@ -139,8 +139,11 @@ final class WebhookConnections {
   private static HttpClientResponse exchange(
       Future<HttpClientRequest> request, Headers headers, byte[] body, long endNanos)
       throws Backoff.Failure, InterruptedException {
+    // The answer tells of any failure. With no handler, Vert.x would also log it as an error.
     Future<HttpClientResponse> answered =
-        request.compose(open -> open.response().compose(WebhookConnections::withoutBody));
+        request.compose(
+            open ->
+                open.exceptionHandler(_ -> {}).response().compose(WebhookConnections::withoutBody));
     try {
       HttpClientRequest open = await(request, endNanos);
       headers.now().forEach(open::putHeader);
