@@ -507,6 +507,27 @@ class MisreadTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 35_000})
+  void aBatchAfterACutOneIsItsOwnThoughItIsCutTooOrIsLong(int count) {
+    String json = jsonOf("<|@,|{'page': 1, 'positions': [|" + "@,|".repeat(count), "\n");
+    var rows = new PositionWriter();
+    var topic = PositionOptions.DEFAULT.withDevice("topic");
+    PositionReader.readMessage(json.getBytes(UTF_8), topic, rows, _ -> {});
+
+    assertThat(Inputs.decode(rows))
+        .extracting(Position::device)
+        .hasSize(1 + count)
+        .containsOnlyOnce("van");
+  }
+
+  @Test
+  void theTextIsNotSearchedAgainForEachOfManyWrappersThatNeverEnd() {
+    String layout = "<|@,|{'page': 1, 'positions': [|oops|".repeat(2_000);
+
+    assertThatThrownBy(() -> underTopic(layout, "\n")).hasMessageContaining("indent it");
+  }
+
   @Test
   void aPipeEndsWhereItCannotTellWhetherAWrapperLiesWithinAnother() {
     for (String layout :

@@ -26,6 +26,15 @@ final class JsonLines extends Reader {
     NOTHING
   }
 
+  /// Bounds the looks ahead that go over the same lines of a text, as each of many wrappers that
+  /// never end would.
+  static final class Rereading {
+    private static final long MOST_CHARS = 16 << 20;
+
+    private long lastLine;
+    private long chars;
+  }
+
   private final TextInput text;
   private final Reader opening;
   private int heldLines;
@@ -111,11 +120,19 @@ final class JsonLines extends Reader {
 
   /// What follows the wrapper whose array begins on the line that the parser is in. Null if its end
   /// is too far ahead.
-  @Nullable Sequel afterWrapper() throws IOException {
-    if (overlong) {
+  @Nullable Sequel afterWrapper(Rereading rereading) throws IOException {
+    if (overlong || rereading.chars > Rereading.MOST_CHARS) {
       return null;
     }
     var lines = new Ahead(text, lineStart, PositionReader.MAX_ROW_CHARS);
+    Sequel sequel = afterWrapper(lines);
+    long first = text.line() + heldLines - 1;
+    rereading.chars += first < rereading.lastLine ? lines.at - lineStart : 0;
+    rereading.lastLine = Math.max(rereading.lastLine, first + lines.count - 1);
+    return sequel;
+  }
+
+  private @Nullable Sequel afterWrapper(Ahead lines) throws IOException {
     int open = 0;
     for (Slice line = lines.next(); line != null; line = lines.next()) {
       if (open == 0 && line.charAt(0) == '{' && lines.count > 1) {
@@ -126,9 +143,7 @@ final class JsonLines extends Reader {
         return Sequel.ARRAY;
       }
     }
-    // If it is cut off too, then one cut explains both.
-    Sequel atEnd = open > 0 ? Sequel.ARRAY : Sequel.NOTHING;
-    return text.peek(lines.at) == TextInput.END ? atEnd : null;
+    return text.peek(lines.at) == TextInput.END ? Sequel.NOTHING : null;
   }
 
   /// Judges by the first few lines from an offset on.
@@ -209,12 +224,12 @@ final class JsonLines extends Reader {
 
     @Nullable Slice next() throws IOException {
       while (at < limit && text.peek(at) != TextInput.END) {
+        count++;
         int start = at;
         int end = text.lineEnd(start, limit);
         at = text.afterLineEnd(end);
         Slice line = text.view(new Slice(), start, end).trim();
         if (!line.isEmpty()) {
-          count++;
           return line;
         }
       }

@@ -33,6 +33,7 @@ final class JsonRows implements PositionRows {
   private final FlatObjects flat;
   private final BrokenHead brokenHead;
   private final ForeignMembers foreign = new ForeignMembers();
+  private final JsonLines.Rereading rereading = new JsonLines.Rereading();
   private final Slice view = new Slice();
   private @Nullable JsonParser parser;
   private @Nullable Wrapper wrapper;
@@ -448,12 +449,15 @@ final class JsonRows implements PositionRows {
   }
 
   /// A wrapper of many lines that is not indented lies in the open one, unless that was cut off
-  /// before it. If the text just ends after it, that is taken to be so only among plain rows.
+  /// before it. If nothing shows which, one that has no end was cut there if it had plain rows.
   private boolean followsCutWrapper() throws IOException {
     if (wrapper == null || !atMargin || notesLate || (late != null && late.ends(wrapper.number))) {
       return false;
     }
-    JsonLines.Sequel sequel = lines == null ? null : lines.afterWrapper();
+    JsonLines.Sequel sequel = lines == null ? null : lines.afterWrapper(rereading);
+    if (sequel == null && late != null && wrapper.hasPlainRows) {
+      return true;
+    }
     if (sequel == null && wrapper.namesAnything()) {
       throw new FormatException(
           "line %d: this wrapper may lie within that of line %d, or follow a cut in that one: indent it, or end that one"
