@@ -51,7 +51,7 @@ final class KafkaReader {
     intake = new KafkaIntake(ingest, source);
     this.ledgers = ledgers;
     gaps = new KafkaGaps(source, control, way);
-    records = new KafkaRecords(source, way);
+    records = new KafkaRecords(source, way, control::view);
     saver =
         new KafkaSaver(rows -> intake.submit(rows.array(), rows.size()), trials.of(source), way);
     thread =

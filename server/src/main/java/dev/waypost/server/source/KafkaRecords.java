@@ -3,6 +3,7 @@ package dev.waypost.server.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.model.Ids;
 import dev.waypost.model.MalformedException;
@@ -14,6 +15,7 @@ import dev.waypost.server.source.KafkaSource.Trouble;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class KafkaRecords {
 
   private final KafkaSource source;
   private final WayIn way;
+  private final KafkaErasures erasures;
   private final PositionOptions options;
   private final PositionWriter rows = new PositionWriter();
   private volatile @Nullable String malformed;
@@ -31,7 +34,8 @@ final class KafkaRecords {
   private @Nullable String stored;
   private long nextStoreNanos = System.nanoTime();
 
-  KafkaRecords(KafkaSource source, WayIn way) {
+  KafkaRecords(KafkaSource source, WayIn way, Supplier<ControlView> views) {
+    erasures = new KafkaErasures(views, source.operator());
     this.source = source;
     this.way = way;
     options = PositionOptions.actingFor(source.operator(), source.ignoresOperator());
@@ -52,7 +56,7 @@ final class KafkaRecords {
       rows.clear();
       more = reading.fill(rows, PART_BYTES);
       for (PositionCursor row = rows.cursor(); row.next(); ) {
-        if (!taker.test(row)) {
+        if (!erasures.covers(row, record.timestamp()) && !taker.test(row)) {
           return;
         }
       }

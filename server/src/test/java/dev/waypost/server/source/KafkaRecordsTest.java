@@ -3,6 +3,10 @@ package dev.waypost.server.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.model.Erasure;
 import dev.waypost.server.malformed.ListedCauses;
 import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.message.WayIn;
@@ -11,17 +15,23 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class KafkaRecordsTest {
   private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
   private final MalformedList list = new MalformedList(() -> 0);
+  private ControlView view = ControlView.EMPTY;
   private final KafkaRecords records =
       new KafkaRecords(
           new KafkaSource(
               "s", "acme", "b:1", "t", MessageFormat.POSITIONS, "g", 3, Map.of(), false),
-          new WayIn("kafka", list, registry));
+          new WayIn("kafka", list, registry),
+          () -> view);
 
   @Test
   void aKeyThatIsNoTextNamesNoDevice() {
@@ -90,10 +100,52 @@ class KafkaRecordsTest {
         .containsExactlyInAnyOrder("line 1: lat is missing", "line 1: lon is missing");
   }
 
+  @Test
+  void aRowWithNoTimeIsNotReadAgainOnceItIsErased() {
+    long ordered = 1_800_000_000_000L;
+    String rows = "device,seq,lat,lon\nvan,1,52,21\nbus,1,52,21";
+    assertThat(devices(null, rows, ordered - 1)).containsExactly("van", "bus");
+
+    erase(new Erasure("1", "acme", "van", Long.MIN_VALUE, Long.MAX_VALUE, ordered));
+    erase(new Erasure("2", "globex", null, Long.MIN_VALUE, Long.MAX_VALUE, ordered));
+
+    assertThat(devices(null, rows, ordered - 1)).containsExactly("bus");
+    for (long laterOrUnknown : List.of(ordered, ordered / 1_000, ConsumerRecord.NO_TIMESTAMP)) {
+      assertThat(devices(null, rows, laterOrUnknown)).containsExactly("van", "bus");
+    }
+    assertThat(devices(null, "device,time,lat,lon\nvan,1800000001,52,21", ordered - 1))
+        .as("the shard goes by a row's own time")
+        .containsExactly("van");
+
+    erase(new Erasure("3", "acme", null, ordered - 9, ordered - 5, ordered));
+
+    assertThat(devices(null, rows, ordered - 9)).isEmpty();
+    assertThat(devices(null, rows, ordered - 5)).containsExactly("bus");
+  }
+
+  private void erase(Erasure order) {
+    view = view.with(new Change().put(ErasureOrders.ALL, order.id(), order)).orElseThrow();
+  }
+
   private List<String> devices(byte[] key, String value) {
+    return devices(key, value, ConsumerRecord.NO_TIMESTAMP);
+  }
+
+  private List<String> devices(byte @Nullable [] key, String value, long timestamp) {
     List<String> devices = new ArrayList<>();
     records.read(
-        new ConsumerRecord<>("t", 0, 0, key, value.getBytes(UTF_8)),
+        new ConsumerRecord<>(
+            "t",
+            0,
+            0,
+            timestamp,
+            TimestampType.CREATE_TIME,
+            -1,
+            -1,
+            key,
+            value.getBytes(UTF_8),
+            new RecordHeaders(),
+            Optional.empty()),
         true,
         row -> devices.add(row.device()));
     return devices;
