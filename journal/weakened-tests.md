@@ -62,10 +62,10 @@ These objections stand:
 - The `platform` workload checks only 1,000 devices of each operator before it gives the extra time.
 - `ManualIT`'s limit of CPU is too wide to catch a fourfold slowdown.
 - The audit's `short_waits` replaces a claim that [was wrong](bugs/audit-forbids-a-documented-delay.md), but allows more for 20 s after any slow read, which cold nodes are likely to have. No exact test of its three stories makes up for that yet.
-
-It also objected that the restored replicas of three simulations never kept outages in memory. Each simulation now has one that does, and another that has no room for them.
 - The cap of nine late positions in `HiddenGapTest` is the number of its stragglers, so it shows only that no other position is late.
 - Seed 8204165 of `SimulationTest` fails the new check that plain stragglers are mended, and has not been traced.
+
+Another objection was met: the restored replicas of three simulations never kept outages in memory. Each simulation now has one that does, and another that has no room for them.
 
 ## Tests that could fail by chance
 

@@ -5,4 +5,4 @@
 - **Fix:** None was tried: what is left is to make loading and judging faster. Waits stand meanwhile, so alerts are late and not wrong.
 - **Wrong guesses:** That a restarted node waits for some time-out before it is `healthy`. Six restarts with 36 shards on three cores took 6 to 9 s, and 27 s beside a build.
 - **Cost:** None known.
-- **Test:** None. It shows only under millions of devices, and by the clock.
+- **Test:** None. It shows only under millions of devices, and by the clock, so [no simulation shows it](delays-that-no-simulation-shows.md).

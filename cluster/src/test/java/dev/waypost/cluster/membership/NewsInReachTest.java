@@ -13,6 +13,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +64,24 @@ class NewsInReachTest {
       assertThat(behind.view().get(REVOKED, "key")).contains(true);
       cluster.stop(pair[0]);
       assertTimeoutPreemptively(PATIENCE, behind::catchUp);
+    }
+  }
+
+  /// It fails however fast the machine is, since the node waits out its whole patience.
+  @Test
+  @KnownBug("ops-revoked-key-reads-through-thawed-node")
+  void aNodeThatWakesWhileTheOthersAreDownHoldsUpNoRequest(@TempDir Path root) throws IOException {
+    try (var cluster = new ToyCluster(root)) {
+      cluster.start(0, 1, 2).awaitHealthy();
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  cluster.control(0).view().placements().stream()
+                      .allMatch(group -> group.replicas().size() == 3));
+      cluster.stop(1, 2);
+
+      assertThat(takes(Duration.ofSeconds(1), cluster.control(0)::catchUp)).isFalse();
     }
   }
 

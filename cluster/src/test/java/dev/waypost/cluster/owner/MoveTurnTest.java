@@ -6,6 +6,7 @@ import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +42,18 @@ class MoveTurnTest {
     addZone();
 
     assertThat(movedBy(0)).isEqualTo(12);
+  }
+
+  /// No rule can pass this and [#noEditWaitsForThat], unless a move stops its shard only briefly.
+  @Test
+  @KnownBug("compaction-stops-all-shards")
+  void anEditDoesNotMakeAllTheOtherLargeShardsStandStillAtOnce() {
+    next.edit(0, List.of());
+    int before = movedBy(0);
+
+    addZone();
+
+    assertThat(movedBy(0) - before).isLessThanOrEqualTo(1);
   }
 
   private void addZone() {
