@@ -320,6 +320,12 @@ public final class Dossiers {
             dossier.stays().stream().filter(stay -> !ended.contains(stay.episode())).toList()));
   }
 
+  /// Asks for a review of a time at which an erasure has taken a visit from outside its period. An
+  /// earlier version of that visit reached into the period, so it can only come back as a new one.
+  public void reviewAfter(Erasure order, long stamp, long millis) {
+    put(get(order.operator(), requireNonNull(order.device())).inDoubtAt(stamp, millis));
+  }
+
   private void dropAll(String operator, Predicate<String> devices) {
     List.copyOf(of(operator).values()).stream()
         .map(note -> Dossier.fromBytes(note).device())

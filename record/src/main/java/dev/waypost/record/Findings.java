@@ -30,6 +30,7 @@ final class Findings {
   private final List<Difference> differences = new ArrayList<>();
   private boolean moves;
   private boolean renews;
+  private long firstEpoch = -1;
 
   /// `versions` are the newest of each visit that has closed, removed ones too.
   Findings(Present present, List<Correction> versions) {
@@ -46,6 +47,12 @@ final class Findings {
   /// Has a newer revision count as a difference too, as it gives a visit its tags and properties.
   Findings renewing() {
     renews = true;
+    return this;
+  }
+
+  /// Has added visits get other episodes than before each erasure, which may have hidden those.
+  Findings after(ErasedStretches erased) {
+    firstEpoch = -1 - ((long) erased.holes().size() << Short.SIZE);
     return this;
   }
 
@@ -150,7 +157,7 @@ final class Findings {
 
   /// No position has an epoch below 0, so no alert has this episode.
   private String newEpisode(Visit visit) {
-    for (long epoch = -1; ; epoch--) {
+    for (long epoch = firstEpoch; ; epoch--) {
       String episode =
           AlertIds.episode(
               operator, visit.device(), visit.zone(), 0, epoch, visit.enteredAtMillis());

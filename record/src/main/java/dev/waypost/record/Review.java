@@ -325,7 +325,7 @@ final class Review {
     Map<String, List<Visit>> truth = byZone(found);
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
-    var findings = new Findings(present, versions);
+    var findings = new Findings(present, versions).after(erased);
     var joinery =
         new Joinery(
             archive,

@@ -163,7 +163,7 @@ record TrueVisits(
         archive.recomputed().overlapping(period).stream()
             .filter(other -> other.throughMillis() > job.throughMillis())
             .toList();
-    var outcome = new Comparison(new Findings(present, versions).renewing());
+    var outcome = new Comparison(new Findings(present, versions).after(erased).renewing());
 
     Map<String, List<Visit>> mended = new TreeMap<>(published);
     mended.keySet().removeIf(zone -> !job.hasZone(zone));

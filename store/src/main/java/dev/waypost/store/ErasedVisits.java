@@ -19,8 +19,13 @@ public final class ErasedVisits {
   ///
   /// @param next null if no more follow
   /// @param episodes those whose alerts are not all known by their times
+  /// @param sparedMillis the starts and ends of those that a correction had taken out of the period
   public record Page(
-      AlertPlace from, @Nullable AlertPlace next, List<Removal> visits, List<String> episodes) {
+      AlertPlace from,
+      @Nullable AlertPlace next,
+      List<Removal> visits,
+      List<String> episodes,
+      List<Long> sparedMillis) {
     public void writeTo(ByteWriter out) {
       from.writeTo(out);
       out.bool(next != null);
@@ -31,6 +36,8 @@ public final class ErasedVisits {
       visits.forEach(visit -> out.text(visit.episode).varint(visit.version));
       out.varint(episodes.size());
       episodes.forEach(out::text);
+      out.varint(sparedMillis.size());
+      sparedMillis.forEach(out::signed);
     }
 
     public static Page readFrom(ByteReader in) {
@@ -38,11 +45,12 @@ public final class ErasedVisits {
           AlertPlace.readFrom(in),
           in.bool() ? AlertPlace.readFrom(in) : null,
           Stream.generate(() -> new Removal(in.text(), in.count())).limit(in.count()).toList(),
-          Stream.generate(in::text).limit(in.count()).toList());
+          Stream.generate(in::text).limit(in.count()).toList(),
+          Stream.generate(in::signed).limit(in.count()).toList());
     }
   }
 
-  private record Found(AlertPlace place, Removal removal, boolean needsEpisode) {}
+  private record Found(AlertPlace place, Removal removal, boolean needsEpisode, List<Long> sparedMillis) {}
 
   private ErasedVisits() {}
 
@@ -68,7 +76,8 @@ public final class ErasedVisits {
                 new Found(
                     place,
                     removalOf(newest),
-                    from.equals(AlertPlace.START) || !isPlainlyWithin(newest, order)));
+                    from.equals(AlertPlace.START) || !isPlainlyWithin(newest, order),
+                    sparedMillisOf(newest, erasure, place)));
           }
           return found.size() <= most;
         });
@@ -86,7 +95,8 @@ public final class ErasedVisits {
               some.stream()
                   .filter(Found::needsEpisode)
                   .map(each -> each.removal.episode)
-                  .toList()));
+                  .toList(),
+              some.stream().flatMap(each -> each.sparedMillis.stream()).toList()));
     }
     return pages;
   }
@@ -95,6 +105,15 @@ public final class ErasedVisits {
     Visit visit = newest.visit();
     return new Removal(
         visit.episode(), newest.kind() == Correction.Kind.STANDS ? visit.version() + 1 : 0);
+  }
+
+  private static List<Long> sparedMillisOf(
+      Correction newest, Erased.Logged erasure, AlertPlace place) {
+    Visit visit = newest.visit();
+    return newest.kind() != Correction.Kind.STANDS
+            || erasure.covers(visit.enteredAtMillis(), visit.endMillis(), place.stamp() / 1000)
+        ? List.of()
+        : List.of(visit.enteredAtMillis(), visit.endMillis());
   }
 
   private static boolean isPlainlyWithin(Correction newest, Erasure order) {

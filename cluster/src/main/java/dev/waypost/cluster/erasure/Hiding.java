@@ -168,7 +168,7 @@ final class Hiding {
     AlertPlace from = ErasureNotes.unannounced(shard.notes(), order.id());
     List<ErasedVisits.Page> pages =
         order.device() == null || !order.hasDeviceIn(shard.slots())
-            ? List.of(new ErasedVisits.Page(from, null, List.of(), List.of()))
+            ? List.of(new ErasedVisits.Page(from, null, List.of(), List.of(), List.of()))
             : ErasedVisits.of(
                 erasure, KeptAmendments.visitsOf(shard), from, VISITS_PER_ENTRY, ENTRIES_PER_TURN);
     return Level.rules(control.view()).has(Provision.EXACT_ERASURE)

@@ -82,7 +82,7 @@ public final class ErasureNotes {
             begin(Step.first(order, stamp), (Engine) engine, dossiers);
         case Command.EraseVisits visits -> announce(stamp, visits, alerts);
         case Command.RemoveVisits(String id, ErasedVisits.Page page) ->
-            announce(stamp, id, page, alerts);
+            announce(stamp, id, page, dossiers, alerts);
         case Command.Note note when note.value() == null -> book.dropping(note.key());
         default -> {}
       }
@@ -156,13 +156,16 @@ public final class ErasureNotes {
     book.put(step.announcedUpTo(last, step.place(), command.last() ? stamp : 0));
   }
 
-  private void announce(long stamp, String id, ErasedVisits.Page page, AlertWriter alerts) {
+  private void announce(long stamp, String id, ErasedVisits.Page page, Dossiers dossiers, AlertWriter alerts) {
     Step step = book.get(id);
     if (step == null || step.hiddenStamp() > 0 || !step.place().equals(page.from())) {
       return;
     }
     if (!hasLostItsOperator(step)) {
       announce(step, page.visits(), alerts);
+      if (step.order().hasDeviceIn(history.slots())) {
+        page.sparedMillis().forEach(millis -> dossiers.reviewAfter(step.order(), stamp, millis));
+      }
     }
     book.addVisits(id, "@" + stamp, page.episodes());
     AlertPlace next = page.next();

@@ -108,6 +108,45 @@ class ErasureNotesTest {
   }
 
   @Test
+  void aVisitThatACorrectionHadTakenOutOfThePeriodComesBack() throws IOException {
+    shard.log(List.of(), IntStream.rangeClosed(1, 24).filter(seq -> seq < 10 || seq > 12));
+    sendLate(10, 11, 12);
+    assertThat(visitsFrom(5)).map(Visit::version).containsExactly(2);
+
+    erase(order(13, 14));
+    shard.settle();
+
+    assertThat(visitsFrom(5)).map(Visit::exitedAtMillis).containsExactly(timeOf(10));
+  }
+
+  @Test
+  void underANewEpisodeAlsoIfAReviewHadFoundIt() throws IOException {
+    shard.log(List.of(), IntStream.rangeClosed(1, 34).filter(seq -> seq < 14 || seq > 22));
+    sendLate(14, 15, 16, 17, 18, 19);
+    sendLate(20, 21, 22);
+    Visit erased = visitsFrom(15).getFirst();
+    assertThat(erased.version()).isEqualTo(2);
+
+    erase(order(23, 24));
+    shard.settle();
+
+    assertThat(visitsFrom(15)).map(Visit::exitedAtMillis).containsExactly(timeOf(20));
+    assertThat(visitsFrom(15)).map(Visit::episode).doesNotContain(erased.episode());
+  }
+
+  private void sendLate(int... seqs) throws IOException {
+    shard.settle();
+    shard.log(List.of(), IntStream.of(seqs));
+    shard.settle();
+  }
+
+  private List<Visit> visitsFrom(int seq) throws IOException {
+    return shard.closedVisits().stream()
+        .filter(visit -> visit.enteredAtMillis() == timeOf(seq))
+        .toList();
+  }
+
+  @Test
   void importedRowsOfThePeriodNeverReachTheLog() throws IOException {
     erase(order(17, 27));
     var rows = new PositionWriter();
