@@ -92,7 +92,7 @@ final class ClockFaults {
       rows.add(row);
 
       repeats = 0;
-    } else if (row.position().epoch() != last.position().epoch() && !row.hasPlaceOf(last)) {
+    } else if (areOfTwoBoots(last, row) && !row.hasPlaceOf(last)) {
       found(last, row); // Another boot has passed the same time.
     } else if (isUncounted(row) && row.hasPlaceOf(last)) {
       if (row.number() == last.number() + repeats + 1) {
@@ -108,6 +108,13 @@ final class ClockFaults {
     if (last != null && isInside.test(row) && Times.isWild(last.timeMillis(), row.timeMillis())) {
       faults.add(new Fault(last.timeMillis() + 1, row.timeMillis() - 1));
     }
+  }
+
+  /// A row with no epoch may be of any.
+  private static boolean areOfTwoBoots(SavedRow one, SavedRow other) {
+    long epoch = one.position().epoch();
+    long others = other.position().epoch();
+    return epoch != ABSENT && others != ABSENT && epoch != others;
   }
 
   /// Looks for a parked device whose clock went back, and has stuck there. A late position that is

@@ -436,6 +436,24 @@ class ReviewsKeepRightVisitsTest extends WithVan {
   }
 
   @Test
+  void aRoundedCopyWithNoEpochIsOfNoOtherBoot() throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows = trip(40, 10, 20).stream().map(row -> row.withEpoch(3)).toList();
+    van.drive(without(rows, 5, 25));
+    Position was = rows.get(15);
+    shard.passUntil(minute(60));
+
+    shard.send(rows.subList(5, 25)).settle();
+    shard.send(
+        List.of(
+            Position.of(
+                OPERATOR, Story.DEVICE, was.seq(), was.timeMillis(), Town.lat(1), Town.lon(0))));
+
+    assertThat(Jobs.preview(shard.settle(), van.job())).isEqualTo(Jobs.Preview.NOTHING);
+    assertThat(van.visits()).containsExactly("10 to 20");
+  }
+
+  @Test
   void aLoneWrongTimeIsNoLatePosition() throws IOException {
     shard.edit(DOCK);
     shard.passUntil(minute(200));

@@ -50,7 +50,8 @@ public final class ErasedVisits {
     }
   }
 
-  private record Found(AlertPlace place, Removal removal, boolean needsEpisode, List<Long> sparedMillis) {}
+  private record Found(
+      AlertPlace place, Removal removal, boolean needsEpisode, List<Long> sparedMillis) {}
 
   private ErasedVisits() {}
 
@@ -92,10 +93,7 @@ public final class ErasedVisits {
               at,
               end < found.size() ? found.get(end).place : null,
               some.stream().map(Found::removal).toList(),
-              some.stream()
-                  .filter(Found::needsEpisode)
-                  .map(each -> each.removal.episode)
-                  .toList(),
+              some.stream().filter(Found::needsEpisode).map(each -> each.removal.episode).toList(),
               some.stream().flatMap(each -> each.sparedMillis.stream()).toList()));
     }
     return pages;

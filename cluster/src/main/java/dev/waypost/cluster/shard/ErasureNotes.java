@@ -156,7 +156,8 @@ public final class ErasureNotes {
     book.put(step.announcedUpTo(last, step.place(), command.last() ? stamp : 0));
   }
 
-  private void announce(long stamp, String id, ErasedVisits.Page page, Dossiers dossiers, AlertWriter alerts) {
+  private void announce(
+      long stamp, String id, ErasedVisits.Page page, Dossiers dossiers, AlertWriter alerts) {
     Step step = book.get(id);
     if (step == null || step.hiddenStamp() > 0 || !step.place().equals(page.from())) {
       return;
