@@ -26,9 +26,12 @@ public final class ErasedVisits {
       List<Removal> visits,
       List<String> episodes,
       List<Long> sparedMillis) {
+    private static final int HAS_NEXT = 1;
+    private static final int HAS_SPARED = 2;
+
     public void writeTo(ByteWriter out) {
       from.writeTo(out);
-      out.bool(next != null);
+      out.u8((next == null ? 0 : HAS_NEXT) | (sparedMillis.isEmpty() ? 0 : HAS_SPARED));
       if (next != null) {
         next.writeTo(out);
       }
@@ -36,17 +39,21 @@ public final class ErasedVisits {
       visits.forEach(visit -> out.text(visit.episode).varint(visit.version));
       out.varint(episodes.size());
       episodes.forEach(out::text);
-      out.varint(sparedMillis.size());
-      sparedMillis.forEach(out::signed);
+      if (!sparedMillis.isEmpty()) {
+        out.varint(sparedMillis.size());
+        sparedMillis.forEach(out::signed);
+      }
     }
 
     public static Page readFrom(ByteReader in) {
+      AlertPlace from = AlertPlace.readFrom(in);
+      int parts = in.u8();
       return new Page(
-          AlertPlace.readFrom(in),
-          in.bool() ? AlertPlace.readFrom(in) : null,
+          from,
+          (parts & HAS_NEXT) != 0 ? AlertPlace.readFrom(in) : null,
           Stream.generate(() -> new Removal(in.text(), in.count())).limit(in.count()).toList(),
           Stream.generate(in::text).limit(in.count()).toList(),
-          Stream.generate(in::signed).limit(in.count()).toList());
+          Stream.generate(in::signed).limit((parts & HAS_SPARED) != 0 ? in.count() : 0).toList());
     }
   }
 
