@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Wrote e2e/src/test/resources/busy-0.4.0.zip, which StoredHistoryIT opens. It needs Debian's faketime, and SeaweedFS in $WEED.
+# Wrote the archives busy-*.zip in e2e/src/test/resources, which StoredHistoryIT opens. It needs Debian's faketime, and SeaweedFS in $WEED.
 #
 #   journal/experiments/store-busy-history.sh LAUNCHER PORT ARCHIVE.zip
 #
