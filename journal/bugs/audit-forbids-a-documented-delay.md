@@ -5,4 +5,4 @@
 - **Fix:** The check `short_waits` replaces the claim. It has the same limits, but a slow read of the last 20 s counts as a delay too. Reads wait for nobody's positions, so another operator's slow saves still excuse nothing.
 - **Wrong guesses:** That the probes of zones would do as a measure. They are a quarter of all, and can miss a stall of half a second.
 - **Cost:** For 20 s after a slow read, the check allows more than it did: up to 9.2 s, since a probe gives up after 3 s. It still tells the short wait from an outage's.
-- **Test:** `tamper` plants a wait of 3.21 s with no delay.
+- **Test:** `tamper` plants a wait of 3.21 s with no delay. `HabitTest` holds the three kinds of tracker to 3 s exactly, `OrderTest` holds the status to each wait's true end, and `WaitClockTest` shows that another operator's delay adds nothing.

@@ -15,3 +15,12 @@ The developer of the order stage, a model, ran `SimulationTest` on 1,000 seeds f
 `SimulationTest.aStragglerBeginsNoEpoch` has the first four seeds, each of which differed without its fix. Three tests beside it have the others.
 
 After those fixes, an unfinished run of 5,000 seeds from 8,200,000 on found five more, which have not been traced: 8200647, 8201806, 8202100, 8202756 and 8203747. `SimulationTest.theEngineAgreesWithTheModelOnEverySeed` is expected to fail.
+
+That test now has a row for each, and for 8204165. This much is known of them:
+
+| Seed | Difference |
+|---|---|
+| 8200647, 8203747 | One exit's estimate of noise is 1 m higher in the engine. Nothing else of that alert differs |
+| 8202100 | The engine has an exit much later, across a wrap of the counter |
+| 8201806, 8202756 | A late visit differs |
+| 8204165 | Three stragglers of one gap come within 3 s. Mending the second changes a visit, so the engine by design leaves the third to a review. The model demands that it be mended at once. The model is too strict there, and no alert is known to be wrong |

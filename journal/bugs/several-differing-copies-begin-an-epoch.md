@@ -6,4 +6,5 @@
 - **Numbers:** [An experiment](../experiments/audit-timings/) plays the audit's fleets to one engine with random failures, latencies and look-ups. On seed 7 it had 16 wrong devices in 100 timings of the whole fleet, and has none in 100 others, nor in 300 of the devices that restart. The generators of journeys, workdays and erratic trackers have the same wrong trips as before, on 12,000, 1,500 and 3,000 new seeds.
 - **Wrong guesses:** That the saved rows and their arrival times would repeat it. It also depends on when waits stood and look-ups were answered.
 - **Cost:** None known.
-- **Test:** `DifferingCopyTest.norDoSeveral`, which fails without the fix. Only the experiment shows the chained pair.
+- **Test:** `DifferingCopyTest.norDoSeveral`, which fails without the fix. `soAreTwoThatCameApartAndWereChained` has the pair.
+- **A bug in the fix:** It also dropped such a pair under the rules of 0.4.0, so replicas could differ during an upgrade. A tester of the engine, a model, saw that by reading, and the experiment showed it under those rules. The pair now needs the new rules, and that test has a case for each.

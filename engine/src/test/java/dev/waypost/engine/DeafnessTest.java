@@ -9,6 +9,7 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// No [Erratic] tracker goes deaf, and no replay alerts twice. Each position lies in a zone of its
 /// own, so the enters show which were judged. For a long run, add `-Dseeds=5000`.
@@ -101,6 +104,18 @@ class DeafnessTest {
   @Test
   void positionsWithOneNumberAndOneTimeStayInOrderThere() {
     assertThat(fault(9_001_569, Road.WINDING, Replays.NONE)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "30002870, STRAIGHT, NONE",
+    "30000769, WINDING, NONE",
+    "30000336, STRAIGHT, ON_THE_WAY",
+    "30000233, STRAIGHT, AT_THE_END"
+  })
+  @KnownBug("one-fault-straight-after-another")
+  void noTrackerGoesWrong(long seed, Road road, Replays replays) {
+    assertThat(fault(seed, road, replays)).isEmpty();
   }
 
   private static void checkStalls(long... seeds) {

@@ -4,10 +4,14 @@ import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.pipeline.Pipeline;
+import dev.waypost.engine.recall.KeptTracks;
 import dev.waypost.engine.state.Digest;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Position;
+import dev.waypost.model.Rules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// A copy with another place is not judged, however the device goes on.
@@ -31,6 +36,27 @@ class DifferingCopyTest {
     play(track.subList(0, 2)).send(moved(track.getFirst()));
     play(track.subList(2, 10));
     assertThat(trip.waits()).isEmpty();
+  }
+
+  /// Release 0.4.0 kept them, and a replica that follows its rules must.
+  @ParameterizedTest
+  @CsvSource({"V4, 2", "V5, 0"})
+  void soAreTwoThatCameApartAndWereChained(Rules rules, int held) {
+    Pipeline pipeline = new Pipeline(trip.zones.catalog(), Spill.HEAP);
+    pipeline.world.rules = rules;
+    trip.engine = new Engine(pipeline);
+    trip.engine.recalls().answerFrom(new KeptTracks(Spill.HEAP));
+    trip.stepMillis = 500;
+    List<Position> first = trip.record(OUT, 48);
+    trip.seq = 1;
+    List<Position> second = trip.record(OUT, 12);
+    Duration beat = Duration.ofMillis(trip.stepMillis);
+    first.forEach(position -> trip.pass(beat).send(position));
+    trip.pass(beat).send(List.of(second.get(0), moved(first.get(40))));
+    trip.pass(beat.multipliedBy(3))
+        .send(List.of(second.get(1), second.get(2), moved(first.get(41))));
+    second.subList(3, 12).forEach(position -> trip.pass(beat).send(position));
+    assertThat(trip.status().held()).isEqualTo(held);
   }
 
   @Test

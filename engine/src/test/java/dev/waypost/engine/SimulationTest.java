@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Seeded [Story] runs. For a long run, add `-Dseeds=5000`; to repeat one, `-Dseed=N -Dseeds=1`.
 class SimulationTest {
@@ -101,10 +103,11 @@ class SimulationTest {
     assertThat(compareWithModel(new Story(1_022, Trouble.LATENESS))).isPositive();
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(longs = {8_200_647, 8_201_806, 8_202_100, 8_202_756, 8_203_747, 8_204_165})
   @KnownBug("model-differs-on-fresh-seeds")
-  void theEngineAgreesWithTheModelOnEverySeed() {
-    forEach(LongStream.of(8_200_647), SimulationTest::compareWithModel);
+  void theEngineAgreesWithTheModelOnEverySeed(long seed) {
+    forEach(LongStream.of(seed), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -4,13 +4,16 @@ import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +42,34 @@ class SoundTrackerTest {
     }
     assertThat(road.visited()).isSubsetOf(zones).isSorted().doesNotHaveDuplicates();
     assertThat(road.trip.count(Counter.RESTARTS) + road.trip.count(Counter.LATE)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, -200})
+  void aGlitchInAShuffledBacklogWithNoSeqIsNoOtherClock(int glitchMeters) {
+    SimulationTest.forEach(LongStream.range(0, 50), seed -> sendBacklog(seed, glitchMeters));
+  }
+
+  /// The backlog of 20 positions comes in five requests, among later positions.
+  private static void sendBacklog(long seed, int glitchMeters) {
+    Trip trip = Trip.nearA().strict();
+    trip.stepMillis = 10_000;
+    trip.timeMillis -= Limits.DAY;
+    List<Position> rows = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      Trip.Place place = Trip.OUT.east(25 * i + (i == 21 + seed % 18 ? glitchMeters : 0));
+      rows.add(Trip.withoutSeq(trip.record(place, 1).getFirst()));
+    }
+    List<Position> backlog = new ArrayList<>(rows.subList(20, 40));
+    Collections.shuffle(backlog, new Random(seed));
+    for (int i = 0; i < 40; i++) {
+      trip.pass(Duration.ofMillis(500)).send(rows.get(i < 20 ? i : i + 20));
+      if (i > 20 && i <= 25) {
+        trip.send(backlog.subList(4 * (i - 21), 4 * (i - 20)));
+      }
+    }
+    trip.seconds(4).seconds(200);
+    assertThat(trip.count(Counter.RESTARTS) + trip.count(Counter.LATE)).isZero();
   }
 
   @Test

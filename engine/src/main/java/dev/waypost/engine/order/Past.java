@@ -376,6 +376,7 @@ final class Past {
     }
     return apart
         && front.lastTurn - run.lastTurn >= Patience.RELAPSE_POSITIONS
+        && (run.size == 1 || world.has(Provision.STRAYS_BEGIN_NO_EPOCH))
         && DifferingCopy.mayBe(ledger, run);
   }
 
