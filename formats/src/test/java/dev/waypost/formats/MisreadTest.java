@@ -529,6 +529,23 @@ class MisreadTest {
   }
 
   @Test
+  void aBrokenRowInABundleGivesNoLaterRowToTheTopic() {
+    String batch = "{'page': 1, 'positions': [@,|@,|@,|@,|@]}";
+    String bundle = "<" + batch + ",|" + batch + ",|" + batch + "]}";
+    for (int at = bundle.indexOf('@'); at >= 0; at = bundle.indexOf('@', at + 1)) {
+      String broken = bundle.substring(0, at) + "{'lat': , 'lon': 2}" + bundle.substring(at + 1);
+      var rows = new PositionWriter();
+      var topic = PositionOptions.DEFAULT.withDevice("topic");
+      try {
+        PositionReader.readMessage(jsonOf(broken, "\n").getBytes(UTF_8), topic, rows, _ -> {});
+      } catch (FormatException _) {
+        // To end the reading is right too.
+      }
+      assertThat(Inputs.decode(rows)).as(broken).noneMatch(row -> row.device().equals("topic"));
+    }
+  }
+
+  @Test
   void aPipeEndsWhereItCannotTellWhetherAWrapperLiesWithinAnother() {
     for (String layout :
         List.of(

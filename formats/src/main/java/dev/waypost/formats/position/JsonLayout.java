@@ -15,9 +15,6 @@ final class JsonLayout {
   private static final Pattern DOCUMENT_START =
       Pattern.compile("\\[|\\{$|\\{\\s*\"" + Wrapper.MEMBER + "\"");
 
-  /// A row's members lie in the wrapper, its array and the row.
-  private static final int ROW_DEPTH = 3;
-
   private JsonLayout() {}
 
   /// It is one of lines, and not one document, if one of the first looks like a whole object.
@@ -55,18 +52,21 @@ final class JsonLayout {
   }
 
   private static boolean wrapsBeyondItsLine(JsonParser json) throws IOException {
-    boolean wraps = false;
+    // How deep a row's members lie, once a wrapper's array has begun.
+    int rowDepth = 0;
     if (json.nextToken() == JsonToken.START_OBJECT) {
       int firstLine = json.currentTokenLocation().getLineNr();
       while (!json.getParsingContext().inRoot()) {
         JsonToken token = json.nextToken();
         int depth = json.getParsingContext().getNestingDepth() - (token.isStructStart() ? 1 : 0);
-        wraps |=
-            token == JsonToken.START_ARRAY
-                && depth == 1
-                && Wrapper.MEMBER.equals(json.currentName());
+        boolean beyond = json.currentTokenLocation().getLineNr() > firstLine;
+        if (token == JsonToken.START_ARRAY
+            && (depth == 1 || (depth == rowDepth && !beyond))
+            && Wrapper.MEMBER.equals(json.currentName())) {
+          rowDepth = depth + 2;
+        }
         // A row that is cut short may take the next line for a value, but does not end soundly.
-        if (wraps && depth < ROW_DEPTH && json.currentTokenLocation().getLineNr() > firstLine) {
+        if (beyond && depth < rowDepth) {
           return true;
         }
       }

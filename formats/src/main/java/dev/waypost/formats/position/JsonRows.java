@@ -26,6 +26,9 @@ final class JsonRows implements PositionRows {
   private static final Set<String> GOOGLE_LISTS =
       Set.of("locations", "timelineObjects", "semanticSegments");
 
+  /// It leaves the parser room for the rows' own depth.
+  private static final int MOST_LEVELS_RESUMED = LenientJson.MAX_DEPTH / 4;
+
   private final TextInput text;
   private final PositionOptions options;
   private final FieldNames<PositionField> names;
@@ -226,8 +229,10 @@ final class JsonRows implements PositionRows {
     while (text.line() < next) {
       text.skipLine(0);
     }
-    if (wrapper == null && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
-      // What broke is the head of a wrapper, which would have said whose rows these are.
+    // The end of an inner wrapper that was in doubt has been taken for the outer one's.
+    boolean endedEarly = resumed && doubted != null && !inRow && at == usedLine;
+    if (wrapper == null && (endedEarly || JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY)) {
+      // Nothing says whose the next rows are, as when the head of a wrapper has broken.
       throw new FormatException("line " + at + ": " + LenientJson.cause(e));
     }
     // Otherwise the fault lies between rows, or in a line that will be read again.
@@ -257,10 +262,18 @@ final class JsonRows implements PositionRows {
       wrapper = wrapper.outer;
     }
     if (wrapper != null && JsonLines.sequel(text, 0) == JsonLines.Sequel.ARRAY) {
-      JsonParser json = beginLines("{\"" + Wrapper.MEMBER + "\":[");
-      while (!json.isExpectedStartArrayToken()) {
+      int levels = Math.min(wrapper.depth, MOST_LEVELS_RESUMED);
+      JsonParser json = beginLines(("{\"" + Wrapper.MEMBER + "\":[").repeat(levels));
+      while (json.getParsingContext().getNestingDepth() < 2 * levels) {
         json.nextToken();
       }
+    } else if (wrapper != null
+        && wrapper.outer != null
+        && wrapper.outer.namesAnything()
+        && text.skipBlanks() != TextInput.END) {
+      throw new FormatException(
+          "line %d: after the broken JSON before it, this may or may not lie in the wrapper of line %d"
+              .formatted(text.line(), wrapperLine));
     } else {
       byLine = true;
       resumed = false;

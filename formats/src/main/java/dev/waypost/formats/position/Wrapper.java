@@ -50,7 +50,7 @@ final class Wrapper {
   final @Nullable Wrapper outer;
 
   /// The parser does not bound this, since it begins anew after broken syntax.
-  private final int depth;
+  final int depth;
 
   /// Whether it has been seen to put rows on lines of their own.
   boolean hasRowLines;
