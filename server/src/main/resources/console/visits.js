@@ -65,7 +65,8 @@ async function asMeant(route, signal) {
     await patiently(signal, () => requireKnown({ device }, signal));
     return route;
   } catch (error) {
-    if (!isRefusal(error, 404)) throw error;
+    // An id with a tab or a line end is refused as no id at all.
+    if (!isRefusal(error, 404) && !isRefusal(error, 400)) throw error;
     return { ...route, device: device.trim() };
   }
 }
