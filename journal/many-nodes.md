@@ -118,6 +118,7 @@ So redraws are measured at the natural rate.
 
 Of four clusters of six that were offered up to 150,000 positions a second a node, one had not drained five minutes after the end, though a second benchmark had started on it meanwhile. One node sent about four times its usual traffic throughout, and questions
 to its shards timed out. My guess is checkpoints, swollen by held positions and copied to resting followers in every round, on the connection that questions share. Another of the four drained, with alerts up to 138 s late.
+That run has not been repeated, since it needs six machines. [A later cluster that did not settle](bugs/starved-cluster-does-not-settle.md) led to two fixes, but nothing shows that this one had the same cause.
 
 At two of the foundings, of 72 and of 100 nodes, one replica restarted itself in the first seconds and went on. The second time it said that its term could not be written.
 

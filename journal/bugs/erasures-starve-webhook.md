@@ -6,3 +6,4 @@
 - **Wrong guesses:** None.
 - **Cost:** An erasure looks through its operator's pages in hand. One with no device still stops all of that operator's sinks.
 - **Test:** `PageDeliveryTest.anErasureConcernsALaneOnlyIfItsPageHasThatDevice` holds the rule, which had no code to fail before. Only the tester's script was seen to fail without the fix.
+- **Still open:** A tester of the fix, a model, erased a past shift from each of 100 vans that were driving. 366 of 520 live alerts then took over 5 s, with 8,575 posts for 670 alerts. `InHand` goes by the device alone. Going by an alert's time would leak, since an erasure also takes a visit's alerts from outside its period. The lane would have to ask its shard which of its alerts are hidden, which was not built. `ErasuresBesideSinksTest` shows one such repeat, and is expected to fail.

@@ -5,4 +5,5 @@
 - **Fix:** Bare pluses at either end of an OsmAnd id, and bare semicolons at its end, are left out. Escaped ones, and `%20`, are kept.
 - **Wrong guesses:** None.
 - **Cost:** A padded id in JSON, such as `"van-7   "`, still goes on as a new device, as the changelog says. A program's ids are exact, and asking the cluster for the trimmed one would make a message's device depend on which shards answer.
+- **Tried:** A reader that takes the trimmed id if that device is known and the padded one is not. It joins the upgraded device up. But it also merges two true devices `"van"` and `"van "` if the first reports first, and keeps them apart otherwise, and it does nothing for a device that 0.3.0 or 0.4.0 has already split. Nothing stored can tell the cases apart: a node of 0.2.0 that got `"van"` for one operator and `"van  "` for another exported the same row for both. Merging two trucks gives false alerts to both, where a split costs one open visit, so it was not kept.
 - **Test:** `OsmAndQueryTest.aBarePlusAtEitherEndIsNoPartOfAnId` and `aSemicolonOutsideAnIdJoinsParameters`, which fail without the fix. `MisreadTest.aPaddedIdNamesTheDeviceThatAnEarlierReleaseStored` is expected to fail: a reader cannot pass both it and `aProgramsIdKeepsItsBlanks`.
