@@ -79,7 +79,7 @@ class BackupTest {
           .hasMessage("the disk is full");
     }
 
-    assertThat(saved.list("backup-files").keySet()).allMatch(name -> name.endsWith(".segment"));
+    assertThat(saved.list("backup-files")).isEmpty();
   }
 
   @ParameterizedTest

@@ -6,12 +6,20 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import java.time.LocalDate;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +144,24 @@ public record SegmentId(
                     Long.parseLong(name.group(5)),
                     Long.parseLong(name.group(name.group(6) == null ? 5 : 6)),
                     List.of()));
+  }
+
+  /// Those of some files that begin last among the ones of their kind and slots. Any copy of a head
+  /// is among them.
+  public static Set<String> newestAmong(Collection<String> files) {
+    Map<List<Object>, NavigableMap<Long, Set<String>>> series = new HashMap<>();
+    for (String file : files) {
+      named(file)
+          .ifPresent(
+              id ->
+                  series
+                      .computeIfAbsent(List.of(id.kind, id.slots), _ -> new TreeMap<>())
+                      .computeIfAbsent(id.afterStamp, _ -> new HashSet<>())
+                      .add(file));
+    }
+    return series.values().stream()
+        .flatMap(byStart -> byStart.lastEntry().getValue().stream())
+        .collect(Collectors.toSet());
   }
 
   String url() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.objects.ObjectStore.Stat;
 import dev.waypost.model.DurableFiles.Content;
+import dev.waypost.store.SegmentId;
 import dev.waypost.store.SegmentStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -163,10 +164,15 @@ public final class BackupWriter implements Closeable {
   }
 
   /// In place of [#finish]: deletes what it wrote that no later backup can use, which is all but
-  /// the segments.
+  /// the finished segments. Where another writer may list a segment of the same name, all stay.
   public void abandon() throws IOException {
+    Set<String> maybeUnfinished = new HashSet<>();
+    if (store.locks() && store.stat(Backup.LIST).equals(Optional.ofNullable(earlierList))) {
+      maybeUnfinished.addAll(SegmentId.newestAmong(written));
+      earlier().map(Backup::fileNames).ifPresent(maybeUnfinished::removeAll);
+    }
     for (String name : written) {
-      if (!name.endsWith(SEGMENT)) {
+      if (!name.endsWith(SEGMENT) || maybeUnfinished.contains(name)) {
         store.delete(Backup.path(name));
       }
     }

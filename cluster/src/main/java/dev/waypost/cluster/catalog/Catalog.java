@@ -34,6 +34,7 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.Tuning;
 import dev.waypost.geo.zone.ZoneRevision;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Provision;
 import java.io.IOException;
@@ -43,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -245,9 +245,11 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     new LostEdits(folder).keep(copy.store(), afterVersion, untrusted);
   }
 
-  /// The operators whose erasure is under way. It blocks.
-  Set<String> operatorsBeingErased() {
-    return ErasureOrders.operatorsErasedBy(ErasureOrders.open(control.refresh()));
+  /// The erasures of whole operators that are under way. It blocks.
+  List<Erasure> operatorsBeingErased() {
+    return ErasureOrders.open(control.refresh()).stream()
+        .filter(order -> order.device() == null)
+        .toList();
   }
 
   LostEdits lostEdits() {

@@ -10,12 +10,12 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Tuning;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
+import dev.waypost.model.Erasure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,10 +64,10 @@ public final class EditRescue {
         notRestored.keep(
             file.getFileName() + ".operators.json", out -> out.write(Json.write(operators)));
       }
-      Set<String> erased = catalog.operatorsBeingErased();
+      List<Erasure> erased = catalog.operatorsBeingErased();
       List<Zone> zones =
           lot.zones().stream()
-              .filter(lost -> !revivesAny(erased, lost.states().getLast()))
+              .filter(lost -> !revivesAny(erased, lost))
               .filter(lost -> lot.untrusted() || !restore(lost))
               .flatMap(lost -> lost.states().stream())
               .toList();
@@ -79,9 +79,16 @@ public final class EditRescue {
     }
   }
 
-  /// An erasure waits for every node, so it is still open when one returns with such a zone.
-  private static boolean revivesAny(Set<String> erasedOperators, Zone last) {
-    return erasedOperators.contains(last.operator()) && !last.deleted();
+  /// An erasure waits for every node, so it is still open when one returns with such a zone. One
+  /// that was saved after the order is of the next operator with that name.
+  private static boolean revivesAny(List<Erasure> orders, LostEdits.Revised lost) {
+    Zone last = lost.states().getLast();
+    return !last.deleted()
+        && orders.stream()
+            .anyMatch(
+                order ->
+                    order.operator().equals(last.operator())
+                        && lost.editMillis() <= order.orderedMillis());
   }
 
   private void keepUnlessSaved(List<Zone> unconfirmed) throws IOException {

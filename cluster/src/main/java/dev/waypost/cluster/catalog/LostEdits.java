@@ -7,6 +7,7 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneCodec;
+import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -32,7 +33,9 @@ final class LostEdits {
   private static final int FILE_BYTES = 4 << 20;
 
   /// A zone's lost revisions, from the one with that number on, as [ZoneCodec] has them.
-  record Revised(int firstNumber, List<byte[]> encoded) {
+  ///
+  /// @param editMillis when the last was saved, or 0 if an earlier release kept them
+  record Revised(int firstNumber, List<byte[]> encoded, long editMillis) {
     List<Zone> states() {
       return decode(encoded);
     }
@@ -75,11 +78,12 @@ final class LostEdits {
     int bytes = 0;
     for (int revision = first; revision < end; revision++) {
       if (revisions.previous(revision) < first) {
-        List<byte[]> states =
+        List<ZoneRevision> lost =
             IntStream.iterate(revision, r -> r != Revisions.NONE && r < end, revisions::next)
-                .mapToObj(r -> ZoneCodec.encode(revisions.read(r).zone()))
+                .mapToObj(revisions::read)
                 .toList();
-        zones.add(new Revised(revisions.number(revision), states));
+        List<byte[]> states = lost.stream().map(each -> ZoneCodec.encode(each.zone())).toList();
+        zones.add(new Revised(revisions.number(revision), states, lost.getLast().editTimeMillis()));
         bytes += states.stream().mapToInt(state -> state.length).sum();
       }
       if (bytes >= FILE_BYTES || revision == end - 1) {

@@ -83,6 +83,11 @@ public record FolderStore(Path root) implements ObjectStore {
   }
 
   @Override
+  public boolean locks() {
+    return true;
+  }
+
+  @Override
   public Optional<Closeable> claim(String folder, String lock) throws IOException {
     DurableFiles.createDirectories(root);
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));

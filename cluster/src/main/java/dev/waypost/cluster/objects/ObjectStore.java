@@ -40,6 +40,11 @@ public interface ObjectStore {
   /// Whether the store itself checks its files, so that one with an unchanged [Stat] is sound.
   boolean guardsContent();
 
+  /// Whether a [#claim] keeps other writers out.
+  default boolean locks() {
+    return false;
+  }
+
   /// Readies a folder for secrets, and keeps other writers out until the result is closed, as far
   /// as the store can do either. Empty if another writer holds the lock of this name.
   Optional<Closeable> claim(String folder, String lock) throws IOException;

@@ -22,7 +22,9 @@ import java.util.stream.Stream;
 public final class LostErasures {
   private static final String FILE = "lost-erasures";
 
-  private record Ordered(Erasure order, String keyId) {}
+  /// @param nameReused whether the erased operator's name has zones again, which a repeat could
+  ///   take
+  private record Ordered(Erasure order, String keyId, boolean nameReused) {}
 
   /// @param knownRemovals the ids of the operators' erasures that the lone node knew of
   private record Lot(List<Ordered> orders, List<String> knownRemovals) {}
@@ -35,12 +37,17 @@ public final class LostErasures {
     notRestored = new NotRestored(stateFolder);
   }
 
-  void keep(ControlView lone) throws IOException {
+  /// @param hasZones whether an operator has zones on the lone node
+  void keep(ControlView lone, Predicate<String> hasZones) throws IOException {
     List<Ordered> orders = new ArrayList<>();
     lone.list(ErasureOrders.KEY_IDS)
         .forEach(
-            (id, key) ->
-                orders.add(new Ordered(lone.get(ErasureOrders.ALL, id).orElseThrow(), key)));
+            (id, key) -> {
+              Erasure order = lone.get(ErasureOrders.ALL, id).orElseThrow();
+              orders.add(
+                  new Ordered(
+                      order, key, order.device() == null && hasZones.test(order.operator())));
+            });
     if (!orders.isEmpty()) {
       CheckedFile.write(file, new Lot(orders, removalsIn(lone).map(Erasure::id).toList()));
     }
@@ -67,7 +74,9 @@ public final class LostErasures {
       if (view.get(ErasureOrders.ALL, order.id()).isPresent()) {
         continue;
       }
-      if (isLive.test(lost.keyId) && !mayHaveNewOwner(order.operator(), lot, view)) {
+      if (isLive.test(lost.keyId)
+          && !lost.nameReused
+          && !mayHaveNewOwner(order.operator(), lot, view)) {
         Stage stage = order.device() == null ? Stage.AFTER_BACKUP : Stage.ERASING;
         control.commit(
             new Change()

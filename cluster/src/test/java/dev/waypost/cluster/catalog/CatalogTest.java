@@ -386,11 +386,12 @@ class CatalogTest {
   void aLostZoneOfAnOperatorThatHasSinceBeenErasedIsNeitherMadeNorKept() throws Exception {
     found(NODES.subList(0, 1), 1);
     edit(0, List.of(zone("first", "{}")), null);
-    var home = new LostEdits.Revised(1, List.of(ZoneCodec.encode(zone("home", "{}"))));
+    var home = new LostEdits.Revised(1, List.of(ZoneCodec.encode(zone("home", "{}"))), 1);
+    var next = new LostEdits.Revised(1, List.of(ZoneCodec.encode(zone("next", "{}"))), 2);
     Path waiting = DurableFiles.createDirectories(folder.resolve("n0/lost-edits"));
     CheckedFile.write(
         waiting.resolve("one.edits"),
-        new LostEdits.Lot(List.of(), List.of(home), List.of(), false));
+        new LostEdits.Lot(List.of(), List.of(home, next), List.of(), false));
     control.put(ErasureOrders.ALL, "e1", new Erasure("e1", "acme", null, 0, 1, 1));
     control.put(ErasureOrders.OPEN, "e1", ErasureOrders.Stage.ERASING);
 
@@ -400,6 +401,7 @@ class CatalogTest {
     assertThat(waiting).isEmptyDirectory();
     assertThat(kept).isEmpty();
     assertThat(catalog(0).checked().get("acme", "home")).isEmpty();
+    assertThat(catalog(0).checked().get("acme", "next")).as("a new operator's").isPresent();
   }
 
   /// Whether or not it was acknowledged, this replica has the same bytes.

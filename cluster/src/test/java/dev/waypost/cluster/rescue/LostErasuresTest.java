@@ -65,6 +65,18 @@ class LostErasuresTest {
     assertThat(notRestored()).content().contains("van");
   }
 
+  @Test
+  void soIsOneThatTookItOverOnTheLoneNode() throws IOException {
+    orderAlone("a1", null, "admin");
+    var lost = new LostErasures(state);
+    lost.keep(lone.view(), "acme"::equals);
+
+    lost.repeat(first, _ -> true, () -> {});
+
+    assertThat(first.view().list(ErasureOrders.ALL)).isEmpty();
+    assertThat(notRestored()).content().contains("a1");
+  }
+
   private Erasure orderAlone(String id, @Nullable String device, String keyId) {
     lone.put(ErasureOrders.ALL, id, erasure(id, device));
     lone.put(ErasureOrders.KEY_IDS, id, keyId);
@@ -76,7 +88,7 @@ class LostErasuresTest {
   }
 
   private LostErasures rejoin() throws IOException {
-    new LostErasures(state).keep(lone.view());
+    new LostErasures(state).keep(lone.view(), _ -> false);
     return new LostErasures(state);
   }
 
