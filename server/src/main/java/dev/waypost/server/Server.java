@@ -157,8 +157,7 @@ public final class Server implements AutoCloseable {
             "restore lost erasures and zone edits",
             Duration.ofSeconds(1),
             () -> {
-              // An erased operator's name may have zones again, so erasures come first.
-              lostErasures.repeat(node.control(), keys::isLive, operatorRemoval::removeRestored);
+              lostErasures.repeat(node.control(), keys::isLive);
               rescue.runOnce();
             });
     routes =

@@ -19,7 +19,7 @@ public final class ErasureOrders {
 
   /// A restored cluster serves no client while any erasure is at one of the first two.
   public enum Stage {
-    /// It was ordered after the backup that this cluster began from, or on a node that was apart.
+    /// It was ordered after the backup that this cluster began from.
     AFTER_BACKUP,
     /// The backup lists it, but may have copied a shard before that had heard of it.
     IN_BACKUP,

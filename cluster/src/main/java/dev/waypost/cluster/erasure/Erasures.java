@@ -135,8 +135,7 @@ public final class Erasures {
     }
   }
 
-  /// One try of [#awaitRestored].
-  public void hideRestored(Predicate<String> isInCatalog, Consumer<Erasure> removeOperator) {
+  private void hideRestored(Predicate<String> isInCatalog, Consumer<Erasure> removeOperator) {
     if (restoredIn(control.view()).isEmpty()) {
       return;
     }

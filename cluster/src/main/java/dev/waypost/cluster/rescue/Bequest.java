@@ -39,10 +39,7 @@ public record Bequest(
     catalog.keepFor(
         draft.resolve(catalogFolder.getFileName()), restored.orElse(0L), restored.isPresent());
     LostRows.keepUnrestored(control.view(), foundedAt, draft);
-    new LostErasures(draft)
-        .keep(
-            control.view(),
-            operator -> catalog.current().saved().export(operator).findAny().isPresent());
+    new LostErasures(draft).keep(control.view());
     archive.giveUp(restoreArchive, draft);
     DurableFiles.move(draft, stateFolder.resolve(DataFolder.BEQUEST));
   }

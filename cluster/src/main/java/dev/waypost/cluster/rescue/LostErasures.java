@@ -18,13 +18,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// The erasures that a lone node took before it gave way to its first cluster. That cluster repeats
-/// those which it would have taken itself, and the rest are [NotRestored].
+/// those of devices which it would have taken itself, and the rest are [NotRestored]. An operator's
+/// may have meant another of that name, so it is left to an administrator.
 public final class LostErasures {
   private static final String FILE = "lost-erasures";
 
-  /// @param nameReused whether the erased operator's name has zones again, which a repeat could
-  ///   take
-  private record Ordered(Erasure order, String keyId, boolean nameReused) {}
+  private record Ordered(Erasure order, String keyId) {}
 
   /// @param knownRemovals the ids of the operators' erasures that the lone node knew of
   private record Lot(List<Ordered> orders, List<String> knownRemovals) {}
@@ -37,17 +36,12 @@ public final class LostErasures {
     notRestored = new NotRestored(stateFolder);
   }
 
-  /// @param hasZones whether an operator has zones on the lone node
-  void keep(ControlView lone, Predicate<String> hasZones) throws IOException {
+  void keep(ControlView lone) throws IOException {
     List<Ordered> orders = new ArrayList<>();
     lone.list(ErasureOrders.KEY_IDS)
         .forEach(
-            (id, key) -> {
-              Erasure order = lone.get(ErasureOrders.ALL, id).orElseThrow();
-              orders.add(
-                  new Ordered(
-                      order, key, order.device() == null && hasZones.test(order.operator())));
-            });
+            (id, key) ->
+                orders.add(new Ordered(lone.get(ErasureOrders.ALL, id).orElseThrow(), key)));
     if (!orders.isEmpty()) {
       CheckedFile.write(file, new Lot(orders, removalsIn(lone).map(Erasure::id).toList()));
     }
@@ -60,9 +54,7 @@ public final class LostErasures {
   /// Each step may be repeated. For one thread.
   ///
   /// @param isLive whether this cluster accepts the key with an id
-  /// @param removeOperators sees to the orders that are at [Stage#AFTER_BACKUP]
-  public void repeat(Control control, Predicate<String> isLive, Runnable removeOperators)
-      throws IOException {
+  public void repeat(Control control, Predicate<String> isLive) throws IOException {
     if (!isAny()) {
       return;
     }
@@ -74,20 +66,18 @@ public final class LostErasures {
       if (view.get(ErasureOrders.ALL, order.id()).isPresent()) {
         continue;
       }
-      if (isLive.test(lost.keyId)
-          && !lost.nameReused
+      if (order.device() != null
+          && isLive.test(lost.keyId)
           && !mayHaveNewOwner(order.operator(), lot, view)) {
-        Stage stage = order.device() == null ? Stage.AFTER_BACKUP : Stage.ERASING;
         control.commit(
             new Change()
                 .ifUnchanged(view, ErasureOrders.ALL, order.id())
                 .put(ErasureOrders.ALL, order.id(), order)
-                .put(ErasureOrders.OPEN, order.id(), stage));
+                .put(ErasureOrders.OPEN, order.id(), Stage.ERASING));
       } else {
         refused.add(order);
       }
     }
-    removeOperators.run();
     if (!refused.isEmpty()) {
       notRestored.keep("erasures.json", out -> out.write(Json.write(refused)));
     }

@@ -1,15 +1,17 @@
 package dev.waypost.cluster.rescue;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.ErasureOrders.Stage;
 import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.model.Erasure;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,7 @@ class LostErasuresTest {
     Erasure van = orderAlone("a1", "van", "live");
     orderAlone("a2", "truck", "revoked");
 
-    rejoin().repeat(first, "live"::equals, () -> {});
+    rejoin().repeat(first, "live"::equals);
 
     assertThat(first.view().list(ErasureOrders.ALL)).isEqualTo(Map.of("a1", van));
     assertThat(first.view().list(ErasureOrders.OPEN)).isEqualTo(Map.of("a1", Stage.ERASING));
@@ -34,24 +36,27 @@ class LostErasuresTest {
     assertThat(new LostErasures(state).isAny()).isFalse();
   }
 
+  /// The lone node may have had an operator of that name only for a trial.
   @Test
-  void anOperatorsRemovalIsTriedAgainThoughItHasRevokedTheKeyOfAnEarlierOrder() throws IOException {
-    orderAlone("a1", "van", "own");
-    orderAlone("a2", null, "admin");
-    LostErasures lost = rejoin();
-    Runnable failing =
-        () -> {
-          throw new IllegalStateException();
-        };
-    assertThatThrownBy(() -> lost.repeat(first, _ -> true, failing))
-        .isInstanceOf(IllegalStateException.class);
-    assertThat(lost.isAny()).isTrue();
+  void anOperatorsErasureIsLeftToAnAdministrator() throws IOException {
+    orderAlone("a1", null, "admin");
 
-    lost.repeat(first, "admin"::equals, () -> {});
+    rejoin().repeat(first, _ -> true);
 
-    assertThat(first.view().list(ErasureOrders.OPEN))
-        .isEqualTo(Map.of("a1", Stage.ERASING, "a2", Stage.AFTER_BACKUP));
-    assertThat(notRestored()).doesNotExist();
+    assertThat(first.view().list(ErasureOrders.ALL)).isEmpty();
+    assertThat(notRestored()).content().contains("a1");
+  }
+
+  @Test
+  @KnownBug("rejoin-undoes-erasure")
+  void anOperatorThatBothHadStaysErased() throws IOException {
+    var keys = new Table<>("keys", String.class);
+    List.of(lone, first).forEach(cluster -> cluster.put(keys, "from-the-backup", "acme"));
+    orderAlone("a1", null, "admin");
+
+    rejoin().repeat(first, _ -> true);
+
+    assertThat(first.view().list(ErasureOrders.ALL)).containsKey("a1");
   }
 
   @Test
@@ -59,22 +64,10 @@ class LostErasuresTest {
     orderAlone("a1", "van", "admin");
     first.put(ErasureOrders.ALL, "b1", erasure("b1", null));
 
-    rejoin().repeat(first, _ -> true, () -> {});
+    rejoin().repeat(first, _ -> true);
 
     assertThat(first.view().list(ErasureOrders.ALL)).containsOnlyKeys("b1");
     assertThat(notRestored()).content().contains("van");
-  }
-
-  @Test
-  void soIsOneThatTookItOverOnTheLoneNode() throws IOException {
-    orderAlone("a1", null, "admin");
-    var lost = new LostErasures(state);
-    lost.keep(lone.view(), "acme"::equals);
-
-    lost.repeat(first, _ -> true, () -> {});
-
-    assertThat(first.view().list(ErasureOrders.ALL)).isEmpty();
-    assertThat(notRestored()).content().contains("a1");
   }
 
   private Erasure orderAlone(String id, @Nullable String device, String keyId) {
@@ -88,7 +81,7 @@ class LostErasuresTest {
   }
 
   private LostErasures rejoin() throws IOException {
-    new LostErasures(state).keep(lone.view(), _ -> false);
+    new LostErasures(state).keep(lone.view());
     return new LostErasures(state);
   }
 

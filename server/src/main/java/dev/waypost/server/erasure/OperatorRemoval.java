@@ -51,11 +51,6 @@ public record OperatorRemoval(Node node, Keys keys) {
         || saved.export(operator).anyMatch(zone -> zone.shown().version() <= through);
   }
 
-  /// Brings the erasures into force that were ordered elsewhere, and throws if it cannot yet.
-  public void removeRestored() {
-    node.erasures().hideRestored(this::isAheadOfCatalog, this::remove);
-  }
-
   public void remove(Erasure order) {
     var rows = new OperatorRows(node.control(), order);
     String operator = order.operator();
