@@ -6,3 +6,4 @@
 - **Wrong guesses:** None.
 - **Cost:** After a cut wrapper, a live pipe waits for the end of the next one, and for the line after that.
 - **Test:** `MisreadTest.alsoInASmallRequestAndInAPipe` and `aPipeEndsWhereItCannotTellWhetherAWrapperLiesWithinAnother`, which fail without the fix.
+- **Still open:** The look ahead counts brackets by whole lines, so a member's value that begins a line can pass for the next batch. Of 7,476 generated sound bundles that were read as a pipe, 6 gave rows to the topic and 1,148 ended with the error. All 6 had line ends at odd places. All 7,524 that could be read twice were right. `MisreadTest.aPipeKeepsTheOuterWrapperHoweverItsLinesAreBroken` is expected to fail.

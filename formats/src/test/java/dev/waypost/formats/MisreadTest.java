@@ -546,6 +546,20 @@ class MisreadTest {
   }
 
   @Test
+  @KnownBug("small-nested-wrapper-loses-operator")
+  void aPipeKeepsTheOuterWrapperHoweverItsLinesAreBroken() {
+    String row = "{'seq': 1,|'lat': 5, 'lon': 2}";
+    String layout =
+        "@|<|{|'positions': [|@,{|'seq': 1|,'lat': 5, 'lon': 2}|]},{'a':|{'b': 1},'positions': ["
+            + row
+            + "]}]}";
+
+    assertThat(underTopic(layout, "\n").rows())
+        .extracting(Position::device)
+        .containsExactly("topic", "van", "van", "van");
+  }
+
+  @Test
   void aPipeEndsWhereItCannotTellWhetherAWrapperLiesWithinAnother() {
     for (String layout :
         List.of(
