@@ -2,7 +2,6 @@
 - **Found by:** the developer of the order stage, a model, who [played the audit's fleets](../experiments/audit-timings/) of 30 seeds under random timings.
 - **How it showed:** A strict device's backlog was whole and on its beat, and was judged out of order, in new epochs. In a small generator with one glitch, that befell 25 of 400 trips.
 - **Cause:** `StatedOrder` distrusts a position that came well before both of its neighbours and does not lie between them, since a live position by a slower clock looks like that. So does a glitch that the shuffle put in an early request.
-- **Fix:** That test is left out if the track has exactly one position at every beat. Another clock would have left a beat empty, or filled one twice. None of the 400 trips goes wrong now.
+- **Tried, and undone:** That test was left out if the track had exactly one position at every beat, since another clock would have left a beat empty, or filled one twice. None of the 400 trips went wrong then, but a case of `JourneyTest` did (streets, seed 11015689, reversed). Why is not known.
 - **Wrong guesses:** That the delay of look-ups was to blame, since only some timings showed it.
-- **Cost:** None known.
-- **Test:** `SoundTrackerTest.aGlitchInAShuffledBacklogWithNoSeqIsNoOtherClock`, which fails without the fix.
+- **Test:** `SoundTrackerTest.aGlitchInAShuffledBacklogWithNoSeqIsNoOtherClock`, which is expected to fail.

@@ -34,23 +34,37 @@ class EarlierTripTest {
 
   /// The van is first heard as it comes back. Its buffer begins where it stands by then.
   @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void soIsTheFirstBatchOfItsBuffer(boolean givesEpoch) {
+    checkBuffer(givesEpoch, 12, 4, 0);
+  }
+
+  @ParameterizedTest
   @CsvSource({
-    "true, 6, 8, 0",
-    "true, 1, 8, 0",
-    "true, 12, 4, 0",
-    "true, 6, 8, 900",
-    "false, 6, 8, 0",
-    "false, 1, 8, 0",
-    "false, 12, 4, 0"
+    "true, 6, 0",
+    "true, 1, 0",
+    "true, 6, 900",
+    "false, 6, 0",
+    "false, 1, 0",
+    "false, 6, 900"
   })
-  void soIsTheFirstBatchOfItsBuffer(boolean givesEpoch, int heard, int batch, int sleptSeconds) {
-    checkBuffer(givesEpoch, heard, batch, sleptSeconds);
+  @KnownBug("first-batch-of-a-buffer-begins-an-epoch")
+  void evenIfThatBatchIsLongerThanWhatWasHeard(boolean givesEpoch, int heard, int sleptSeconds) {
+    checkBuffer(givesEpoch, heard, 8, sleptSeconds);
   }
 
   @Test
-  @KnownBug("first-batch-of-a-buffer-begins-an-epoch")
-  void evenIfItHasNoEpochAndHasSleptSince() {
-    checkBuffer(false, 6, 8, 900);
+  void butLiveBatchesAreJudgedAfterTheCounterAndTheClockWentBack() {
+    Trip trip = Trip.nearA().strict();
+    for (int first = 0; first < 60; first += 3) {
+      List<Position> batch = new ArrayList<>();
+      for (int i = first; i < first + 3; i++) {
+        long millis = Trip.START_MILLIS + 1_000L * i - (i < 15 ? 0 : 2 * Limits.HOUR);
+        batch.add(Trip.at(Trip.IN.east(20 * i), i < 15 ? 500 + i : i - 14, millis).withEpoch(1));
+      }
+      trip.seconds(3).send(batch);
+    }
+    assertThat(trip.seconds(4).seconds(200).count(Counter.LATE)).isZero();
   }
 
   private static void checkBuffer(boolean givesEpoch, int heard, int batch, int sleptSeconds) {

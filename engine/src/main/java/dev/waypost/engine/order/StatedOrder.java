@@ -191,22 +191,8 @@ final class StatedOrder {
     track.addAll(firsts.values());
     return all.size() - firsts.size() < Limits.RESET_POSITIONS
         && canBeDriven(track, rhythm)
-        && ((all.size() == firsts.size() && keepsBeat(track, rhythm))
-            || IntStream.range(2, track.size())
-                .noneMatch(i -> cutsIn(track.get(i - 2), track.get(i - 1), track.get(i))));
-  }
-
-  /// Whether a track has a position at every beat. Another clock would have left a beat empty, or
-  /// filled one twice.
-  private static boolean keepsBeat(List<Run> track, Rhythm rhythm) {
-    return IntStream.range(1, track.size())
-        .allMatch(i -> isOnBeat(track.get(i - 1), track.get(i), rhythm));
-  }
-
-  private static boolean isOnBeat(Run from, Run to, Rhythm rhythm) {
-    return to.byTime
-        && Math.abs(to.fromMillis - from.toMillis - rhythm.intervalMillis())
-            <= rhythm.intervalMillis() / BEAT_PARTS;
+        && IntStream.range(2, track.size())
+            .noneMatch(i -> cutsIn(track.get(i - 2), track.get(i - 1), track.get(i)));
   }
 
   /// Whether a position came well before both of its neighbours, and does not lie between them. It
@@ -284,7 +270,11 @@ final class StatedOrder {
       Run to = track.get(i);
       double seconds = (double) (to.fromMillis - from.toMillis) / Limits.SECOND;
       // A clock that keeps its beat has not been set, so a jump there is a glitch.
-      if (isOnBeat(from, to, rhythm)
+      boolean onBeat =
+          to.byTime
+              && Math.abs(to.fromMillis - from.toMillis - rhythm.intervalMillis())
+                  <= rhythm.intervalMillis() / BEAT_PARTS;
+      if (onBeat
           || !Run.isKnown(from.toPlace)
           || !from.isTimed()
           || (seconds == 0 && (!to.byTime || from.toPlace == to.toPlace))) {

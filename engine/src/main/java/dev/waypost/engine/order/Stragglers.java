@@ -1,16 +1,12 @@
 package dev.waypost.engine.order;
 
-import static dev.waypost.model.Position.ABSENT;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.order.Placement.Slot;
 import dev.waypost.engine.sequence.Ledger;
-import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Pace;
-import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Times;
-import dev.waypost.engine.tick.Limits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +48,6 @@ final class Stragglers {
   ///
   /// @param alone whether nothing else has come with it
   static @Nullable Slot sureHoleOf(Ledger ledger, Run run, Costs costs, boolean alone) {
-    if (isFromBeforeFirst(ledger, run, costs)) {
-      return new Slot(null, ledger.judged.getFirst());
-    }
     Slot hole = holeOf(ledger, run, costs);
     if (!wasStored(run, costs)) {
       return hole != null
@@ -74,34 +67,6 @@ final class Stragglers {
             && !Times.isWild(first.fromMillis, run.toMillis)
             && ledger.judged.stream().allMatch(judged -> judged.fromMillis > run.toMillis);
     return hole == null && earliest ? new Slot(null, first) : hole;
-  }
-
-  /// Whether a batch lies before all that was heard, by both its counter and its clock, and these
-  /// agree on how far, or its epoch says so. A buffer often begins where the vehicle stands again
-  /// by now, so its place is no sign that both went back.
-  private static boolean isFromBeforeFirst(Ledger ledger, Run run, Costs costs) {
-    if (run.byTime
-        || !run.isTimed()
-        || run.size < Limits.RESET_POSITIONS
-        || !costs.hasArrivals()
-        || costs.isCurrent(run)
-        || ledger.judged.isEmpty()) {
-      return false;
-    }
-    Run first = ledger.judged.getFirst();
-    Link link = costs.rhythm().link(run, first);
-    if (!first.isTimed()
-        || link.kind() != Link.Kind.COUNTS_ON
-        || !link.isPlain()
-        || Times.isWild(first.fromMillis, run.toMillis)
-        || ledger.judged.stream().anyMatch(judged -> judged.fromMillis <= run.toMillis)) {
-      return false;
-    }
-    boolean ofOneEpoch = run.epoch != ABSENT && run.epoch == ledger.judged.getLast().epoch;
-    // Over a long way, a clock that was set back is too often in step by chance.
-    return ofOneEpoch
-        || (link.missing() < Recent.MOST
-            && Trail.areInStep(run, first, costs.rhythm().at(run.intervalMillis())));
   }
 
   private static boolean fillsOutOfTurn(Slot hole, Run run, Costs costs) {
