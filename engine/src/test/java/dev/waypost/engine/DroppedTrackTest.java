@@ -51,7 +51,6 @@ class DroppedTrackTest {
   }
 
   @Test
-  @KnownBug("resend-under-short-retention-alerts-twice")
   void soIsACountedPartThatIsSentAgainAtOnceAfterAReboot() {
     for (int i = 0; i < 70; i++) {
       taken.add(road.at(i < 10 ? i + 1 : i - 9, i, 10 * i));

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.testing.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A van with a sound clock uploads round trips from its depot, and lone positions from its rests.
 /// A trip that is newer than all that was heard is not late.
@@ -16,7 +18,6 @@ class NextTripTest {
   private int uploads;
 
   @Test
-  @KnownBug("late-heartbeat-swallows-next-trip")
   void afterALatePositionFromAnEarlierRest() {
     uploadTrip(false, 0, 0);
     uploadTrip(false, 3_600, 0);
@@ -26,13 +27,51 @@ class NextTripTest {
   }
 
   @Test
-  @KnownBug("lone-fix-between-reboots-swallows-trip")
   void afterALonePositionBetweenTwoReboots() {
     uploadTrip(true, 0, 0);
     uploadRest(1, 2_700);
     uploadTrip(true, 3_030, 0);
     uploadTrip(true, 8_820, 6);
     assertThat(road.visited()).containsExactly("customer", "customer", "customer");
+  }
+
+  /// The last trip ends where an earlier count began.
+  @Test
+  @KnownBug("lone-fix-between-reboots-swallows-trip")
+  void alsoIfTheVanHasMovedByTheTimeItWakes() {
+    uploadDrive(10, 1_165, -40, 9, 0);
+    uploadDrive(150, 686, 120, 9, 3);
+    uploadDrive(320, 1_766, 0, 0, 0);
+    uploadDrive(2_000, 1_966, -200, 6, 5);
+    assertThat(road.visited()).containsExactly("customer", "customer");
+  }
+
+  /// For a long run, add `-Dseeds=20000`.
+  @Test
+  void inGeneratedLogbooks() {
+    assertThat(Story.seeds(200).filter(seed -> !new Logbook(seed).isJudgedRightly())).isEmpty();
+  }
+
+  @Test
+  void evenIfItEndsAStepFromWhereAnEarlierOneBegan() {
+    assertThat(new Logbook(2_932).isJudgedRightly()).isTrue();
+  }
+
+  /// In turn: two lone positions that pass for a stuck counter, a late trip that drives on from the
+  /// last place, and counts whose first parts come last.
+  @ParameterizedTest
+  @KnownBug("overtaken-uploads-still-misjudged")
+  @ValueSource(longs = {4_137, 3_261, 2_369})
+  void inEveryLogbook(long seed) {
+    assertThat(new Logbook(seed).isJudgedRightly()).isTrue();
+  }
+
+  private void uploadDrive(int second, double from, double stepMeters, int steps, int parked) {
+    for (int i = 0; i <= steps + parked; i++) {
+      double meters = from + stepMeters * Math.min(i, steps);
+      road.arrives(7 * uploads, road.at(i + 1, second + 10 * i - DAY, meters));
+    }
+    uploads++;
   }
 
   private void uploadRest(long seq, int second) {

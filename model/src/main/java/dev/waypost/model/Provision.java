@@ -58,6 +58,8 @@ public enum Provision {
   CLOCK_STEPS_ADD_NO_DWELL(Rules.V5),
   /// Sound positions do not bear out a few before them that go back in time and lie off the way.
   STRAYS_BEGIN_NO_EPOCH(Rules.V5),
+  /// That a position is not saved does not show it to be new, if its track has been dropped.
+  DROPPED_TRACKS_CLEAR_NO_POSITION(Rules.V5),
   /// Where only times show a gap, a position waits if its device sets off or sends in disorder.
   HIDDEN_GAPS_ARE_AWAITED(Rules.V5),
   /// A device that keeps pace with our clock is alive, however wrong or coarse its own is.

@@ -41,7 +41,15 @@ class ArchiveLookUpTest {
     var history =
         ShardHistory.open(new SegmentFolder(folder), SlotRange.ALL, manifest, Runnable::run);
     var lookUp =
-        new LookUp("acme", "van", 9_000, 1, 1, 1_000, List.of(new Sighting(1_000, 1, 1, 9_000)));
+        new LookUp(
+            "acme",
+            "van",
+            9_000,
+            Long.MAX_VALUE,
+            1,
+            1,
+            1_000,
+            List.of(new Sighting(1_000, 1, 1, 9_000)));
 
     assertThatCode(() -> ArchiveLookUp.answer(lookUp, history.positions()))
         .doesNotThrowAnyException();

@@ -12,6 +12,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import org.jspecify.annotations.Nullable;
 
 /// How unlikely it is that one run comes right after another. Each thing that must have happened
@@ -448,6 +449,20 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
             && rhythm.link(after, run).isPlain()
             && rhythm.link(before, after).isPlain();
     return beyond ? RESTART + CLOCK_STEP : 0;
+  }
+
+  /// What more it costs to put a run in any hole, if it came after the front and goes on from there
+  /// after a rest. A trip from a depot fits the ends of every earlier rest there just as well.
+  int asNextTrip(Run run) {
+    boolean next =
+        front != null
+            && rhythm.rules().has(Provision.STATED_ORDER_IS_KEPT)
+            && run.firstTurn > front.lastTurn
+            && !run.seen
+            && Trail.restsBetween(front, run, rhythm)
+            && !runsAhead(front, run)
+            && !isInOurFuture(run);
+    return next ? CLOCK_STEP : 0;
   }
 
   /// Whether a run with no fix needs a restart of its own to lie between two others. It has only

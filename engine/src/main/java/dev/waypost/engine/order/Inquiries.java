@@ -221,6 +221,7 @@ public final class Inquiries {
         device.operator().name,
         device.name(),
         inquiry.sinceMillis,
+        Limits.NEVER,
         inquiry.run,
         from + fixes.size(),
         device.usualIntervalMillis(),

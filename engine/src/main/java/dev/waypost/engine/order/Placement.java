@@ -286,6 +286,7 @@ final class Placement {
       }
     }
     cost += live + costs.beyondHole(slot.before, strand.getLast(), slot.after);
+    cost += costs.asNextTrip(strand.getFirst());
     return slot.before == null ? cost + costs.beforeFirst(strand.getFirst(), slot.after) : cost;
   }
 

@@ -14,6 +14,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -121,6 +122,7 @@ final class Tangle {
             && legs.stream().allMatch(leg -> leg.isJudged() || leg.endsLive()))
         || steps.strideMeters() < LEAST_STRIDE_METERS
         || areInOrder(legs)
+        || (world.has(Provision.STATED_ORDER_IS_KEPT) && areTripsAndRests(legs))
         || !leaveTrail(legs)) {
       return;
     }
@@ -144,8 +146,7 @@ final class Tangle {
   /// Whether counter and clock agree on the order, but for one restart. A time that is far on can
   /// pass for a wrap, or for that restart, unless its number and its arrival put it there too.
   private boolean areInOrder(List<Leg> legs) {
-    List<Leg> sorted =
-        legs.stream().sorted(Comparator.comparingLong(leg -> leg.first().fromMillis)).toList();
+    List<Leg> sorted = byTime(legs);
     int restarts = 0;
     for (int i = 1; i < sorted.size(); i++) {
       Run next = sorted.get(i).first();
@@ -163,11 +164,45 @@ final class Tangle {
         return false;
       }
     }
+    return keepsJudgedOrder(legs, sorted) && sorted.getFirst().isJudged();
+  }
+
+  /// Whether the legs are trips and rests, which their times alone put end to end. Round trips from
+  /// one place join up in any order, so a search would only pick among those by their noise.
+  private boolean areTripsAndRests(List<Leg> legs) {
+    List<Leg> sorted = byTime(legs);
+    boolean rested = false;
+    for (int i = 1; i < sorted.size(); i++) {
+      Leg before = sorted.get(i - 1);
+      Leg after = sorted.get(i);
+      // Older holes are not among the legs, so nothing shows where the device then went.
+      boolean unknown = after.equals(legs.getFirst()) && ledger.judged.size() > JUDGED;
+      if (unknown || (before.isJudged() && after.isJudged())) {
+        continue;
+      }
+      boolean rests = Trail.restsBetween(before.last(), after.first(), costs.rhythm());
+      if (!(rests || Trail.isNextStep(before.last(), after.first(), costs.rhythm()))
+          || (!after.isJudged() && isSuspect(after.first()))) {
+        return false;
+      }
+      rested |= rests;
+    }
+    return rested && keepsJudgedOrder(legs, sorted);
+  }
+
+  private boolean isSuspect(Run position) {
+    return position.seen || costs.runsAhead(ledger.judged.getLast(), position);
+  }
+
+  private static List<Leg> byTime(List<Leg> legs) {
+    return legs.stream().sorted(Comparator.comparingLong(leg -> leg.first().fromMillis)).toList();
+  }
+
+  private static boolean keepsJudgedOrder(List<Leg> legs, List<Leg> sorted) {
     return sorted.stream()
-            .filter(Leg::isJudged)
-            .toList()
-            .equals(legs.stream().filter(Leg::isJudged).toList())
-        && sorted.getFirst().isJudged();
+        .filter(Leg::isJudged)
+        .toList()
+        .equals(legs.stream().filter(Leg::isJudged).toList());
   }
 
   /// A device that stands leaves none, and nor does one that hops between the very same places.

@@ -87,6 +87,23 @@ final class Trail {
     return before.metersTo(after) <= NOISE_METERS + FASTEST_MPS * millis / Limits.SECOND;
   }
 
+  /// Whether a run begins where another ended, after a silence that their times show.
+  static boolean restsBetween(Run before, Run after, Rhythm rhythm) {
+    long millis = after.fromMillis - before.toMillis;
+    double meters = before.metersTo(after);
+    return millis > rhythm.reachMillis()
+        && millis <= Limits.WILD_TIME_MILLIS
+        && meters >= 0
+        && meters <= NOISE_METERS;
+  }
+
+  /// Whether a run begins with the next position after another, an ordinary drive from it.
+  static boolean isNextStep(Run before, Run after, Rhythm rhythm) {
+    return rhythm.adjoins(before, after)
+        && after.fromMillis - before.toMillis >= rhythm.intervalMillis() / 2
+        && before.metersTo(after) <= NOISE_METERS + ordinaryMeters(rhythm);
+  }
+
   /// Whether counter and clock both go on from one run to another, by the same number of steps. A
   /// jump between them is then a glitch, and says nothing of their order.
   static boolean areInStep(Run before, Run after, Rhythm rhythm) {

@@ -14,6 +14,7 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -227,14 +228,33 @@ final class Vetting {
   }
 
   /// Whether a verdict shows that a position is not from `source`. One that is not saved is not, if
-  /// that run lost none and is too young for retention to have dropped any.
+  /// that run [would be][#wouldBeSaved].
   static boolean clears(@Nullable Verdict verdict, @Nullable Run source, Run position) {
     return verdict == Verdict.NEW
         || (verdict == Verdict.ABSENT
             && source != null
-            && !source.loose
-            && source.firstTurn > 0
-            && position.arrivedAt - source.firstArrivedAt < Limits.HOUR);
+            && wouldBeSaved(source, position.arrivedAt));
+  }
+
+  /// Whether a run lost no position, and is young. The look-up tells if it has been dropped even
+  /// so.
+  private static boolean wouldBeSaved(Run run, long now) {
+    return !run.loose && run.firstTurn > 0 && now - run.firstArrivedAt < Limits.HOUR;
+  }
+
+  /// By our clock, when the first such run began to come that has the times of some positions.
+  private static long originalsSinceMillis(Device device, Fix first, List<Sighting> asked) {
+    if (!device.follows(Provision.DROPPED_TRACKS_CLEAR_NO_POSITION)) {
+      return Limits.NEVER;
+    }
+    Ledger ledger = device.ledger();
+    return Stream.concat(ledger.judged.stream(), ledger.spent.stream())
+        .filter(run -> wouldBeSaved(run, first.arrivedAt))
+        .filter(run -> run.fromMillis <= asked.getLast().timeMillis())
+        .filter(run -> run.toMillis >= asked.getFirst().timeMillis())
+        .mapToLong(run -> first.wallMillis - (first.arrivedAt - run.firstArrivedAt))
+        .min()
+        .orElse(Limits.NEVER);
   }
 
   private static boolean hasHadFault(Ledger ledger, Costs costs) {
@@ -265,6 +285,7 @@ final class Vetting {
         device.operator().name,
         device.name(),
         doubted.first().wallMillis,
+        originalsSinceMillis(device, doubted.first(), asked),
         ~doubted.gone,
         asked.size(),
         device.usualIntervalMillis(),

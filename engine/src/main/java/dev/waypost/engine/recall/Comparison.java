@@ -98,7 +98,16 @@ public final class Comparison {
         away.isEmpty() && fillOneGap() ? lookUp.held().getLast().timeMillis() : lastCopyMillis,
         strays
             || (isOfFew() && lookUp.held().stream().allMatch(one -> verdictOn(one) == Verdict.NEW)),
-        lookUp.isOfEach() ? lookUp.held().stream().map(this::verdictOn).toList() : List.of());
+        lookUp.isOfEach() ? verdicts(keptSinceMillis) : List.of());
+  }
+
+  /// That a position is not saved says nothing if its original may have been dropped.
+  private List<Verdict> verdicts(long keptSinceMillis) {
+    boolean dropped = lookUp.originalsSinceMillis() < keptSinceMillis;
+    return lookUp.held().stream()
+        .map(this::verdictOn)
+        .map(verdict -> dropped && verdict == Verdict.ABSENT ? Verdict.UNKNOWN : verdict)
+        .toList();
   }
 
   /// Whether the run is too short to show another clock, unless each of its positions does.

@@ -7,6 +7,8 @@ import java.util.List;
 /// before. A [Comparison] answers it.
 ///
 /// @param sinceMillis by our clock, none of them came before this, unless as an earlier copy
+/// @param originalsSinceMillis by our clock, when the track that they would be copies from began to
+///   come, or [Limits#NEVER] if nothing follows from their not being saved
 /// @param run stands for the run that they are in. It is negative if they are in none yet
 /// @param size how many of that run's positions, or of those in none, will have been looked up
 /// @param intervalMillis the device's usual one, or 0
@@ -15,6 +17,7 @@ public record LookUp(
     String operator,
     String device,
     long sinceMillis,
+    long originalsSinceMillis,
     long run,
     int size,
     long intervalMillis,

@@ -6,13 +6,15 @@ import java.util.stream.Stream;
 
 /// What a device's saved track says of one position.
 public enum Verdict {
-  /// It may be a copy or not, as the device has been at the very same place at about that time.
+  /// It may be a copy or not, as the device has been at the very same place at about that time, or
+  /// its track has been dropped.
   UNKNOWN,
   /// It has come before.
   COPY,
   /// It has not, and is no lost one either. The device has had that time before by another clock.
   NEW,
-  /// It is not saved. It was lost the first time, or that part of the track is gone.
+  /// It is not saved. It was lost the first time, or that part of the track is over an hour old and
+  /// gone.
   ABSENT;
 
   /// @param at the saved positions of its time. It is among them itself, and so are its retries
