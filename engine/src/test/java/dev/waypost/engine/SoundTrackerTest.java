@@ -152,7 +152,6 @@ class SoundTrackerTest {
   }
 
   @Test
-  @KnownBug("glitch-in-a-shuffled-backlog-begins-an-epoch")
   void aGlitchInAShuffledBatchWithNoSeqStaysWhereItsTimePutsIt() {
     SimulationTest.forEach(
         Story.seeds(40),

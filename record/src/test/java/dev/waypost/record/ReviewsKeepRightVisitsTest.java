@@ -29,6 +29,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A review changes only what its late positions change.
 class ReviewsKeepRightVisitsTest extends WithVan {
@@ -433,6 +435,40 @@ class ReviewsKeepRightVisitsTest extends WithVan {
     }
     assertThat(van.visits()).containsExactly("10 to 19", "10 to 26", "10 to 33");
     assertThat(Jobs.preview(shard, van.job()).differences()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17, 20})
+  void aRebootThatSetsTheClockBackAfterAnExitKeepsTheVisit(int reboot) throws IOException {
+    driveThroughTheDock(reboot);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {13, 15, 16})
+  @KnownBug("exit-at-a-reboot-loses-its-visit")
+  void andSoDoesOneAtTheExit(int reboot) throws IOException {
+    driveThroughTheDock(reboot);
+  }
+
+  /// The van reports every second, and its position 15 is the first beyond the dock.
+  private void driveThroughTheDock(int reboot) throws IOException {
+    shard.edit(DOCK.withEffectiveAt(minute(-1000)));
+    for (int i = 0; i < 30; i++) {
+      long millis = minute(1) + 1_000L * i;
+      Position row =
+          Position.of(
+              OPERATOR,
+              Story.DEVICE,
+              i < reboot ? 5_000L + i : i - reboot + 1L,
+              i < reboot ? millis : millis - 2 * HOUR,
+              Town.lat(0),
+              Town.lon(21 * i - 200));
+      shard.passUntil(millis + 500);
+      shard.send(List.of(row));
+    }
+    shard.settle();
+    assertThat(shard.alerts()).hasSize(2);
+    assertThat(van.visits()).singleElement().asString().doesNotContain("now");
   }
 
   @Test
