@@ -44,7 +44,9 @@ stage_audit() {
   WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --rest auto --tamper
 }
 
+# The copy of the tree is written out first, or the nodes' first saves would wait behind it.
 stage_stories() {
+  sync
   WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --seed 7 --duration 90 --calm 15 --abuse 0
 }
 
