@@ -62,4 +62,4 @@ on starved clusters, even if that work has idle priority.
 The audit of 90 s first ran in a lane, on ten cores that four other lanes also used. Its p99 was 3.58, 4.74 and 5.004 s in three runs, where promise 5 allows 5 s. Its cold nodes use nearly six cores in their first seconds, and
 every stage syncs to the same disk. Niceness did not shield it, since the kernel shares a core between sessions first. We next started it once every lane but `verify` had ended, on the 16 cores that `verify` does not use.
 That gave 3.39 s and then 5.16 s. In the second run, three saves in the first four seconds took 0.5 to 0.8 s, and reads stayed quick during two of them. That points to the disk, which `verify` and the stage's own fresh copy of the tree were using.
-It now runs alone, after that copy has been written out. Its limits, seed and workload are the same. The whole run takes about 38 minutes, which misses the aim of 35. Promise 5 still has only 1.6 s of slack on a cold cluster, so a stall of the machine can fail this stage.
+It now runs alone, after that copy has been written out. Its limits, seed and workload are the same. The whole run takes about 38 minutes, which misses the aim of 35. Alone it gave 5.18 s, so the disk was [a wrong guess](bugs/cold-cluster-misses-promise-5.md).
