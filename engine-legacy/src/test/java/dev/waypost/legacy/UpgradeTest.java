@@ -47,7 +47,7 @@ class UpgradeTest {
 
   @Test
   void theStateOfALaterReleaseIsRefused() {
-    assertThatThrownBy(() -> new Replica(new Recital(0)).restore(new byte[] {6}, 0))
-        .hasMessageContaining("of version 6");
+    assertThatThrownBy(() -> new Replica(new Recital(0)).restore(new byte[] {7}, 0))
+        .hasMessageContaining("of version 7");
   }
 }

@@ -14,10 +14,12 @@ public enum Rules {
   V3,
   /// Release 0.4.0.
   V4,
-  V5;
+  /// Release 0.5.0.
+  V5,
+  V6;
 
   /// The newest rules that this release has.
-  public static final Rules CURRENT = V5;
+  public static final Rules CURRENT = V6;
 
   private static final Rules[] ALL = values();
 
