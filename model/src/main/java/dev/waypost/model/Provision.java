@@ -78,6 +78,18 @@ public enum Provision {
   GRACE_COUNTS_FROM_THE_EDIT(Rules.V5),
   /// A row may have a [GuessedSpeed], which the track can overrule.
   GUESSED_SPEEDS(Rules.V5),
+  /// While positions that await the proof of a restart keep coming, their device is not silent.
+  UNPROVEN_POSITIONS_ARE_NO_SILENCE(Rules.V6),
+  /// A clock that nothing contradicts orders a device's uploads, whatever their places suggest.
+  SOUND_CLOCKS_ORDER_UPLOADS(Rules.V6),
+  /// A jump that is on the beat of a batch is a glitch, and no position by another clock.
+  JUMPS_IN_A_BATCH_ARE_GLITCHES(Rules.V6),
+  /// A position that may be a copy proves no new count, and is not judged by itself.
+  COPIES_PROVE_NO_COUNT(Rules.V6),
+  /// The requests of a live device keep their order of arrival across a reboot or a clock's step.
+  LIVE_REQUESTS_KEEP_THEIR_ORDER(Rules.V6),
+  /// Positions that a later one overtakes within their wait keep their alerts, though no gap shows.
+  OVERTAKEN_POSITIONS_ARE_HEARD(Rules.V6),
 
   // Job zones, limits and sinks.
 
