@@ -91,6 +91,9 @@ public enum Provision {
   /// Positions that a later one overtakes within their wait keep their alerts, though no gap shows.
   OVERTAKEN_POSITIONS_ARE_HEARD(Rules.V6),
 
+  /// The engine names each stretch that it guessed at or failed to judge, and a shard notes it.
+  GUESSES_ARE_NAMED(Rules.V6),
+
   // Job zones, limits and sinks.
 
   /// A device keeps only the dates at which a job zone begins or ends for it, and a snapshot lists
