@@ -33,15 +33,14 @@ stage_schedules() { built -pl cluster -am test -Dtest=FaultSchedulesTest -Dwaypo
 
 stage_overload() { built -pl server -am test -Dtest=OverloadSimulationTest,WaitsSimulationTest -Dwaypost.long; }
 
-# These have resting standbys. The manual's examples of `faults` have the default.
-stage_faults() { WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --count 16 --scale 0.0001 --node-arg=--rest=auto; }
+stage_faults() { WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --count 16 --scale 0.0001; }
 
 stage_slowness() {
-  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --only slow-links,starve,rollout --count 3 --scale 0.0001 --node-arg=--rest=auto
+  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 ./waypost faults --only slow-links,starve,rollout --count 3 --scale 0.0001
 }
 
 stage_audit() {
-  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --rest auto --tamper
+  WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1 python3 -m audit local --duration 12 --calm 2 --abuse 0 --devices 20 --faults kill --tamper
 }
 
 # The copy of the tree is written out first, or the nodes' first saves would wait behind it.
@@ -83,7 +82,7 @@ stage_together() { on_node_cores && long_tests -Dit.test=TogetherIT; }
 stage_upgrading() {
   local tests
   tests=$(grep -rlF --include='*Test.java' TestShards cluster/src/test | xargs basename -s .java | paste -sd,)
-  on_node_cores && built -pl cluster -am test -Dtest="$tests" -Dwaypost.level=4
+  on_node_cores && built -pl cluster -am test -Dtest="$tests" -Dwaypost.level=5
 }
 
 # Each abuse has three cores of its own for its nodes.

@@ -46,7 +46,6 @@ def parse() -> argparse.Namespace:
     local.add_argument("--nodes", type=int, choices=range(FOUNDERS, MOST_NODES + 1), default=FOUNDERS, help="(3)")
     local.add_argument("--port", type=int, help="the first of 50 ports (free ones)")
     local.add_argument("--faults", nargs="*", choices=Faults.NAMES, default=Faults.NAMES, help="(all)")
-    local.add_argument("--rest", choices=["auto", "never", "always"], default="never", help="for each node (never)")
     local.add_argument("--cpus", nargs="*", default=[], help="the processors of each node, such as 0,1 2,3 4,5 (all)")
     given.add_argument("--waypost", type=Path, help="a launcher, to compare with replay and for --rate")
     given.add_argument("--url", default=os.environ.get("WAYPOST_URL"), required="WAYPOST_URL" not in os.environ)
@@ -77,7 +76,7 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
             if options.command == "local":
                 stalls = bool({*options.faults} & {*Faults.OF_DISKS})
                 cuts = stalls or bool({*options.faults} & {*Faults.OF_LINKS})
-                rig = Rig(launcher, options.port or free_port(), options.rest, options.cpus, cuts, stalls)
+                rig = Rig(launcher, options.port or free_port(), options.cpus, cuts, stalls)
                 nodes = Nodes(rig, folder, recorder)
                 cleanup.callback(nodes.close)
                 admin, webhook = nodes.found(options.nodes), "127.0.0.1:0"
@@ -131,7 +130,6 @@ def promises_held(path: Path) -> bool:
     if loads := [each["load"] for each in record.of("machine")]:
         print(f"machine's load  {loads[0]:.0f} at first, {max(loads):.0f} at most, on {os.cpu_count()} processors")
     print(f"faults          {dict(Counter(fault['name'] for fault in record.of('fault')))}")
-    print(f"rounds rested   {checks.rounds_rested()}")
     print(f"stories told    {len(record.of('story'))}, and {len(record.of('story_void'))} too delayed to judge")
     for name, wrong in broken:
         print(f"{name} ({len(wrong)}): {gist(wrong[0])}")

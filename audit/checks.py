@@ -11,7 +11,7 @@ from typing import Any, Callable, Iterable, Iterator
 from .api import NO_ANSWER, REFUSALS, TRY_AGAIN
 from .ledger import FIELDS, planned
 from .model import E7, Pair, Revision, Row, episode_of, id_of, plain
-from .readers import NEVER, RESTED
+from .readers import NEVER
 from .record import Json, Record, millis
 
 # None if the thing was right, else what was wrong with it.
@@ -388,14 +388,6 @@ class Checks:
             for name in NEVER:
                 most = max(sample[name] for sample in samples if name in sample)
                 yield f"{node} counted {most:.0f} in {name}" if most else None
-
-    def rounds_rested(self) -> int:
-        """Counters start again with their node."""
-        total = 0.0
-        for samples in grouped(self._record.of("metrics"), "node").values():
-            counts = [sample.get(RESTED, 0) for sample in samples]
-            total += sum(now - before if now >= before else now for before, now in zip(counts, counts[1:]))
-        return round(total)
 
     @cached_property
     def _logs(self) -> list[tuple[str, list[Json]]]:

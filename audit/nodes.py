@@ -40,7 +40,6 @@ class Rig:
 
     launcher: Path
     port: int
-    rest: str
     cpus: list[str]
     cuts: bool
     stalls: bool
@@ -128,7 +127,7 @@ class Nodes:
         rig = self._rig
         host = "localhost" if rig.cuts else "127.0.0.1"
         return [*(["taskset", "--cpu-list", rig.cpus[node % len(rig.cpus)]] if rig.cpus else []),
-                str(rig.launcher), "node", "--data", str(self.data(node)), "--rest", rig.rest,
+                str(rig.launcher), "node", "--data", str(self.data(node)),
                 "--listen", f"127.0.0.1:{self._port(node)}", "--advertise", f"{host}:{self._port(node)}",
                 "--secret-file", str(self._folder / "secret"), "--sink-networks", "loopback",
                 "--initial-shards", str(SHARDS),

@@ -14,7 +14,6 @@ from .fleet import Fleet
 from .record import Json, Recorder
 
 NEVER = ("waypost_shard_divergences_total", "waypost_engine_faults_total")
-RESTED = "waypost_shard_rounds_skipped_total"
 
 
 class Reader:
@@ -91,7 +90,7 @@ def probe(api: Api, url: str, fleet: Fleet, stop: threading.Event) -> None:
 
 
 def watch(api: Api, stop: threading.Event) -> None:
-    """Records this machine's load, and each node's count of what must never happen and of rounds rested."""
+    """Records this machine's load, and each node's count of what must never happen."""
     while not stop.wait(1):
         api.recorder.add("machine", load=os.getloadavg()[0])
         for url in list(api.urls):
@@ -100,8 +99,7 @@ def watch(api: Api, stop: threading.Event) -> None:
                     values = dict(line.rpartition(" ")[::2] for line in response.read().decode().splitlines())
             except (OSError, http.client.HTTPException):
                 continue
-            api.recorder.add("metrics", node=url, **{name: float(values[name]) for name in (*NEVER, RESTED)
-                                                     if name in values})
+            api.recorder.add("metrics", node=url, **{name: float(values[name]) for name in NEVER if name in values})
 
 
 class Receiver(ThreadingHTTPServer):
