@@ -94,6 +94,22 @@ public enum Provision {
   /// The engine names each stretch that it guessed at or failed to judge, and a shard notes it.
   GUESSES_ARE_NAMED(Rules.V6),
 
+  // The track filter, speeds, and edits during a silence.
+
+  /// A device that stood, and reports with no position missing, meets the edits of its silence
+  /// where it stood.
+  SLEEPERS_MEET_EDITS_WHERE_THEY_STOOD(Rules.V6),
+  /// The place where a device stands, or that it drives back to and keeps reporting, is no old fix.
+  PLACES_THAT_STAY_ARE_NO_OLD_FIXES(Rules.V6),
+  /// A coarse position whose stated error covers the place where its device stands is passed over.
+  COARSE_FIXES_MOVE_NO_PARKED_DEVICE(Rules.V6),
+  /// A jump at the first position after a sleep may be a glitch.
+  FIRST_FIX_AFTER_SLEEP_MAY_BE_A_GLITCH(Rules.V6),
+  /// With no `seq`, a step that is uneven but short is no unobserved time.
+  UNEVEN_STEPS_ARE_OBSERVED(Rules.V6),
+  /// A speed is measured from a place's first report, and a stated one yields to the track.
+  THE_TRACK_BOUNDS_A_SPEED(Rules.V6),
+
   // Job zones, limits and sinks.
 
   /// A device keeps only the dates at which a job zone begins or ends for it, and a snapshot lists
