@@ -139,6 +139,12 @@ public enum Provision {
   /// silent meanwhile.
   REFUSAL_IS_NO_SILENCE(Rules.V5),
 
+  /// A shard notes what a recomputation left unjudged when it was applied.
+  OMISSIONS_ARE_NOTED(Rules.V6),
+
+  /// A piece of a large command is dropped if the one before it was.
+  STRANDED_PIECES_ARE_DROPPED(Rules.V6),
+
   // Backups and the archive.
 
   /// Before a sweep, the shards are asked which objects hold entries that they never had.
