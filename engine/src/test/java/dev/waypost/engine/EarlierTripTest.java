@@ -7,7 +7,6 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,7 +47,6 @@ class EarlierTripTest {
     "false, 1, 0",
     "false, 6, 900"
   })
-  @KnownBug("first-batch-of-a-buffer-begins-an-epoch")
   void evenIfThatBatchIsLongerThanWhatWasHeard(boolean givesEpoch, int heard, int sleptSeconds) {
     checkBuffer(givesEpoch, heard, 8, sleptSeconds);
   }

@@ -37,7 +37,6 @@ class NextTripTest {
 
   /// The last trip ends where an earlier count began.
   @Test
-  @KnownBug("lone-fix-between-reboots-swallows-trip")
   void alsoIfTheVanHasMovedByTheTimeItWakes() {
     uploadDrive(10, 1_165, -40, 9, 0);
     uploadDrive(150, 686, 120, 9, 3);
@@ -57,13 +56,18 @@ class NextTripTest {
     assertThat(new Logbook(2_932).isJudgedRightly()).isTrue();
   }
 
-  /// In turn: two lone positions that pass for a stuck counter, a late trip that drives on from the
-  /// last place, and counts whose first parts come last.
+  /// In turn: two lone positions that pass for a stuck counter, and counts whose first parts come
+  /// last.
   @ParameterizedTest
-  @KnownBug("overtaken-uploads-still-misjudged")
-  @ValueSource(longs = {4_137, 3_261, 2_369})
+  @ValueSource(longs = {4_137, 2_369})
   void inEveryLogbook(long seed) {
     assertThat(new Logbook(seed).isJudgedRightly()).isTrue();
+  }
+
+  @Test
+  @KnownBug("overtaken-uploads-still-misjudged")
+  void aLateTripThatDrivesOnFromTheLastPlaceIsNoNewOne() {
+    assertThat(new Logbook(3_261).isJudgedRightly()).isTrue();
   }
 
   private void uploadDrive(int second, double from, double stepMeters, int steps, int parked) {

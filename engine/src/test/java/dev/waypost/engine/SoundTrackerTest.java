@@ -7,7 +7,6 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,7 +46,6 @@ class SoundTrackerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {300, -200})
-  @KnownBug("glitch-in-a-shuffled-backlog-begins-an-epoch")
   void aGlitchInAShuffledBacklogWithNoSeqIsNoOtherClock(int glitchMeters) {
     SimulationTest.forEach(LongStream.range(0, 50), seed -> sendBacklog(seed, glitchMeters));
   }

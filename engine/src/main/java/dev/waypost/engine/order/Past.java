@@ -135,6 +135,16 @@ final class Past {
           || WildTimes.dateOne(ledger, costs)) {
         continue;
       }
+      if (world.has(Provision.SOUND_CLOCKS_ORDER_UPLOADS)
+          && SoundClock.orders(ledger, runs, costs)) {
+        if (mayGoOn) {
+          leaveUnsettled(ledger, unsettledAt, now);
+        } else if (takeEarlier(device, ledger, runs, now)) {
+          continue;
+        }
+        Run front = ledger.judged.getLast();
+        return runs.stream().filter(run -> SoundClock.isAhead(front, run)).toList();
+      }
       List<Run> succession = trusting ? Succession.of(ledger, costs, !mayGoOn) : null;
       if (succession != null && now < succession.getLast().arrivedAt + Limits.HOUR) {
         ledger.letGoAt = succession.getLast().arrivedAt + Limits.HOUR;
@@ -237,6 +247,25 @@ final class Past {
         return ahead.runs;
       }
     }
+  }
+
+  /// Lets go of a run that a [SoundClock] puts before the front, and returns whether there was one.
+  /// Until it stops growing, its next batch may yet show that it is live.
+  private boolean takeEarlier(Device device, Ledger ledger, List<Run> runs, long now) {
+    Rhythm rhythm = costs(device, ledger).rhythm();
+    for (Run run : runs) {
+      Slot hole = SoundClock.holeOf(ledger, run);
+      if (hole == null) {
+        continue;
+      }
+      if (endOf(device, run) <= now || leadsUpTo(run, requireNonNull(hole.after), rhythm)) {
+        takeLate(device, ledger, run, hole);
+        return true;
+      }
+      ledger.letGoAt = Math.min(ledger.letGoAt, endOf(device, run));
+      ledger.mayBeLate = true;
+    }
+    return false;
   }
 
   /// Drops the runs that have had their time to prove new, and returns whether there were any.

@@ -272,6 +272,21 @@ public final class Sequencer {
         : Math.min(ledger.deadline, Vetting.dismissedEnd(ledger));
   }
 
+  /// For how long after its last judged position a device went on sending some that await proof.
+  /// That time is no silence.
+  public static long unprovenMillis(Device device) {
+    if (!device.has(Device.BUSY)
+        || device.ledger().awaited != Awaited.PROOF
+        || !device.follows(Provision.UNPROVEN_POSITIONS_ARE_NO_SILENCE)) {
+      return 0;
+    }
+    long last = device.heardAt();
+    for (Run run : device.ledger().nearest()) {
+      last = Math.max(last, run.arrivedAt);
+    }
+    return Math.min(last - device.heardAt(), Limits.LONGEST_WAIT_MILLIS);
+  }
+
   /// Does what is due by `now`. At the end of time, no more positions will come.
   public void attend(Device device, long now) {
     upload.end();

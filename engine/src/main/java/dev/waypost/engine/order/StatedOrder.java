@@ -12,6 +12,7 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -192,7 +193,26 @@ final class StatedOrder {
     return all.size() - firsts.size() < Limits.RESET_POSITIONS
         && canBeDriven(track, rhythm)
         && IntStream.range(2, track.size())
-            .noneMatch(i -> cutsIn(track.get(i - 2), track.get(i - 1), track.get(i)));
+            .noneMatch(
+                i ->
+                    cutsIn(track.get(i - 2), track.get(i - 1), track.get(i))
+                        && !isGlitchOfBatch(track, i - 1, rhythm));
+  }
+
+  /// Whether a position is on the beat of both its neighbours, and came in one request with others.
+  /// A live one by another clock would have come alone.
+  private static boolean isGlitchOfBatch(List<Run> track, int at, Rhythm rhythm) {
+    Run position = track.get(at);
+    long beatMillis = rhythm.intervalMillis();
+    return position.byTime
+        && rhythm.rules().has(Provision.JUMPS_IN_A_BATCH_ARE_GLITCHES)
+        && HiddenGaps.isOnBeat(position.fromMillis - track.get(at - 1).toMillis, beatMillis)
+        && HiddenGaps.isOnBeat(track.get(at + 1).fromMillis - position.toMillis, beatMillis)
+        && track.stream()
+            .anyMatch(
+                other ->
+                    other != position
+                        && Math.abs(other.arrivedAt - position.arrivedAt) < Rhythm.BURST_MILLIS);
   }
 
   /// Whether a position came well before both of its neighbours, and does not lie between them. It

@@ -119,7 +119,7 @@ public final class Waits {
     if (device.has(Device.LEAP) && !device.has(Device.GAPS)) {
       next = device.leap().deadline(device);
     } else if (device.isHeldUp() && !device.has(Device.GAPS)) {
-      next = Tracker.deadline(device);
+      next = Tracker.deadline(device) + Sequencer.unprovenMillis(device);
       if (next <= now && hearsRestart(device, now)) {
         return endWaits(device, now);
       } else if (next <= now) {
