@@ -11,6 +11,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.position.PositionReader;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.formats.zone.ZoneReader;
 import dev.waypost.geo.CatalogWriter;
@@ -24,15 +25,19 @@ import dev.waypost.model.AlertTypes;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.record.GuessNotes;
+import dev.waypost.record.Unjudged;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
@@ -45,7 +50,7 @@ import picocli.CommandLine.Option;
     name = "replay",
     description = {
       "Judge a file of positions against a file of zones, with no cluster, and print the alerts.",
-      "They are the alerts, with the same IDs, that a cluster would log. All waits end at the end of the file. Exits 1 if a row was malformed."
+      "They are the alerts, with the same IDs, that a cluster would log. All waits end at the end of the file. Exits 1 if a row was malformed, or a stretch could only be guessed at."
     })
 final class ReplayCommand implements Callable<Integer> {
 
@@ -103,6 +108,9 @@ final class ReplayCommand implements Callable<Integer> {
   private final CatalogWriter catalog = UnsavedZones.create();
   private final EditHistory history = new EditHistory(catalog);
 
+  private final GuessNotes guesses = new GuessNotes(new TreeMap<>());
+  private final List<Unjudged> unjudged = new ArrayList<>();
+
   OutputStream output = Output.open();
 
   /// A zone that was exported without the revisions before it.
@@ -120,14 +128,16 @@ final class ReplayCommand implements Callable<Integer> {
             ? printVisits(replay)
             : InputFile.read(positions, file -> judge(file, replay, output));
     report(replay, refused);
-    return refused == 0 ? 0 : 1;
+    unjudged.addAll(guesses.since(null, 0));
+    unjudged.forEach(ReplayCommand::name);
+    return refused == 0 && unjudged.isEmpty() ? 0 : 1;
   }
 
   private long printVisits(Replay replay) throws IOException, InterruptedException {
     try (var kept = new ReplayedVisits(catalog.catalog(), replay)) {
       long refused =
           InputFile.read(positions, file -> judge(file, replay, OutputStream.nullOutputStream()));
-      kept.print(output);
+      unjudged.addAll(kept.print(output));
       return refused;
     }
   }
@@ -175,6 +185,7 @@ final class ReplayCommand implements Callable<Integer> {
           () -> {
             out.print(AlertCursor.over(wanted.keep(alerts.toByteArray())));
             alerts.clear();
+            guesses.add(replay.engine().takeGuesses(), 0);
           };
       IOConsumer<byte[]> judge =
           rows -> {
@@ -220,6 +231,19 @@ final class ReplayCommand implements Callable<Integer> {
               : times.times().boundMillis(leftFirstRelease, "--left-0.1.0"));
     }
     return new BatchesAhead(reader.forReplay());
+  }
+
+  private static void name(Unjudged stretch) {
+    System.err.println(
+        "Device '%s' of operator '%s' could not be judged for certain from %s to %s: %s."
+            .formatted(
+                stretch.device(),
+                stretch.operator(),
+                TimeReader.format(stretch.fromMillis()),
+                TimeReader.format(stretch.toMillis()),
+                stretch.cause() == null
+                    ? "its late positions were given up"
+                    : stretch.cause().text));
   }
 
   private void report(Replay replay, long refused) {

@@ -5,6 +5,7 @@ import dev.waypost.formats.text.CsvWriter;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.record.LocalRecord;
+import dev.waypost.record.Unjudged;
 import dev.waypost.server.api.ExitCauses;
 import dev.waypost.server.api.ShownVisit;
 import java.io.Closeable;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /// Keeps what a replay judges in a temporary folder, as a shard would, to correct and print its
 /// visits at the end.
@@ -27,21 +29,16 @@ final class ReplayedVisits implements Closeable {
     replay.setListener(record);
   }
 
-  /// Call it once the replay has finished.
-  void print(OutputStream output) throws IOException {
-    int givenUp = record.settle();
+  /// Call it once the replay has finished. Returns the stretches that could not be judged.
+  List<Unjudged> print(OutputStream output) throws IOException {
+    List<Unjudged> unjudged = record.settle();
     try (output) {
       var csv = new CsvWriter(output);
       ShownVisit.writeHeader(csv);
       record.forEachVisit((operator, visit) -> ShownVisit.of(operator, visit, causes).writeTo(csv));
       csv.flush();
     }
-    if (givenUp > 0) {
-      System.err.println(
-          "The late positions of "
-              + Words.count(givenUp, "device")
-              + " corrected no visits, because their times are unsound or their tracks too long.");
-    }
+    return unjudged;
   }
 
   @Override

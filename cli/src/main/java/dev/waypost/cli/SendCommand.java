@@ -11,6 +11,7 @@ import dev.waypost.client.WaypostException;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.position.PositionReader;
+import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.PositionWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -157,27 +157,32 @@ final class SendCommand implements Callable<Integer> {
     String path =
         HttpApi.path(
             "/v1/settled", "operator", operators.only(), "unjudged_s", Long.toString(seconds));
-    Map<List<String>, Long> counts = new LinkedHashMap<>();
+    PrintWriter err = spec.commandLine().getErr();
+    boolean any = false;
     for (var stretch : Answers.parse(http.get(path)).path("unjudged")) {
       String owner = stretch.required("operator").asText();
       String device = stretch.required("device").asText();
       long from = Instant.parse(stretch.required("from").asText()).toEpochMilli();
       long to = Instant.parse(stretch.required("to").asText()).toEpochMilli();
       String cause = stretch.path("cause").asText("the node's log gives the cause");
-      counts.merge(List.of(owner, device, cause), days.count(owner, device, from, to), Math::max);
+      long count = days.count(owner, device, from, to);
+      if (count > 0) {
+        any = true;
+        err.println(
+            "Device '%s' has about %s on days of which some could not be judged, from %s to %s: %s."
+                .formatted(
+                    device,
+                    Words.count(count, "position"),
+                    TimeReader.format(from),
+                    TimeReader.format(to),
+                    cause));
+      }
     }
-    counts.values().removeIf(count -> count == 0);
-    PrintWriter err = spec.commandLine().getErr();
-    counts.forEach(
-        (device, count) ->
-            err.println(
-                "Device '%s' has about %s on days of which some could not be judged: %s."
-                    .formatted(device.get(1), Words.count(count, "position"), device.getLast())));
-    if (!counts.isEmpty()) {
+    if (any) {
       err.println(
-          "The positions that were not judged are saved, but change no visit: see docs/visits.md.");
+          "All positions are saved, but the alerts and visits of such a stretch may be wrong: see docs/visits.md.");
     }
-    return !counts.isEmpty();
+    return any;
   }
 
   private static void awaitJudged(HttpApi http, @Nullable String operator)

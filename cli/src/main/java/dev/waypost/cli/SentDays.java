@@ -9,7 +9,7 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
-/// Counts the rows of a file by device and by the day of their own time.
+/// Counts the rows of a file by device and by the day of their own time, or else of their sending.
 final class SentDays {
   private static final long DAY_MILLIS = DAYS.toMillis(1);
 
@@ -17,10 +17,10 @@ final class SentDays {
   private final Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
 
   void add(PositionWriter rows) {
+    long nowMillis = System.currentTimeMillis();
     for (PositionCursor row = rows.cursor(); row.next(); ) {
-      if (row.timeMillis() != Position.ABSENT) {
-        counts.addTo(row.keyHash() + Math.floorDiv(row.timeMillis(), DAY_MILLIS), 1);
-      }
+      long millis = row.timeMillis() == Position.ABSENT ? nowMillis : row.timeMillis();
+      counts.addTo(row.keyHash() + Math.floorDiv(millis, DAY_MILLIS), 1);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.CloseCall;
+import dev.waypost.model.Guess;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Mending;
@@ -161,6 +162,11 @@ public final class LegacyEngine implements ShardEngine {
 
   @Override
   public List<ClockDoubt> takeDoubtedClocks() {
+    return List.of();
+  }
+
+  @Override
+  public List<Guess> takeGuesses() {
     return List.of();
   }
 

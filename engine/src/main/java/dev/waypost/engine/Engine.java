@@ -29,6 +29,7 @@ import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.CloseCall;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Guess;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.PositionBatch;
@@ -280,6 +281,11 @@ public final class Engine implements ShardEngine {
   @Override
   public List<ClockDoubt> takeDoubtedClocks() {
     return world.late.takeDoubted();
+  }
+
+  @Override
+  public List<Guess> takeGuesses() {
+    return world.guesses.take();
   }
 
   @Override

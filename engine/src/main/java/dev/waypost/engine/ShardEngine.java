@@ -7,6 +7,7 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.CloseCall;
+import dev.waypost.model.Guess;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.PositionBatch;
@@ -78,6 +79,9 @@ public interface ShardEngine {
 
   /// The devices whose own times it has not gone by, since the last call.
   List<ClockDoubt> takeDoubtedClocks();
+
+  /// The stretches since the last call that it could only guess at, or could not judge.
+  List<Guess> takeGuesses();
 
   /// The devices that [#reclassify] has reached since the last call.
   List<Reclassification> takeReclassifications();

@@ -51,6 +51,7 @@ public final class Dossiers {
 
   private final NavigableMap<String, byte[]> notes;
   final ClockDoubts doubts;
+  private final GuessNotes guesses;
 
   /// The notes of those that need anything. Most only keep the start of a stay.
   private final NavigableMap<String, byte[]> needy = new ConcurrentSkipListMap<>();
@@ -67,6 +68,8 @@ public final class Dossiers {
   public Dossiers(NavigableMap<String, byte[]> notes, SlotRange slots) {
     this.notes = notes;
     doubts = new ClockDoubts(notes);
+    guesses = new GuessNotes(notes);
+    guesses.keepOnly(slots);
     recomputedMillis = new Recomputed(notes).lastMillis();
     for (byte[] note : List.copyOf(of(null).values())) {
       Dossier dossier = Dossier.fromBytes(note);
@@ -91,6 +94,7 @@ public final class Dossiers {
     if (engine.rules().isBeforeV4()) {
       engine.takeAmendments().forEach(amendment -> history.amend(stamp, amendment));
     } else {
+      guesses.add(engine.takeGuesses(), stamp / 1000);
       List<Mending> mended = engine.takeMended();
       mended.stream().filter(Dossiers::asksForAnything).forEach(each -> follow(stamp, each));
       for (CloseCall call : engine.takeCloseCalls()) {

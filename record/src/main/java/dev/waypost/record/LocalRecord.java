@@ -102,21 +102,19 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
     append(0, noRows, List.of(verdict));
   }
 
-  /// Corrects all that is left to correct, once the engine has ended every wait. Returns how many
-  /// devices could not be judged again.
-  public int settle() throws IOException {
+  /// Corrects all that is left to correct, once the engine has ended every wait. Returns the
+  /// stretches that the engine or a review could not judge.
+  public List<Unjudged> settle() throws IOException {
     ended = true;
     var reviewer = new Reviewer(this);
-    int givenUp = 0;
     for (Reviewer.Case device : reviewer.all()) {
       for (var result = reviewer.review(device, 0, false);
           result.isPresent();
           result = reviewer.review(device, 0, false)) {
-        givenUp += result.get().outcome() == Reviewer.Outcome.GIVEN_UP ? 1 : 0;
         log(result.get().verdict());
       }
     }
-    return givenUp;
+    return Unjudged.since(notes, null, Long.MIN_VALUE);
   }
 
   /// Gives each operator's closed visits, and then its open ones.

@@ -5,13 +5,16 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Guess;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// A stretch of a device's history that could not be judged again, so that its operator can be
-/// told. A shard keeps those that reviews gave up in about the last day among its notes.
+/// A stretch of a device's history that could not be judged, or only by a guess, so that its
+/// operator can be told. A shard keeps those that reviews gave up in about the last day among its
+/// notes, and those of the live engine as [GuessNotes].
 ///
 /// @param fromMillis with `toMillis`, by the device's clock
 /// @param cause null if release 0.4.0 gave it up
@@ -24,12 +27,24 @@ public record Unjudged(
     TOO_MANY_POSITIONS("it has too many positions"),
     TOO_MANY_VISITS("it has too many visits"),
     STAY_GOES_ON("a stay that would change is still going on"),
+    ORDER("its counter or clock went wrong, and the order of its positions is a guess"),
+    LEFT_OUT("some of its positions fit nowhere in its track, and raised no alerts"),
+    MAY_BE_A_REPLAY("its positions may repeat a track that is no longer kept"),
     FAILED("judging it failed, as the node's log shows");
 
     public final String text;
 
     Cause(String text) {
       this.text = text;
+    }
+
+    static Cause of(Guess.Cause cause) {
+      return switch (cause) {
+        case ORDER -> ORDER;
+        case LEFT_OUT -> LEFT_OUT;
+        case MAY_BE_A_REPLAY -> MAY_BE_A_REPLAY;
+        case FAILED -> FAILED;
+      };
     }
   }
 
@@ -48,13 +63,14 @@ public record Unjudged(
     return new Unjudged(dossier.operator(), dossier.device(), dossier.fromMillis(), toMillis, null);
   }
 
-  /// Those of one operator, or of all, that were given up from a time on.
+  /// Those of one operator, or of all, that were given up or guessed at from a time on.
   public static List<Unjudged> since(
       SortedMap<String, byte[]> notes, @Nullable String operator, long millis) {
-    return notes.subMap(keyAt(millis), keyAt(Long.MAX_VALUE)).values().stream()
-        .map(Unjudged::fromBytes)
-        .filter(each -> operator == null || each.operator.equals(operator))
-        .toList();
+    Stream<Unjudged> givenUp =
+        notes.subMap(keyAt(millis), keyAt(Long.MAX_VALUE)).values().stream()
+            .map(Unjudged::fromBytes)
+            .filter(each -> operator == null || each.operator.equals(operator));
+    return Stream.concat(givenUp, new GuessNotes(notes).since(operator, millis).stream()).toList();
   }
 
   static void erase(SortedMap<String, byte[]> notes, Erasure order) {
@@ -62,6 +78,7 @@ public record Unjudged(
         .subMap(PREFIX, keyAt(Long.MAX_VALUE))
         .values()
         .removeIf(note -> fromBytes(note).isIn(order));
+    new GuessNotes(notes).erase(order);
   }
 
   private boolean isIn(Erasure order) {

@@ -21,6 +21,7 @@ import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.Claims;
 import dev.waypost.record.Dossiers;
+import dev.waypost.record.GuessNotes;
 import dev.waypost.record.ReviewVerdict;
 import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.Manifest;
@@ -285,6 +286,7 @@ public final class ShardState {
     for (RuntimeException fault : engine().takeFaults()) {
       LOG.error("Shard {} failed to judge a position", ledger.slots(), fault);
     }
+    new GuessNotes(notes).expire(ledger.stamp() / 1000, stamp / 1000);
     dossiers.follow(
         stamp, engine(), alerts, claims.follow(alerts, verdicts, ledger.slots()), history);
     erasures.sift(stamp, engine(), dossiers, alerts);

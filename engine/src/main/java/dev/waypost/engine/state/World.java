@@ -46,6 +46,7 @@ public final class World {
   public final List<Amendment> amendments = new ArrayList<>();
   public final List<Reclassification> reclassifications = new ArrayList<>();
   public final LatePositions late;
+  public final Guesses guesses = new Guesses(this);
   public final Askers askers = new Askers();
   public final ZonesLeft zonesLeft = new ZonesLeft(this);
   public EditLog edits;
