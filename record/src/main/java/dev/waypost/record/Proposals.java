@@ -13,7 +13,14 @@ import java.util.stream.Stream;
 
 /// The devices whose visits a recomputation would change, by slot. Safe for any thread.
 public final class Proposals implements AutoCloseable {
-  record Proposal(TrueVisits truth, List<Difference> differences) {}
+  /// @param reachedMillis see [TrueVisits.Comparison#reachedMillis]
+  record Proposal(
+      TrueVisits truth, List<Difference> differences, Omissions omissions, long reachedMillis) {
+    /// Whether a later comparison leaves out some of what the first one judged.
+    boolean isCutShortIn(TrueVisits.Comparison later) {
+      return later.reachedMillis < reachedMillis || !omissions.named().containsAll(later.unjudged);
+    }
+  }
 
   /// @param nextSlot where the next page begins, or the end of the slots
   public record Page(List<Difference> differences, int nextSlot) {}
@@ -29,7 +36,8 @@ public final class Proposals implements AutoCloseable {
     proposal.truth.writeTo(out);
     out.varint(proposal.differences.size());
     proposal.differences.forEach(difference -> difference.writeTo(out));
-    piles.add(slot, out);
+    proposal.omissions.writeTo(out);
+    piles.add(slot, out.i64(proposal.reachedMillis));
   }
 
   int nextSlot(int slot) {
@@ -41,7 +49,9 @@ public final class Proposals implements AutoCloseable {
     for (ByteReader in = piles.read(slot); in.hasMore(); ) {
       TrueVisits truth = TrueVisits.readFrom(in);
       var differences = Stream.generate(() -> Difference.readFrom(truth.device(), in));
-      proposals.add(new Proposal(truth, differences.limit(in.count()).toList()));
+      proposals.add(
+          new Proposal(
+              truth, differences.limit(in.count()).toList(), Omissions.readFrom(in), in.i64()));
     }
     return proposals;
   }

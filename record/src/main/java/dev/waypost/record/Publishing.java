@@ -2,6 +2,7 @@ package dev.waypost.record;
 
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.SlotRange;
+import dev.waypost.record.Proposals.Proposal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,8 +27,9 @@ public final class Publishing {
   private final SlotRange slots;
   private final Proposals proposals;
   private final long lateMillis;
-  private final List<TrueVisits> unsettled = new ArrayList<>();
+  private final List<Proposal> unsettled = new ArrayList<>();
   private final Set<String> outdated = new HashSet<>();
+  private Omissions omissions;
   private volatile int nextSlot;
 
   /// It must have been judged since its job was noted as [Recomputed].
@@ -37,6 +39,7 @@ public final class Publishing {
     slots = judged.slots;
     lateMillis = judged.lateMillis;
     proposals = judged.proposals();
+    omissions = judged.unproposed();
     nextSlot = slots.from();
   }
 
@@ -46,11 +49,11 @@ public final class Publishing {
     for (;
         slot < slots.to() && unsettled.size() < DEVICES_AT_ONCE;
         slot = proposals.nextSlot(slot + 1)) {
-      proposals.at(slot).forEach(proposal -> unsettled.add(proposal.truth()));
+      unsettled.addAll(proposals.at(slot));
     }
     nextSlot = Math.min(slot, slots.to());
     List<String> devices =
-        unsettled.stream().limit(DEVICES_AT_ONCE).map(TrueVisits::device).toList();
+        unsettled.stream().limit(DEVICES_AT_ONCE).map(each -> each.truth().device()).toList();
     return devices.isEmpty() ? null : new Claims.Claim(token, job.operator(), devices);
   }
 
@@ -59,11 +62,11 @@ public final class Publishing {
     List<Claims.Offer> offers = new ArrayList<>();
     for (var claimed = unsettled.subList(0, claim.devices().size()).iterator();
         claimed.hasNext(); ) {
-      TrueVisits truth = claimed.next();
-      ReviewVerdict verdict = verdictOn(truth);
+      Proposal proposal = claimed.next();
+      ReviewVerdict verdict = verdictOn(proposal);
       if (verdict == null) {
         claimed.remove();
-        tries.remove(truth.device());
+        tries.remove(proposal.truth().device());
       } else {
         offers.add(new Claims.Offer(claim.token(), verdict));
       }
@@ -71,20 +74,24 @@ public final class Publishing {
     return offers;
   }
 
-  private @Nullable ReviewVerdict verdictOn(TrueVisits truth) throws IOException {
+  private @Nullable ReviewVerdict verdictOn(Proposal proposal) throws IOException {
+    TrueVisits truth = proposal.truth();
     Present present = Reviewer.presentOf(host, new Reviewer.Case(job.operator(), truth.device()));
-    Findings findings;
+    TrueVisits.Comparison comparison;
     try {
-      findings = truth.compare(job, host.archive(), present).findings;
+      comparison = truth.compare(job, host.archive(), present);
     } catch (UnreviewableException e) {
       throw new IOException(
           "device '" + truth.device() + "' can no longer be judged: " + e.getMessage(), e);
     }
-    if (findings.differences().isEmpty()) {
+    Findings findings = comparison.findings;
+    boolean isSettled = findings.differences().isEmpty();
+    if (proposal.isCutShortIn(comparison) || (!isSettled && lacksLatePositions(truth))) {
+      outdated.add(truth.device());
       return null;
     }
-    if (lacksLatePositions(truth)) {
-      outdated.add(truth.device());
+    if (isSettled) {
+      omissions = omissions.plus(proposal.omissions());
       return null;
     }
     if (tries.merge(truth.device(), 1, Integer::sum) > MOST_TRIES) {
@@ -109,8 +116,14 @@ public final class Publishing {
                     || !truth.spans(job, row.timeMillis()));
   }
 
-  /// The devices that were left out, since late positions have come that the judging lacked. A
-  /// review may have used those, and must not be undone. They have to be judged again.
+  /// What it has left unjudged of the devices that are not [#outdated].
+  public Omissions omissions() {
+    return omissions;
+  }
+
+  /// The devices that have to be judged again, since positions have come that the judging lacked. A
+  /// review may have used late ones, and must not be undone. Live ones may have taken the published
+  /// visits beyond where the true ones can be joined to them.
   public Set<String> outdated() {
     return Set.copyOf(outdated);
   }

@@ -81,6 +81,12 @@ public record Recomputation(
         cause);
   }
 
+  boolean touches(Unjudged stretch) {
+    return hasDevice(stretch.device())
+        && stretch.fromMillis() <= toMillis
+        && stretch.toMillis() >= fromMillis;
+  }
+
   /// Whether it may have judged a position from `millis` on, of a device that keeps our time.
   boolean mayReach(long millis) {
     return millis < Math.min(toMillis, throughMillis) + Limits.CLOCK_TOLERANCE_MILLIS;

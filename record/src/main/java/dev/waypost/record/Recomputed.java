@@ -7,8 +7,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// The [Recomputation]s that a shard has begun to apply, which lie among its notes. From then on
 /// the newest one that covers a visit says how it is to be judged, also for a review.
@@ -16,22 +19,45 @@ public record Recomputed(NavigableMap<String, byte[]> notes) {
   private static final String PREFIX = "recomputed/";
 
   /// @param isWhole whether the shard has published all that it found
-  public record Note(Recomputation job, boolean isWhole) {
+  /// @param omissions what it has then left unjudged. Rules before version 6 note none
+  public record Note(Recomputation job, boolean isWhole, @Nullable Omissions omissions) {
+    public static Note begun(Recomputation job) {
+      return new Note(job, false, null);
+    }
+
     public byte[] toBytes() {
-      return new ByteWriter().blob(job.toBytes()).bool(isWhole).toByteArray();
+      var out = new ByteWriter().blob(job.toBytes()).bool(isWhole);
+      if (omissions != null) {
+        omissions.writeTo(out);
+      }
+      return out.toByteArray();
+    }
+
+    private Note without(Predicate<Unjudged> unwanted) {
+      return omissions == null ? this : new Note(job, isWhole, omissions.without(unwanted));
     }
 
     public static Note fromBytes(byte[] bytes) {
       var in = new ByteReader(bytes);
-      return new Note(Recomputation.fromBytes(in.blob()), in.bool());
+      return new Note(
+          Recomputation.fromBytes(in.blob()),
+          in.bool(),
+          in.hasMore() ? Omissions.readFrom(in) : null);
     }
   }
 
-  /// Whether this job, or a newer one that covers it, is wholly published.
-  public boolean isWhole(Recomputation job) {
+  /// The note of this job, or of a newer one that covers it, if that is wholly published.
+  public Optional<Note> whole(Recomputation job) {
     return notesOf(job.operator()).values().stream()
         .map(Note::fromBytes)
-        .anyMatch(note -> note.isWhole && note.job.covers(job));
+        .filter(note -> note.isWhole && note.job.covers(job))
+        .max(Comparator.comparingLong(note -> note.job.throughMillis()))
+        .map(note -> note.without(stretch -> !job.touches(stretch)));
+  }
+
+  /// Takes some of an operator's stretches out of the omissions.
+  void forget(String operator, Predicate<Unjudged> unwanted) {
+    notesOf(operator).replaceAll((_, note) -> Note.fromBytes(note).without(unwanted).toBytes());
   }
 
   /// It takes the place of those that it covers.

@@ -48,9 +48,7 @@ public final class Rejudging implements AutoCloseable {
 
   /// What has been found so far.
   ///
-  /// @param unjudgedDevices those of which some of the period could not be judged
-  /// @param unjudged names the first [#MOST_NAMED] stretches that could not. A node of release
-  ///   0.4.0 names none
+  /// @param unjudgedDevices with `unjudged`, its [Omissions]. A node of release 0.4.0 names none
   public record Counts(
       long positions,
       long added,
@@ -59,10 +57,13 @@ public final class Rejudging implements AutoCloseable {
       long unjudgedDevices,
       List<Unjudged> unjudged) {
     public static final Counts NONE = new Counts(0, 0, 0, 0, 0, List.of());
-    private static final int MOST_NAMED = 100;
 
     public Counts {
       unjudged = Objects.requireNonNullElse(unjudged, List.of());
+    }
+
+    private Counts(long positions, long added, long changed, long removed, Omissions omissions) {
+      this(positions, added, changed, removed, omissions.devices(), omissions.named());
     }
 
     public Counts plus(Counts more) {
@@ -71,8 +72,15 @@ public final class Rejudging implements AutoCloseable {
           added + more.added,
           changed + more.changed,
           removed + more.removed,
-          unjudgedDevices + more.unjudgedDevices,
-          Stream.concat(unjudged.stream(), more.unjudged.stream()).limit(MOST_NAMED).toList());
+          omissions().plus(more.omissions()));
+    }
+
+    private Omissions omissions() {
+      return new Omissions(unjudgedDevices, unjudged);
+    }
+
+    public Counts with(Omissions others) {
+      return new Counts(positions, added, changed, removed, others);
     }
   }
 
@@ -109,6 +117,7 @@ public final class Rejudging implements AutoCloseable {
   private long reachMillis;
   private int slot = -1;
   private int strayControls;
+  private Omissions unproposed = Omissions.NONE;
   private volatile Counts counts = Counts.NONE;
   private volatile double progress;
 
@@ -258,15 +267,17 @@ public final class Rejudging implements AutoCloseable {
         }
       }
       List<Difference> differences = comparison.findings.differences();
+      var omissions =
+          Omissions.ofOneDevice(
+              Stream.concat(run.unjudged().stream(), comparison.unjudged.stream())
+                  .distinct()
+                  .toList());
       if (!differences.isEmpty()) {
         proposals.add(
             DeviceKey.slot(job.operator(), track.device()),
-            new Proposals.Proposal(truth, differences));
+            new Proposals.Proposal(truth, differences, omissions, comparison.reachedMillis));
       }
-      count(
-          run.positions(),
-          differences,
-          Stream.concat(run.unjudged().stream(), comparison.unjudged.stream()).distinct().toList());
+      count(run.positions(), differences, omissions);
     } catch (UnreviewableException e) {
       giveUp(track.device(), e.why);
     } catch (IllegalStateException e) {
@@ -332,11 +343,13 @@ public final class Rejudging implements AutoCloseable {
   }
 
   private void giveUp(String device, Unjudged.Cause cause) {
-    count(0, List.of(), List.of(job.unjudged(device, job.fromMillis(), job.toMillis(), cause)));
+    Unjudged all = job.unjudged(device, job.fromMillis(), job.toMillis(), cause);
+    count(0, List.of(), Omissions.ofOneDevice(List.of(all)));
   }
 
   private synchronized void count(
-      long positions, List<Difference> differences, List<Unjudged> unjudged) {
+      long positions, List<Difference> differences, Omissions omissions) {
+    unproposed = differences.isEmpty() ? unproposed.plus(omissions) : unproposed;
     ToLongFunction<Difference.Change> those =
         change -> differences.stream().filter(each -> each.change() == change).count();
     counts =
@@ -346,8 +359,12 @@ public final class Rejudging implements AutoCloseable {
                 those.applyAsLong(Difference.Change.ADDED),
                 those.applyAsLong(Difference.Change.CHANGED),
                 those.applyAsLong(Difference.Change.REMOVED),
-                unjudged.isEmpty() ? 0 : 1,
-                unjudged));
+                omissions));
+  }
+
+  /// Those of the devices that have no proposal.
+  synchronized Omissions unproposed() {
+    return unproposed;
   }
 
   /// For any thread.

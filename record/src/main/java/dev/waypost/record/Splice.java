@@ -59,15 +59,19 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
         both.agreedBy(until));
   }
 
-  /// Moves the second joint on from `until` instead of back, if both agree again by `latest`.
+  /// Moves the second joint on from `until` instead of back, if both agree again by `latest`. It is
+  /// where the disputed stays have ended, or else at the last enter that brought both inside.
   Splice reaching(long until, long latest) {
     long joint = agreedFrom(until);
-    Visit theirs = at(published, PRESENT - 1);
-    Visit ours = at(truth, PRESENT - 1);
-    if (joint == PRESENT && theirs != null && ours != null) {
-      joint = Math.max(theirs.enteredAtMillis(), ours.enteredAtMillis());
+    if (joint == PRESENT || joint > latest) {
+      joint =
+          Stream.concat(published.stream(), truth.stream())
+              .mapToLong(Visit::enteredAtMillis)
+              .filter(enter -> enter > until && enter <= latest && disputedAt(enter) == null)
+              .max()
+              .orElse(PRESENT);
     }
-    return joint < latest ? new Splice(published, truth, afterMillis, joint) : this;
+    return joint == PRESENT ? this : new Splice(published, truth, afterMillis, joint);
   }
 
   /// The `others`, with the `truth` in their place for a period and the stays that cross its ends.

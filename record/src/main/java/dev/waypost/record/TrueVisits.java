@@ -109,6 +109,9 @@ record TrueVisits(
     /// The stays that were left as they are, though the truth disputes them.
     final List<Unjudged> unjudged = new ArrayList<>();
 
+    /// Up to when it reaches. The live engine has yet to decide the rest of the period.
+    long reachedMillis = Long.MIN_VALUE;
+
     /// Whether more of the track would settle more of the period.
     boolean needsEarlier;
 
@@ -191,6 +194,7 @@ record TrueVisits(
               sifted != null ? sifted : erased.restOf(stretch.visits, standing, archive, present));
       truth.keySet().forEach(zone -> mended.putIfAbsent(zone, List.of()));
       long latest = stretch.latestMillis(present.status());
+      outcome.reachedMillis = Math.min(untilMillis, latest);
       for (var zone : mended.entrySet()) {
         List<Visit> ours =
             yielding(

@@ -73,7 +73,8 @@ public record Unjudged(
     return Stream.concat(givenUp, new GuessNotes(notes).since(operator, millis).stream()).toList();
   }
 
-  static void erase(SortedMap<String, byte[]> notes, Erasure order) {
+  static void erase(NavigableMap<String, byte[]> notes, Erasure order) {
+    new Recomputed(notes).forget(order.operator(), stretch -> stretch.isIn(order));
     notes
         .subMap(PREFIX, keyAt(Long.MAX_VALUE))
         .values()

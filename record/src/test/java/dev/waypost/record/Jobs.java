@@ -41,10 +41,12 @@ final class Jobs {
     }
   }
 
-  static void apply(LoneShard shard, Recomputation job) throws IOException {
+  static Omissions apply(LoneShard shard, Recomputation job) throws IOException {
     note(shard, job);
     try (Rejudging run = judged(shard, job, shard.nowMillis())) {
-      assertThat(publish(shard, run)).isEmpty();
+      Publishing publishing = published(shard, run);
+      assertThat(publishing.outdated()).isEmpty();
+      return publishing.omissions();
     }
   }
 
@@ -60,19 +62,20 @@ final class Jobs {
   }
 
   static void note(LoneShard shard, Recomputation job) {
-    shard
-        .record
-        .dossiers()
-        .recomputing(shard.history().lastStamp(), new Recomputed.Note(job, false));
+    shard.record.dossiers().recomputing(shard.history().lastStamp(), Recomputed.Note.begun(job));
   }
 
   /// Returns the devices that have to be judged again.
   static Set<String> publish(LoneShard shard, Rejudging judged) throws IOException {
+    return published(shard, judged).outdated();
+  }
+
+  private static Publishing published(LoneShard shard, Rejudging judged) throws IOException {
     var publishing = new Publishing(judged);
     while (publishing.nextClaim(0) != null) {
       offer(shard, claim(shard, publishing));
     }
-    return publishing.outdated();
+    return publishing;
   }
 
   static List<Claims.Offer> claim(LoneShard shard, Publishing publishing) throws IOException {

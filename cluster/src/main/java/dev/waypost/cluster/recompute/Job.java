@@ -1,6 +1,9 @@
 package dev.waypost.cluster.recompute;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.cluster.control.Table;
+import dev.waypost.record.Omissions;
 import dev.waypost.record.Recomputation;
 import dev.waypost.record.Rejudging;
 import java.util.List;
@@ -54,7 +57,19 @@ public record Job(
       return new Job(id, order, State.DONE, ShardReport.sum(reports), null);
     }
     return state == State.APPLYING && reports.stream().allMatch(ShardReport::published)
-        ? in(State.APPLIED)
+        ? new Job(id, order, State.APPLIED, countsOnceApplied(reports), null)
         : this;
+  }
+
+  /// Applying has judged the period anew, so it says what is left unjudged. The halves of a shard
+  /// that has split since both tell the same.
+  private Rejudging.Counts countsOnceApplied(List<ShardReport> reports) {
+    return reports.stream().anyMatch(report -> report.omissions() == null)
+        ? counts
+        : counts.with(
+            reports.stream()
+                .map(report -> requireNonNull(report.omissions()))
+                .distinct()
+                .reduce(Omissions.NONE, Omissions::plus));
   }
 }

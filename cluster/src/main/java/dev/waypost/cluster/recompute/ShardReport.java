@@ -1,6 +1,7 @@
 package dev.waypost.cluster.recompute;
 
 import dev.waypost.cluster.peer.Method;
+import dev.waypost.record.Omissions;
 import dev.waypost.record.Rejudging;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param judging from 0 to 1, as is `publishing`
 /// @param obstacle why its last try failed, if it is to try again
+/// @param omissions what it left unjudged, once it is published. Rules before version 6 tell none
 record ShardReport(
     boolean judged,
     boolean published,
@@ -16,7 +18,8 @@ record ShardReport(
     double publishing,
     Rejudging.Counts counts,
     @Nullable String error,
-    @Nullable String obstacle) {
+    @Nullable String obstacle,
+    @Nullable Omissions omissions) {
   static final Method<String, ShardReport> METHOD =
       new Method<>("recomputation/1", String.class, ShardReport.class);
 
@@ -28,15 +31,19 @@ record ShardReport(
       double judging,
       double publishing,
       Rejudging.Counts counts) {
-    this(judged, published, judging, publishing, counts, null, null);
+    this(judged, published, judging, publishing, counts, null, null, null);
   }
 
   ShardReport waitingFor(@Nullable String cause) {
-    return new ShardReport(judged, published, judging, publishing, counts, error, cause);
+    return new ShardReport(judged, published, judging, publishing, counts, error, cause, omissions);
+  }
+
+  static ShardReport publishedWith(@Nullable Omissions omissions) {
+    return new ShardReport(true, true, 1, 1, Rejudging.Counts.NONE, null, null, omissions);
   }
 
   static ShardReport failed(String error) {
-    return new ShardReport(false, false, 0, 0, Rejudging.Counts.NONE, error, null);
+    return new ShardReport(false, false, 0, 0, Rejudging.Counts.NONE, error, null, null);
   }
 
   static Rejudging.Counts sum(List<ShardReport> reports) {

@@ -8,8 +8,11 @@ import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Pieces;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.ShardHost;
+import dev.waypost.engine.ShardEngine;
+import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.Claims;
+import dev.waypost.record.Omissions;
 import dev.waypost.record.Proposals;
 import dev.waypost.record.Publishing;
 import dev.waypost.record.Recomputation;
@@ -17,6 +20,7 @@ import dev.waypost.record.Recomputed;
 import dev.waypost.record.Rejudging;
 import dev.waypost.store.Erased;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +54,9 @@ final class ShardWork implements AutoCloseable {
 
   /// What is left to apply, or null until that has begun.
   private @Nullable Recomputation unapplied;
+
+  /// Those of the devices that earlier rounds have settled.
+  private Omissions omissions = Omissions.NONE;
 
   private long lateMillis;
   private int rounds;
@@ -125,8 +132,10 @@ final class ShardWork implements AutoCloseable {
   }
 
   private ShardReport next(boolean mayPublish) throws Exception {
-    if (mayPublish && host.archive().recomputed().isWhole(order)) {
-      return new ShardReport(true, true, 1, 1, report.counts());
+    Optional<Recomputed.Note> whole =
+        mayPublish ? host.archive().recomputed().whole(order) : Optional.empty();
+    if (whole.isPresent()) {
+      return ShardReport.publishedWith(whole.get().omissions());
     }
     ShardReport next = objection() != null ? report : mayPublish ? apply() : preview();
     String objection = objection();
@@ -181,7 +190,7 @@ final class ShardWork implements AutoCloseable {
   private ShardReport apply() throws Exception {
     double share = 0;
     if (unapplied == null) {
-      Peers.await(shard.log(new Command.Apply(new Recomputed.Note(order, false))));
+      Peers.await(shard.log(new Command.Apply(Recomputed.Note.begun(order))));
       beginRound(order);
     } else if (publishing == null) {
       Rejudging run = judge(unapplied, lateMillis);
@@ -196,7 +205,7 @@ final class ShardWork implements AutoCloseable {
 
   private void beginRound(Recomputation part) throws IOException {
     if (++rounds > MOST_ROUNDS) {
-      throw new IOException("late positions of this period keep coming");
+      throw new IOException("positions that bear on this period keep coming");
     }
     close();
     unapplied = part;
@@ -216,10 +225,16 @@ final class ShardWork implements AutoCloseable {
           .map(shard::log)
           .toList()
           .forEach(Peers::await);
-    } else if (round.outdated().isEmpty()) {
-      Peers.await(shard.log(new Command.Apply(new Recomputed.Note(order, true))));
+      return;
+    }
+    Omissions all = omissions.plus(round.omissions());
+    if (round.outdated().isEmpty()) {
+      boolean isNoted = shard.withEngine(ShardEngine::rules).has(Provision.OMISSIONS_ARE_NOTED);
+      var whole = new Recomputed.Note(order, true, isNoted ? all : null);
+      Peers.await(shard.log(new Command.Apply(whole)));
     } else {
       beginRound(order.only(round.outdated()));
+      omissions = all;
       resumesMillis = steadyMillis.getAsLong() + rounds * SLICE_MILLIS;
     }
   }

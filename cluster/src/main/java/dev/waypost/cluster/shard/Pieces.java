@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +48,7 @@ public final class Pieces {
   /// The entry, with the commands that it completes in place of its pieces.
   ///
   /// Those that wait are dropped at a new session, which follows any lost entry, and at an erasure,
-  /// whose data they may hold.
+  /// whose data they may hold. So are the pieces that follow them.
   Entry join(Entry entry, long lastSession) {
     if (entry.session() != lastSession) {
       under(PREFIX).clear();
@@ -56,13 +58,16 @@ public final class Pieces {
       if (command instanceof Command.Erase) {
         under(PREFIX).clear();
       }
-      commands.add(command instanceof Command.Piece piece ? take(piece) : command);
+      commands.add(command instanceof Command.Piece piece ? take(piece, entry.rules()) : command);
     }
     return entry.with(commands);
   }
 
-  private Command take(Command.Piece piece) {
+  private Command take(Command.Piece piece, Rules rules) {
     String prefix = PREFIX + piece.id() + "/";
+    if (under(prefix).size() < piece.number() && rules.has(Provision.STRANDED_PIECES_ARE_DROPPED)) {
+      return new Command.Nothing();
+    }
     notes.put(prefix + piece.number(), piece.bytes());
     if (under(prefix).size() < piece.count()) {
       return new Command.Nothing();

@@ -60,6 +60,9 @@ class PiecesTest {
         new Command.Erase(
             new Erasure("1", OPERATOR, "van", timeOf(1), timeOf(2), shard.nowMillis)));
     assertThatNoPieceWaits();
+
+    log(pieces.getLast());
+    assertThatNoPieceWaits();
   }
 
   private void assertThatNoPieceWaits() {

@@ -1,0 +1,136 @@
+package dev.waypost.record;
+
+import static dev.waypost.record.Town.OPERATOR;
+import static dev.waypost.record.Van.minute;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.geo.zone.OperatorSettings;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Position;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A dock was drawn so wide that it took in the street. The period that is recomputed ends at
+/// minute 25, while the van is in that street, and the van drives on.
+class ApplyingTest extends WithVan {
+  private static final int DOCK = 0;
+  private static final int STREET = 300;
+  private static final int AWAY = 900;
+
+  private final List<Position> rows = new ArrayList<>();
+  private int sent;
+
+  @BeforeEach
+  void drawItTooWide() throws IOException {
+    shard.zones.configure(new OperatorSettings(OPERATOR, true));
+    shard.edit(Zone.of(OPERATOR, "dock", Town.box(-100, -100, 500, 100)));
+    stay(AWAY, 10).stay(DOCK, 20).stay(STREET, 30);
+  }
+
+  @Test
+  void aStayThatEndedWithTheLastJudgedPositionIsCorrectedWhileTheNextWaits() throws IOException {
+    stay(AWAY, 41).driveUntil(31);
+    van.drive(rows.subList(40, 41));
+    Recomputation job = correctTheDock();
+
+    Jobs.Preview preview = Jobs.preview(shard, job);
+    assertThat(preview.differences()).hasSize(1);
+    assertThat(preview.unjudged()).isEmpty();
+    assertThat(Jobs.apply(shard, job)).isEqualTo(Omissions.NONE);
+    assertThat(van.visits()).containsExactly("10 to 20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {AWAY, STREET})
+  void aVanThatLeavesWhileItIsAppliedGetsWhatThePreviewListed(int next) throws IOException {
+    stay(DOCK, 40).driveUntil(40);
+    Recomputation job = correctTheDock();
+    assertThat(Jobs.preview(shard, job).differences()).hasSize(2);
+
+    Jobs.note(shard, job);
+    try (Rejudging judged = Jobs.judged(shard, job, shard.nowMillis())) {
+      stay(next, 42).driveUntil(42);
+      assertThat(Jobs.publish(shard, judged)).isEmpty();
+    }
+    assertThat(van.visits()).containsExactly("10 to 20", "30 to 40");
+  }
+
+  @Test
+  void theLastEnterThatBothAgreeOnWillDoWhileTheWrongStayGoesOn() throws IOException {
+    stay(DOCK, 35).stay(STREET, 40).driveUntil(40);
+
+    assertThat(Jobs.apply(shard, correctTheDock())).isEqualTo(Omissions.NONE);
+    assertThat(van.visits()).containsExactly("10 to 20", "30 to now");
+  }
+
+  @Test
+  void aSleeperThatWakesWhileItIsAppliedIsJudgedAgain() throws IOException {
+    driveUntil(15);
+    shard.passUntil(minute(200));
+    shard.edit(Zone.of(OPERATOR, "gate", Van.DOCK.shape()).withEffectiveAt(minute(16)));
+    shard.edit(Zone.deletion(OPERATOR, "gate").withEffectiveAt(minute(18)));
+    shard.passUntil(minute(300));
+    Recomputation job = Jobs.begin(shard, minute(0), minute(25));
+    assertThat(Jobs.preview(shard, job).differences()).hasSize(1);
+
+    Jobs.note(shard, job);
+    try (Rejudging judged = Jobs.judged(shard, job, shard.nowMillis())) {
+      van.drive(List.of(Story.copy(rows.get(15), 16, minute(301))));
+      assertThat(Jobs.publish(shard, judged)).isEqualTo(Set.of(Story.DEVICE));
+    }
+    Jobs.apply(shard, job);
+    assertThat(van.visits()).containsExactlyInAnyOrder("10 to now", "16 to 18");
+  }
+
+  @Test
+  void applyingNamesWhatItLeavesAndNotWhatThePreviewLeft() throws IOException {
+    driveUntil(30);
+    Recomputation job = correctTheDock();
+    List<Unjudged> goingOn = Jobs.preview(shard, job).unjudged();
+    assertThat(goingOn).map(Unjudged::cause).containsExactly(Unjudged.Cause.STAY_GOES_ON);
+    assertThat(Jobs.apply(shard, job)).isEqualTo(new Omissions(1, goingOn));
+
+    stay(AWAY, 32).driveUntil(32);
+    assertThat(Jobs.apply(shard, job)).isEqualTo(Omissions.NONE);
+    assertThat(van.visits()).containsExactly("10 to 20");
+  }
+
+  @Test
+  void theNoteOfWhatItLeftLosesAnErasedStretch() throws IOException {
+    driveUntil(30);
+    Recomputation job = correctTheDock();
+    var whole = new Recomputed.Note(job, true, Jobs.apply(shard, job));
+    shard.record.dossiers().recomputing(shard.history().lastStamp(), whole);
+
+    shard.erase(Story.DEVICE, minute(1), minute(2));
+    assertThat(shard.archive().recomputed().whole(job)).contains(whole);
+    shard.erase(Story.DEVICE, minute(21), minute(22));
+    assertThat(shard.archive().recomputed().whole(job))
+        .contains(new Recomputed.Note(job, true, Omissions.NONE));
+  }
+
+  private ApplyingTest stay(int eastMeters, int untilMinute) {
+    for (int i = rows.size(); i < untilMinute; i++) {
+      rows.add(
+          Position.of(
+              OPERATOR, Story.DEVICE, i + 1L, minute(i), Town.lat(0), Town.lon(eastMeters)));
+    }
+    return this;
+  }
+
+  private void driveUntil(int minute) throws IOException {
+    van.drive(rows.subList(sent, minute));
+    sent = minute;
+  }
+
+  private Recomputation correctTheDock() throws IOException {
+    shard.edit(Van.DOCK.withEffectiveAt(minute(0)));
+    return Jobs.begin(shard, minute(0), minute(25));
+  }
+}
