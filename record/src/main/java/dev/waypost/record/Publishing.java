@@ -86,7 +86,7 @@ public final class Publishing {
     }
     Findings findings = comparison.findings;
     boolean isSettled = findings.differences().isEmpty();
-    if (proposal.isCutShortIn(comparison) || (!isSettled && lacksLatePositions(truth))) {
+    if (isSettled ? proposal.isCutShortIn(comparison) : lacksLatePositions(truth)) {
       outdated.add(truth.device());
       return null;
     }
