@@ -8,10 +8,11 @@ Such a node must catch up before it votes or answers. But a snapshot looks like 
 
 | Option | Verdict |
 |---|---|
-| After any restart, hear every voter before voting | The only rule that catches every snapshot. But a power cut that kills one machine would stop the cluster until an administrator came |
+| After any restart, hear every voter before voting | The only rule that catches every snapshot. But while one node is dead, every restart of another would stop the cluster until an administrator came |
 | Wait only if the logs differ | B may have had every entry of the snapshot, on a quiet shard |
 | Wait unless C outlived A | It would spare more clusters, but miss a snapshot that was taken after stopping the nodes in turn |
-| **Wait if the disk shows that C ran on with A after B's last word** | Chosen. A power cut and any single failure still recover by themselves |
+| Wait if the disk shows that C ran on with A after B's last word | Chosen for 0.5.0, so that two nodes recovered from a power cut. It missed the likeliest snapshot, that of a stopped cluster |
+| **Wait unless the disk shows that A had stopped hearing C before B did** | Chosen. Any single failure, and a power cut from which all return, still recover by themselves |
 
 Nodes that lose power together differ by up to two generations, since a node raises and tells its generation on separate threads. The wait also ends if a new node answers at A's address: A's disk is then gone, and waiting could bring nothing back.
 

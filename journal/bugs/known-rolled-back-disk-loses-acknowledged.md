@@ -3,8 +3,9 @@
 - **Found by:** the tester of recorded runs, a model.
 - **How it showed:** A and C acknowledged while B was down, C's logs went back, and B and C started without A. They answered with 10 of 30 positions.
 - **Cause:** C took B's consent for proof that its disk was current, although B [could speak](k13-rolled-back-disk-votes.md) only for the time before it stopped.
-- **Fix:** A node saves the last generation that each peer confirmed. After a start, `Witnesses` keeps it out of a group's elections while an absent voter heard it for longer than any peer that has answered. [The options](../old-and-empty-disks.md) are beside those for an empty disk.
-- **Still open:** A snapshot from a stop of all nodes, or from within two generations of B's stop. B and C then have the same bytes as after a power cut, from which two nodes must recover. The tester of disk faults, a model, also lost 100 of 150 positions with a snapshot of a stopped C, while B was frozen and never restarted. B could consult its neighbours again after each pause of its own. That has not been built: on a starved cluster it might turn one failure into a wait for an administrator, and a B that was cut off sees the same as if A had died.
+- **Fix:** A node saves the last generation that each peer confirmed. After a start, `Witnesses` keeps it out of a group's elections while an absent voter heard it for about as long as any peer that has answered, or longer. [The options](../old-and-empty-disks.md) are beside those for an empty disk.
+- **The first fix was too weak:** It waited only for a voter that had heard the node for *longer*, so that two nodes could recover from a power cut. That missed a snapshot from a stop of all nodes, one from within two generations of B's stop, and one from when B was frozen. In each, C's disk says that A and B heard it equally long.
+- **What is left:** A snapshot from the moment of B's stop, while A had been frozen or cut off for over two generations and came back later. A never restarted, so it did not wait for B, and C's snapshot says that A had long been silent. B and C then have the disks of `aNodeThatHasLongBeenDownHoldsUpNoRestart`. Waiting for every absent voter would catch it, but then every restart beside a dead node would need an administrator.
 - **Wrong guesses:** That the nodes would have to compare what they remember of A. C's own file says enough, so no message changed.
-- **Cost:** If nodes stop more than two or three seconds apart and one of the last two stays down, its groups wait for it or for `cluster override`, although no disk went back. The script's control is such a case.
-- **Test:** `MembershipTest.aNodeThatRanOnWithAnAbsentOneWaitsForItOrForAnAdministrator` and `nobodyWaitsForTheWordOfANodeThatHasLostItsDisk`. What is open is in `twoNodesServeNothingLessThanWasAcknowledgedAfterADiskWentBackToAStopOfAll`, which is expected to fail.
+- **Cost:** See [waiting for an administrator](../waiting-for-an-administrator.md).
+- **Test:** In `MembershipTest`: `twoNodesServeNothingLessThanWasAcknowledgedAfterADiskWentBackToAStopOfAll`, `aNodeThatRestartsBesideOneThatStayedUpWaitsForTheThird`, `aNodeThatRanOnWithAnAbsentOneWaitsForItOrForAnAdministrator` and `nobodyWaitsForTheWordOfANodeThatHasLostItsDisk`. `ComingBackIT` and `RolledBackIT` give the word on real nodes.

@@ -1053,6 +1053,18 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Object" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/cluster/waits/{name}/confirm:
+    post:
+      operationId: confirmWait
+      tags: [cluster]
+      summary: Give an administrator's word on what the cluster cannot know
+      description: In the answer, `ended` says whether anything waited for it.
+      security: [key: [admin]]
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string }, description: From the status's `waits`. }
+      responses:
+        "200": { $ref: "#/components/responses/Object" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/cluster/override:
     post:
       operationId: overrideQuorum
@@ -1852,6 +1864,16 @@ components:
         healthy: { type: boolean }
         settled: { type: boolean }
         problems: { type: array, items: { type: string } }
+        waits:
+          type: array
+          description: What is held back until an administrator confirms it.
+          items:
+            type: object
+            required: [name, reason, command]
+            properties:
+              name: { type: string }
+              reason: { type: string }
+              command: { type: string, description: The command that ends the wait. }
         critical_racks: { type: array, items: { type: string }, description: The racks whose loss would now stop a shard. }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
         control: { $ref: "#/components/schemas/GroupStatus" }

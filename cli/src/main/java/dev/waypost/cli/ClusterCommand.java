@@ -132,6 +132,19 @@ final class ClusterCommand {
     setState(cluster, node, "leaving", wait);
   }
 
+  @Command(description = "Give your word on what the cluster cannot know, and end its wait.")
+  void confirm(
+      @Parameters(paramLabel = "WAIT", description = "Its name, from 'cluster status'.")
+          String name,
+      @Mixin ClusterOptions cluster)
+      throws IOException {
+    try (var client = cluster.connect()) {
+      String path = "/v1/cluster/waits/" + HttpApi.escape(name) + "/confirm";
+      boolean ended = Answers.post(client.http(), path, Map.of()).required("ended").asBoolean();
+      System.err.println(ended ? "Confirmed." : "Nothing waits for that, so nothing was changed.");
+    }
+  }
+
   @Command(
       description = {
         "Go on although data may be lost. Without --confirm, only says what it would do.",

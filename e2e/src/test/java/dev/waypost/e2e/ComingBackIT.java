@@ -82,6 +82,7 @@ class ComingBackIT {
 
     cluster.close();
     cluster.start(A, C);
+    Waits.confirm(cluster, "disks", folder);
     shuttles.awaitProgress();
     cluster.start(B).awaitHealthy();
 

@@ -38,7 +38,8 @@ class RolledBackIT {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /// A and C acknowledge changes while B is down. C's disk goes back, B and C go on, and A returns.
+  /// A and C acknowledge changes while B is down. C's disk goes back, B and C go on at an
+  /// administrator's mistaken word, and A returns.
   @Test
   void positionsZonesAndKeysComeBackAndWhatWasOvertakenIsKept() throws Exception {
     cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3);
@@ -53,7 +54,8 @@ class RolledBackIT {
       Foothold.vouchFor(copy);
     }
 
-    cluster.start(A, C).awaitServing();
+    Waits.confirm(cluster.start(A, C), "disks", folder);
+    cluster.awaitServing();
     putZone(A, "lost", 101);
     putZone(A, "both", 102);
     JsonNode issued = done(A, "POST", "keys", "{}");
@@ -63,7 +65,8 @@ class RolledBackIT {
     DurableFiles.deleteTree(data);
     DurableFiles.move(snapshot, data);
 
-    cluster.start(B, C).awaitServing();
+    Waits.confirm(cluster.start(B, C), "disks", folder);
+    cluster.awaitServing();
     assertThat(send(B, cluster.adminKey(), "GET", "zones/lost", "").statusCode()).isEqualTo(404);
     putZone(B, "both", 103);
     JsonNode later = done(B, "POST", "keys", "{}");

@@ -8,7 +8,9 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.doubt.Doubt;
 import dev.waypost.cluster.membership.joining.Enrolment;
+import dev.waypost.cluster.membership.override.Confirmations;
 import dev.waypost.cluster.membership.override.Overrides;
 import dev.waypost.cluster.membership.placement.Census;
 import dev.waypost.cluster.membership.report.Reports;
@@ -37,13 +39,20 @@ public final class Administration {
   private final RaftHost raft;
   private final Reports reports;
   private final Overrides overrides;
+  private final Confirmations confirmations;
 
   Administration(
-      Control control, RaftHost raft, Reports reports, Census census, Overrides overrides) {
+      Control control,
+      RaftHost raft,
+      Reports reports,
+      Census census,
+      Overrides overrides,
+      Confirmations confirmations) {
     this.control = control;
     this.raft = raft;
     this.reports = reports;
     this.overrides = overrides;
+    this.confirmations = confirmations;
     raft.serveOnLeader(
         STATUS,
         (_, _) ->
@@ -105,6 +114,11 @@ public final class Administration {
   /// @throws IllegalStateException if a node that runs cannot say what it holds of one
   public List<String> override(boolean confirmed) {
     return overrides.run(this::survey, confirmed);
+  }
+
+  /// Ends one of the status's waits. Returns whether there was such a wait.
+  public boolean confirm(Doubt doubt) {
+    return confirmations.give(doubt, this::survey);
   }
 
   private Survey survey() {

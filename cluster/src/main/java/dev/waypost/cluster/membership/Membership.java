@@ -9,7 +9,9 @@ import dev.waypost.cluster.membership.joining.Enrolment;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.joining.NodeConfig;
+import dev.waypost.cluster.membership.override.Confirmations;
 import dev.waypost.cluster.membership.override.Overrides;
+import dev.waypost.cluster.membership.override.WitnessWaits;
 import dev.waypost.cluster.membership.placement.Census;
 import dev.waypost.cluster.membership.placement.LocalReplicas;
 import dev.waypost.cluster.membership.placement.Mover;
@@ -67,20 +69,17 @@ public final class Membership implements AutoCloseable {
             overloaded,
             rescuing,
             foothold.witnesses()::awaited,
+            foothold.doubts(),
             foothold.identity());
     mover = new Mover(self, control, raft, reports, foothold.directory(), splitter);
     admission = new Enrolment(foothold.identity(), control, config, rescuing);
     Census census = new Census(reports::ask, config.rebuildAfter());
+    var witnessWaits = new WitnessWaits(peers, foothold.witnesses());
     Overrides overrides =
         new Overrides(
-            peers,
-            foothold.control(),
-            foothold.mirror(),
-            raft,
-            keeper,
-            reports,
-            foothold.witnesses());
-    administration = new Administration(control, raft, reports, census, overrides);
+            peers, foothold.control(), foothold.mirror(), raft, keeper, reports, witnessWaits);
+    var confirmations = new Confirmations(peers, foothold.doubts(), witnessWaits);
+    administration = new Administration(control, raft, reports, census, overrides, confirmations);
     readiness = new Readiness(foothold, census);
     String clusterId = Founding.of(control.view()).clusterId();
     feed =

@@ -8,6 +8,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.doubt.Doubt;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.membership.joining.Enrolment;
@@ -336,14 +337,79 @@ class MembershipTest {
   }
 
   @Test
-  @KnownBug("known-rolled-back-disk-loses-acknowledged")
   void twoNodesServeNothingLessThanWasAcknowledgedAfterADiskWentBackToAStopOfAll()
-      throws IOException {
+      throws Exception {
     cluster.start(0, 1, 2).write();
+    NodeId absent = cluster.id(0);
     cluster.stop(0, 1, 2);
     cluster.rollBack(2, 0);
 
+    cluster.start(1, 2);
+
+    assertAllWaitFor(absent);
+    var rolledBack = cluster.node(2).foothold().distrusted();
+    cluster.start(0);
+    rolledBack.get(60, TimeUnit.SECONDS);
+    cluster.stop(2);
+    cluster.start(2).awaitHealthy();
+    cluster.assertNothingLost();
+  }
+
+  /// The node that stayed up may have been frozen or cut off while the other two went on.
+  @Test
+  void aNodeThatRestartsBesideOneThatStayedUpWaitsForTheThird() throws IOException {
+    cluster.start(0, 1, 2).write();
+    NodeId absent = cluster.id(0);
+    awaitRunningOn(2, absent);
+    cluster.stop(2, 0);
+
+    cluster.start(2);
+
+    assertAllWaitFor(absent);
+  }
+
+  @Test
+  void afterAStopOfAllTwoNodesGoOnAtAnAdministratorsWordAndTheThirdMayReturn() throws IOException {
+    assertThat(cluster.start(0, 1, 2).admin(0).confirm(Doubt.DISKS)).isFalse();
+    cluster.write();
+    NodeId absent = cluster.id(0);
+    cluster.stop(0, 1, 2);
+
+    cluster.start(1, 2).confirm(Doubt.DISKS);
+
+    cluster.write();
+    assertThat(cluster.admin(1).status().waits()).isEmpty();
+    cluster.start(0).awaitHealthy();
+    assertThat(cluster.id(0)).isEqualTo(absent);
+    cluster.assertNothingLost();
+  }
+
+  @Test
+  void aNodeThatHasLongBeenDownHoldsUpNoRestart() throws IOException {
+    cluster.start(0, 1, 2).write();
+    cluster.stop(0);
+    awaitRunningOn(2, cluster.id(1));
+    awaitRunningOn(1, cluster.id(2));
+    cluster.stop(1, 2);
+
     cluster.start(1, 2).write();
+  }
+
+  /// No group has an owner for eight seconds, and the status says why and what ends that.
+  private void assertAllWaitFor(NodeId absent) {
+    ClusterStatus status =
+        await()
+            .during(Duration.ofSeconds(8))
+            .atMost(Duration.ofSeconds(60))
+            .until(
+                () -> cluster.admin(1).status(),
+                now -> now.shards().stream().allMatch(shard -> shard.state().equals("no_quorum")));
+    assertThat(List.of(status.control(), status.catalog())).allMatch(g -> g.owner() == null);
+    assertThat(status.waits())
+        .singleElement()
+        .matches(wait -> wait.reason().contains(absent.text()))
+        .matches(wait -> wait.command().equals("waypost cluster confirm disks"));
+    assertThat(status.problems()).anyMatch(text -> text.endsWith("waypost cluster confirm disks"));
   }
 
   @ParameterizedTest

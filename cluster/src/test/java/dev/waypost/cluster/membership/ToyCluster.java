@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.doubt.Doubt;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.NodeConfig;
@@ -168,7 +169,8 @@ final class ToyCluster implements AutoCloseable {
     try (DataFolder copy = DataFolder.lock(folder(node))) {
       Foothold.vouchFor(copy);
     }
-    start(node, witness).write();
+    start(node, witness).confirm(Doubt.DISKS);
+    write();
     node(witness).foothold().identity().raise();
     stop(node, witness);
     DurableFiles.deleteTree(folder(node));
@@ -225,6 +227,12 @@ final class ToyCluster implements AutoCloseable {
     return await()
         .atMost(PATIENCE)
         .until(() -> any().membership().administration().status(), condition);
+  }
+
+  /// Waits until the status asks for this word, and gives it.
+  void confirm(Doubt doubt) {
+    awaitStatus(status -> status.waits().stream().anyMatch(w -> w.name().equals(doubt.word())));
+    assertThat(any().membership().administration().confirm(doubt)).isTrue();
   }
 
   /// Waits until the members are exactly the running nodes, and all is well with them.

@@ -4,6 +4,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
 import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.doubt.Doubt;
 import dev.waypost.cluster.membership.Administration;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.server.auth.RequestControl;
@@ -25,6 +26,7 @@ public record ClusterApi(Administration admin) {
     routes.add(GET, "/v1/cluster", Scope.ADMIN, this::status);
     routes.add(POST, "/v1/cluster/nodes/:node", Scope.ADMIN, this::setState);
     routes.add(POST, "/v1/cluster/override", Scope.ADMIN, this::override);
+    routes.add(POST, "/v1/cluster/waits/:name/confirm", Scope.ADMIN, this::confirm);
   }
 
   private void status(Call call) {
@@ -50,6 +52,17 @@ public record ClusterApi(Administration admin) {
     } catch (IllegalStateException e) {
       throw new Problem(409, String.valueOf(e.getMessage()));
     }
+  }
+
+  private void confirm(Call call) {
+    String name = call.pathParam("name");
+    Doubt doubt =
+        Doubt.named(name)
+            .orElseThrow(
+                () ->
+                    Problem.notFound(
+                        "no wait is called '" + name + "'; 'cluster status' lists the waits"));
+    call.json(Map.of("ended", admin.confirm(doubt)));
   }
 
   private void override(Call call) {

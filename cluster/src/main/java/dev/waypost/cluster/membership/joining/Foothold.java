@@ -6,6 +6,7 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.doubt.Doubts;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.Address;
@@ -36,6 +37,7 @@ public record Foothold(
     Path stateFolder,
     Identity identity,
     Witnesses witnesses,
+    Doubts doubts,
     Mirror mirror,
     AddressBook directory,
     Peers peers,
@@ -99,6 +101,7 @@ public record Foothold(
           folder.state(),
           identity,
           witnesses,
+          new Doubts(),
           mirror,
           directory,
           peers,

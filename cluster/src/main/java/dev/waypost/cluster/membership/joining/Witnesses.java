@@ -12,9 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 /// The neighbours from before this start that could still show that this node's disk has gone back
 /// in time.
 ///
-/// A neighbour speaks only for the time in which it heard this node. If the disk shows that the
-/// node ran on with others after that, it may have acknowledged more with them than it now holds.
-/// So it waits for one of those others. Thread-safe.
+/// A neighbour speaks only for the time in which it heard this node. The node may have run on after
+/// that with any other that still heard it then, and have acknowledged more than it now holds. So
+/// it waits for those others too. Thread-safe.
 public final class Witnesses {
   /// Nodes that lose power together have been told generations this far apart.
   private static final long SAME_MOMENT = 2;
@@ -40,7 +40,7 @@ public final class Witnesses {
     return unconsulted.contains(node);
   }
 
-  /// Those that heard this node for longer than any that has answered. It takes no part in the
+  /// Those that heard this node for as long as any that has answered. It takes no part in the
   /// elections of a group in which one of them votes.
   public Set<NodeId> awaited() {
     return awaited;
@@ -82,7 +82,7 @@ public final class Witnesses {
   private void reconsider() {
     awaited =
         expected.entrySet().stream()
-            .filter(told -> told.getValue() > vouchedThrough + SAME_MOMENT)
+            .filter(told -> told.getValue() >= Math.max(1, vouchedThrough - SAME_MOMENT))
             .map(Map.Entry::getKey)
             .collect(toUnmodifiableSet());
   }

@@ -9,7 +9,6 @@ import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.membership.joining.Enrolment;
 import dev.waypost.cluster.membership.joining.NeighbourCalls;
-import dev.waypost.cluster.membership.joining.Witnesses;
 import dev.waypost.cluster.membership.placement.LocalReplicas;
 import dev.waypost.cluster.membership.report.Reports;
 import dev.waypost.cluster.membership.status.Remains;
@@ -81,7 +80,7 @@ public final class Overrides {
       RaftHost raft,
       LocalReplicas keeper,
       Reports reports,
-      Witnesses witnesses) {
+      WitnessWaits waits) {
     this.peers = peers;
     this.control = control;
     this.mirror = mirror;
@@ -90,7 +89,7 @@ public final class Overrides {
     this.reports = reports;
     copies = new SetAsideCopies(peers, raft, keeper);
     peers.register(OBEY, this::obey);
-    waits = new WitnessWaits(peers, witnesses);
+    this.waits = waits;
   }
 
   /// Returns one sentence for each group without a quorum, and acts only if `confirmed`.

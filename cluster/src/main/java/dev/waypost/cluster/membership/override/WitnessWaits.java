@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /// Lets the groups go on that have their majority, and wait only for [Witnesses]. Nobody is barred,
 /// so an absent node that returns saves what only it has.
-final class WitnessWaits {
+public final class WitnessWaits {
   private static final Method<Boolean, Boolean> STOP_WAITING =
       new Method<>("node.stopWaiting/1", Boolean.class, Boolean.class);
   private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -23,7 +23,7 @@ final class WitnessWaits {
 
   private final Peers peers;
 
-  WitnessWaits(Peers peers, Witnesses witnesses) {
+  public WitnessWaits(Peers peers, Witnesses witnesses) {
     this.peers = peers;
     peers.register(
         STOP_WAITING,
@@ -35,7 +35,7 @@ final class WitnessWaits {
 
   /// One sentence for each such group.
   static List<String> describe(Survey survey) {
-    return waitingIn(survey).stream()
+    return survey.awaitingWitness().stream()
         .map(
             group ->
                 "%s stops waiting for %s; if a disk was rolled back, data is missing until that node returns"
@@ -50,12 +50,8 @@ final class WitnessWaits {
   /// Gives them time to elect owners. Other groups may seem to lack a quorum only until then, as
   /// the half of a split does that a replica has yet to apply.
   void end(Survey survey, Supplier<Survey> surveyor) {
-    List<GroupPlacement> groups = waitingIn(survey);
-    List<NodeId> absent =
-        groups.stream()
-            .flatMap(group -> survey.remainsOf(group).missing().stream())
-            .distinct()
-            .toList();
+    List<GroupPlacement> groups = survey.awaitingWitness();
+    List<NodeId> absent = survey.missingFrom(groups);
     for (Map.Entry<NodeId, NodeReport> node : survey.reports().entrySet()) {
       if (absent.stream().anyMatch(node.getValue().awaited()::contains)) {
         Peers.await(peers.call(node.getKey(), STOP_WAITING, true, PATIENCE));
@@ -67,9 +63,5 @@ final class WitnessWaits {
         now = surveyor.get()) {
       LockSupport.parkNanos(LOOK_AGAIN.toNanos());
     }
-  }
-
-  private static List<GroupPlacement> waitingIn(Survey survey) {
-    return survey.view().placements().stream().filter(survey::awaitsWitness).toList();
   }
 }

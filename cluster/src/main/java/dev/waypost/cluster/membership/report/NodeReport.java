@@ -7,6 +7,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.model.SlotRange;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /// @param awaited the nodes without whose word it does not vote; absent from release 0.4.0
 /// @param unwritable its disk refuses writes
 /// @param rescuing it has overruled entries to save again
+/// @param doubts see [dev.waypost.cluster.doubt.Doubts#open]; absent from release 0.5.0
 public record NodeReport(
     Address listen,
     String version,
@@ -43,13 +45,15 @@ public record NodeReport(
     boolean keepsLostChanges,
     Set<NodeId> awaited,
     boolean unwritable,
-    boolean rescuing) {
+    boolean rescuing,
+    Map<String, String> doubts) {
 
   public static final Method<Boolean, NodeReport> ASK =
       new Method<>("node.report", Boolean.class, NodeReport.class);
 
   public NodeReport {
     awaited = Objects.requireNonNullElse(awaited, Set.of());
+    doubts = Objects.requireNonNullElse(doubts, Map.of());
   }
 
   /// @param current it votes, hears an owner, and has applied nearly all that is committed

@@ -2,6 +2,7 @@ package dev.waypost.cluster.membership.report;
 
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
+import dev.waypost.cluster.doubt.Doubts;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.peer.Address;
@@ -51,6 +52,7 @@ public final class Reports {
   private final BooleanSupplier overloaded;
   private final BooleanSupplier rescuing;
   private final Supplier<Set<NodeId>> awaited;
+  private final Doubts doubts;
   private final long startNanos = System.nanoTime();
   private final Promptness promptness = new Promptness(startNanos);
   private volatile boolean stopping;
@@ -64,7 +66,9 @@ public final class Reports {
       BooleanSupplier overloaded,
       BooleanSupplier rescuing,
       Supplier<Set<NodeId>> awaited,
+      Doubts doubts,
       Identity identity) {
+    this.doubts = doubts;
     this.identity = identity;
     this.awaited = awaited;
     this.overloaded = overloaded;
@@ -182,7 +186,8 @@ public final class Reports {
         new NotRestored(folder).hasAny(),
         awaited.get(),
         identity.isUnwritable(),
-        rescuing.getAsBoolean());
+        rescuing.getAsBoolean(),
+        doubts.open());
   }
 
   private List<SlotRange> missedHalves() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 ///   Never with two nodes, where neither may.
 /// @param settled every replica is so, and nothing is left to move, split or hand over
 /// @param problems one sentence for each thing that needs attention
+/// @param waits what is held back for an administrator's word. Each is among the `problems` too
 /// @param criticalRacks the racks whose loss would stop a shard, as things are now
 public record ClusterStatus(
     String id,
@@ -21,11 +22,20 @@ public record ClusterStatus(
     boolean healthy,
     boolean settled,
     List<String> problems,
+    List<Wait> waits,
     List<String> criticalRacks,
     List<Node> nodes,
     Group control,
     Group catalog,
     List<Group> shards) {
+
+  /// @param name see [dev.waypost.cluster.doubt.Doubt#word]
+  /// @param command the one that ends it
+  public record Wait(String name, String reason, String command) {
+    static Wait of(String name, String reason) {
+      return new Wait(name, reason, "waypost cluster confirm " + name);
+    }
+  }
 
   /// A member. `listen`, `version` and the figures after them are absent while it is not `up`.
   ///

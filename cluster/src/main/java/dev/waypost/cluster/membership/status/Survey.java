@@ -8,12 +8,14 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.doubt.Doubt;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.membership.placement.Health;
 import dev.waypost.cluster.membership.placement.Planner;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.membership.status.ClusterStatus.Group;
+import dev.waypost.cluster.membership.status.ClusterStatus.Wait;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
@@ -60,13 +62,15 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
                     Planner.Scope.BALANCE)
                 .isEmpty();
     SortedMap<String, List<String>> critical = criticalRacks();
+    List<Wait> waits = waits();
     return new ClusterStatus(
         Founding.of(view).clusterId(),
         Founding.of(view).backupId(),
         serving,
         healthy,
         settled,
-        problems(groups, critical),
+        problems(groups, critical, waits),
+        waits,
         List.copyOf(critical.keySet()),
         nodes(shards),
         control,
@@ -90,8 +94,43 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
   }
 
   /// Whether a group has its majority, but only an absent voter can tell that no disk went back.
-  public boolean awaitsWitness(GroupPlacement placement) {
+  private boolean awaitsWitness(GroupPlacement placement) {
     return ownerOf(placement).isEmpty() && remainsOf(placement).awaitsWitness();
+  }
+
+  public List<GroupPlacement> awaitingWitness() {
+    return view.placements().stream().filter(this::awaitsWitness).toList();
+  }
+
+  public List<NodeId> missingFrom(List<GroupPlacement> groups) {
+    return groups.stream().flatMap(g -> remainsOf(g).missing().stream()).distinct().toList();
+  }
+
+  /// The members that wait for an administrator to confirm this.
+  public List<NodeId> doubters(String word) {
+    return members(report -> report.doubts().containsKey(word));
+  }
+
+  /// Nodes that give the same reason share one.
+  public List<Wait> waits() {
+    Stream<Wait> ofNodes =
+        reports.values().stream()
+            .flatMap(report -> report.doubts().entrySet().stream())
+            .map(doubt -> Wait.of(doubt.getKey(), doubt.getValue()));
+    return Stream.concat(waitForWitness().stream(), ofNodes)
+        .distinct()
+        .sorted(Comparator.comparing(Wait::reason))
+        .toList();
+  }
+
+  /// One node cannot tell whether its doubt of its disk stops a group.
+  private Optional<Wait> waitForWitness() {
+    List<String> absent = missingFrom(awaitingWitness()).stream().map(this::name).toList();
+    String reason =
+        "Only "
+            + someOf(absent)
+            + " can tell that no other node's disk has gone back in time, so start it. If you cannot, confirm that no node was started from a snapshot.";
+    return absent.isEmpty() ? Optional.empty() : Optional.of(Wait.of(Doubt.DISKS.word(), reason));
   }
 
   /// Whom a group that has lost its quorum would go on from.
@@ -229,7 +268,8 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
   }
 
   /// Groups with the same trouble share one sentence, so that a large outage stays readable.
-  private List<String> problems(List<Group> groups, Map<String, List<String>> criticalRacks) {
+  private List<String> problems(
+      List<Group> groups, Map<String, List<String>> criticalRacks, List<Wait> waits) {
     List<String> problems = new ArrayList<>();
     view.members().stream()
         .filter(member -> !reports.containsKey(member.id()))
@@ -262,6 +302,7 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     criticalRacks.forEach(
         (rack, names) ->
             problems.add("The loss of rack " + rack + " would stop " + someOf(names) + "."));
+    waits.forEach(wait -> problems.add(wait.reason() + " To confirm, run: " + wait.command()));
     return problems;
   }
 
@@ -322,9 +363,7 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     List<String> awaited = group.waitingFor().stream().sorted().map(this::name).toList();
     if (awaitsWitness(view.placement(group.name()))) {
       return Optional.of(
-          "waiting for "
-              + String.join(" or ", awaited)
-              + ", which ran on after another node had stopped and may alone have the latest data; start it, or see 'cluster override'");
+          "waiting for " + String.join(" or ", awaited) + ", which may alone have the latest data");
     }
     if (group.owner() == null) {
       return Optional.of(

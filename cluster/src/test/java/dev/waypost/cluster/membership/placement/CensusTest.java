@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ class CensusTest {
   private static final NodeReport REPORT =
       new NodeReport(
           ANYWHERE, "", 0, 0, false, false, 0, false, 0, 0, List.of(), List.of(), List.of(), false,
-          Set.of(), false, false);
+          Set.of(), false, false, Map.of());
 
   private final Set<NodeId> down = new HashSet<>();
   private final Census census =
@@ -58,7 +59,8 @@ class CensusTest {
             false,
             Set.of(),
             true,
-            false);
+            false,
+            Map.of());
 
     assertThat(pass(15).full()).hasSize(100);
     assertThat(pass(30).dead()).isEmpty();
@@ -87,7 +89,8 @@ class CensusTest {
             false,
             Set.of(),
             false,
-            false);
+            false,
+            Map.of());
     assertThat(pass(5).full()).isEmpty();
     assertThat(pass(10).full()).hasSize(100);
     report = REPORT;

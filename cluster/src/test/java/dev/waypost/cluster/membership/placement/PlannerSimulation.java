@@ -144,7 +144,8 @@ final class PlannerSimulation {
               false,
               Set.of(),
               false,
-              false));
+              false,
+              Map.of()));
     }
     Change change = new Change();
     Slowness.revise(view, reports, change);

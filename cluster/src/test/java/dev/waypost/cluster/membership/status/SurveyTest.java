@@ -225,7 +225,8 @@ class SurveyTest {
         false,
         Set.of(),
         false,
-        false);
+        false,
+        Map.of());
   }
 
   private static ControlView viewOf(NodeId... nodes) {
