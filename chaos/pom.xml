@@ -8,4 +8,10 @@
   </parent>
   <artifactId>waypost-chaos</artifactId>
   <description>Disks and networks that fail on demand, for fault tests</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.waypost</groupId>
+      <artifactId>waypost-testing</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -27,18 +27,4 @@
       <artifactId>waypost-testing</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <systemPropertyVariables>
-            <!-- Seeds on every core would starve the clusters of the tests that run meanwhile. -->
-            <java.util.concurrent.ForkJoinPool.common.parallelism>3</java.util.concurrent.ForkJoinPool.common.parallelism>
-          </systemPropertyVariables>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -255,7 +255,7 @@ in_a_checkout() {
   mvn() {
     local built=(-B -Dquick -Dmaven.compiler.useIncrementalCompilation=false)
     case $* in
-      verify) grep '^  mvn -B verify' .ci/stages.sh ;; # A stage of its own.
+      verify) grep '^ *mvn -B verify ' .ci/jobs.py ;; # A job of its own.
       *-Dtest=*) command mvn "${built[@]}" "$@" -Dtrucks=20 ;;
       *) command mvn "${built[@]}" -q -Parchive "$@" -DskipTests; ls cli/target/waypost-*.tar.gz ;;
     esac

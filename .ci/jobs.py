@@ -1,0 +1,177 @@
+"""The jobs of .ci/run. Their needs are as measured on 32 cores: each run writes its own times to jobs.tsv."""
+
+from dataclasses import dataclass, field
+from math import ceil
+
+from cores import Needs
+from sources import classes, modules, short
+
+# Tests of elections have the shortest time-outs. What only computes takes the time that all others leave.
+ELECTIONS, PROCESSES, COMPUTING = 0, 5, 19
+
+# Maven finds other modules' classes only after a phase `compile`, which is told to do nothing.
+BUILT = ("MAVEN_OPTS=\"${MAVEN_OPTS:-} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC\" mvn -B -Dquick"
+         " -Dwaypost.times=\"$CLASS_TIMES\" -Dmaven.main.skip -Dmaven.resources.skip compile -am")
+QUICK_START = "WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1"
+SIDE_BY_SIDE = " ".join(f"-Djunit.jupiter.execution.parallel.{each}" for each in (
+    "enabled=true", "mode.default=concurrent", "config.strategy=fixed", "config.fixed.parallelism=8"))
+
+LINT = """
+shellcheck -x waypost .ci/run comparisons/run testing/seaweedfs e2e/src/test/resources/scenes.sh
+(cd server && npm run --silent check)
+flake8 --config audit/setup.cfg .ci audit e2e/src/test/clients
+mypy --config-file audit/setup.cfg -p audit
+mypy --config-file audit/setup.cfg .ci/*.py
+mypy --config-file audit/setup.cfg --ignore-missing-imports e2e/src/test/clients/use_python.py
+python3 -m unittest discover .ci
+"""
+
+# Each module with a job of its own: its needs, its JVMs and its niceness. `verify` runs the tests of the others.
+MODULES = {
+    "engine": (Needs(400, 4), 4, COMPUTING),
+    "engine-legacy": (Needs(200, 3), 2, COMPUTING),
+    "record": (Needs(300, 3), 3, COMPUTING),
+    "catalog": (Needs(100, 2), 2, COMPUTING),
+    "geo": (Needs(60, 2), 2, COMPUTING),
+    "fleet": (Needs(100, 2), 1, PROCESSES),
+    "store": (Needs(100, 1), 1, PROCESSES),
+    "cluster": (Needs(400, 4), 3, ELECTIONS),
+    "server": (Needs(300, 3), 2, ELECTIONS),
+    "cli": (Needs(300, 3), 2, ELECTIONS),
+}
+
+# Each class *IT that no job below names is a job of its own, with these needs or else the usual ones.
+USUAL = Needs(60, 2)
+PROCESS_TESTS: dict[str, Needs] = {
+    "ManyNodesIT": Needs(250, 4),
+    "OperatorFaultsIT": Needs(420, 2),
+    "TogetherIT": Needs(420, 3),
+    "ErraticStoreIT": Needs(300, 2),
+    "CompactionIT": Needs(300, 2),
+    "StoredDataIT": Needs(200, 2),
+    "TimelyIT": Needs(70, own=6),
+}
+OPTIONS = {
+    "CompactionIT": "-Dwaypost.rounds=6",
+    "StoredDataIT": "-Dwaypost.rounds=6",
+    "ErraticStoreIT": "-Dwaypost.storeSeed=1",
+}
+
+
+@dataclass(frozen=True)
+class Job:
+    """A script for bash. The run fails unless some test of each of its `classes` has run."""
+
+    name: str
+    needs: Needs
+    script: str
+    nice: int = PROCESSES
+    classes: list[str] = field(default_factory=list)
+    compiles: bool = False
+    in_place: bool = False
+
+
+def at_once(most: int, cores: int) -> int:
+    return min(most, ceil(cores / 3))
+
+
+def unit_tests(name: str, needs: Needs, nice: int, module: str, tests: list[str], options: str = "") -> Job:
+    return Job(name, needs, f"{BUILT} -pl {module} surefire:test -Dtest={','.join(tests)} {options}", nice, tests)
+
+
+def process_tests(name: str, needs: Needs, tests: str, options: str = "", nice: int = PROCESSES) -> Job:
+    """`tests` is as Failsafe takes it."""
+    return Job(name, needs, f"{BUILT} -pl e2e failsafe:integration-test failsafe:verify -Dit.forks=1 -Dwaypost.long"
+                            f" -Dfailsafe.failIfNoSpecifiedTests=false -Dit.test='{tests}' {options}", nice,
+               [f"dev.waypost.e2e.{test.partition('#')[0]}" for test in tests.split(",") if test[0] != "!"])
+
+
+def module_tests(module: str, cores: int) -> Job:
+    needs, forks, nice = MODULES.get(module, (Needs(30, 1), 1, PROCESSES))
+    return unit_tests(module, needs, nice, module, classes(module), f"-DforkCount={at_once(forks, cores)}")
+
+
+def named(module: str, *names: str) -> list[str]:
+    by_name = {short(each): each for each in classes(module)}
+    return [by_name[name] for name in names]
+
+
+def build(cores: int) -> Job:
+    """Its one test has Maven fetch what runs tests, before many jobs would at once. ConnectorsIT needs npm's part."""
+    return Job("build", Needs(60, cores), f"""
+        (cd server && npm ci --silent)
+        mvn -B -q -T{min(cores, 8)} -Dquick -Parchive -Dwaypost.long -Dtest=ExpectedFailureTest -Dit.test=None verify
+        """, nice=0, in_place=True)
+
+
+def verify(cores: int) -> Job:
+    """The README's command, from nothing, so that the formatter, Error Prone and NullAway see every file. It is
+    answerable for every class with tests that has no other job, whatever its name."""
+    tests = [name for module in modules() if module not in MODULES for name in classes(module)]
+    misnamed = [name for module in modules() for name in classes(module, "")
+                if not name.endswith(("Test", "IT", "Benchmark") if module == "e2e" else "Test")]
+    return Job("verify", Needs(500, 2), f"""
+        rm -rf -- */target
+        mvn -B verify -T{at_once(2, cores)} -Dwaypost.times="$CLASS_TIMES" -Dtest={','.join(tests)} -Dit.test=ArchiveIT
+        """, classes=[*tests, *misnamed, "dev.waypost.e2e.ArchiveIT"], compiles=True)
+
+
+def abuse(name: str, seconds: int, tests: str) -> Job:
+    """Two abuses run at a time, each with three cores for its nodes. A starved abuser would offer less abuse."""
+    return process_tests(name, Needs(seconds, 1, own=6), tests, f"-Dwaypost.cpus=$OWN_CORES {SIDE_BY_SIDE}", ELECTIONS)
+
+
+def every(cores: int) -> list[Job]:
+    stacked = "AbuseIT#fiftyThousandIdenticalZones*"
+    jobs = [
+        Job("lint", Needs(30, 1), LINT, COMPUTING),
+        Job("comparisons", Needs(30, 1), "mvn -B -f comparisons/pom.xml verify", COMPUTING),
+        verify(cores),
+        *(module_tests(module, cores) for module in MODULES),
+        unit_tests("schedules", Needs(220, 4), ELECTIONS, "cluster", named("cluster", "FaultSchedulesTest"),
+                   "-Dwaypost.long"),
+        unit_tests("overload", Needs(200, 4), COMPUTING, "server",
+                   named("server", "OverloadSimulationTest", "WaitsSimulationTest"), "-Dwaypost.long"),
+        unit_tests("upgrading", Needs(200, 2), ELECTIONS, "cluster", classes("cluster", holding="TestShards"),
+                   "-Dwaypost.level=5"),
+        Job("faults", Needs(380, 2), f"{QUICK_START} ./waypost faults --count 16 --scale 0.0001"),
+        Job("slowness", Needs(200, 1.5),
+            f"{QUICK_START} ./waypost faults --only slow-links,starve,rollout --count 3 --scale 0.0001"),
+        Job("audit", Needs(110, 2), f"{QUICK_START} python3 -m audit local --duration 12 --calm 2 --abuse 0"
+                                    " --devices 20 --faults kill --tamper"),
+        Job("stories", Needs(180, own=8), f"""
+            {QUICK_START} python3 -m audit local --seed 7 --duration 90 --calm 15 --abuse 0 2>&1 | tee stories.out ||
+              grep -q '^PROMISES BROKEN (latency): ' stories.out # journal/bugs/cold-cluster-misses-promise-5.md
+            """, ELECTIONS),
+        process_tests("manual", Needs(600, 6), "ManualIT#eachCommandRuns", f"-Dwaypost.abreast={at_once(4, cores)}"),
+        process_tests("builds", Needs(300, 3), "ManualIT,!ManualIT#eachCommandRuns",
+                      f"-Dwaypost.abreast={at_once(3, cores)}", COMPUTING),
+        abuse("stacked", 700, stacked),
+        abuse("abuse", 960, f"AbuseIT,ZoneAbuseIT,!{stacked}"),
+    ]
+    others = {*classes("e2e", "IT")} - {name for job in jobs for name in job.classes}
+    return jobs + [process_tests(name, PROCESS_TESTS.get(name, USUAL), name, OPTIONS.get(name, ""))
+                   for name in sorted(map(short, others))]
+
+
+def quick(cores: int, changed: list[str]) -> list[Job]:
+    """The changed modules, and always the rules of the architecture, the pinned releases and a few faults."""
+    whole = sorted({*changed, "e2e"})
+    jobs = [
+        *(module_tests(module, cores) for module in whole),
+        Job("lint", Needs(30, 1), LINT, COMPUTING),
+        process_tests("stored-releases", Needs(150, 2), "StoredDataIT,StoredHistoryIT"),
+        Job("kill-and-power-cut", Needs(130, 1.5),
+            f"{QUICK_START} ./waypost faults --only kill,power-cut --count 2 --scale 0.0001"),
+    ]
+    if "engine-legacy" not in whole:
+        jobs.append(unit_tests("recorded-logs", Needs(60, 2), COMPUTING, "engine-legacy",
+                               named("engine-legacy", "UpgradeTest")))
+    if changed:
+        jobs.append(Job("analysis", Needs(120, 1), f"""
+            mvn -B -q -pl {','.join(changed)} spotless:check
+            rm -rf {' '.join(f'{module}/target' for module in changed)}
+            mvn -B -q -T{at_once(2, cores)} -pl {','.join(changed)} -am \\
+              -Dmaven.compiler.useIncrementalCompilation=false test-compile
+            """, COMPUTING, compiles=True))
+    return jobs
