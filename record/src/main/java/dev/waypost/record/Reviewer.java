@@ -99,29 +99,30 @@ public final class Reviewer {
     return new Case(dossier.operator(), dossier.device());
   }
 
-  /// How many devices, of one operator or of all, may have visits that their saved positions do not
+  /// The devices, of one operator or of all, that may have visits that their saved positions do not
   /// bear out. Those that could wait are made due.
-  public int unsettled(@Nullable String operator) {
-    long count = countAmong(operator, dossier -> dossier.need() == Need.REVIEW);
-    if (count == 0) {
-      count =
-          countAmong(
+  public List<Case> unsettled(@Nullable String operator) {
+    List<Case> cases = casesAmong(operator, dossier -> dossier.need() == Need.REVIEW);
+    if (cases.isEmpty()) {
+      cases =
+          casesAmong(
               operator,
               each ->
                   each.need() != Need.NOTHING && host.betweenEntries(now -> hasNews(each, now)));
     }
-    if (count > 0) {
+    if (!cases.isEmpty()) {
       hurried.add(operator == null ? EVERYONE : operator);
     }
-    return (int) count;
+    return cases;
   }
 
-  private long countAmong(@Nullable String operator, Predicate<Dossier> test) {
+  private List<Case> casesAmong(@Nullable String operator, Predicate<Dossier> test) {
     return host.dossiers().needy(operator).values().stream()
         .map(Dossier::fromBytes)
         .filter(test)
         .limit(MOST_COUNTED)
-        .count();
+        .map(Reviewer::caseOf)
+        .toList();
   }
 
   private static boolean hasNews(Dossier dossier, Moment now) {

@@ -74,10 +74,10 @@ class GatewaysTest {
     send(IntStream.range(25, 40));
     shard.passUntil(shard.nowMillis() + 10_000);
 
-    assertThat(shard.reviewer.unsettled(OPERATOR)).isOne();
+    assertThat(shard.reviewer.unsettled(OPERATOR)).hasSize(1);
     shard.passUntil(shard.nowMillis() + 1_000);
 
-    assertThat(shard.reviewer.unsettled(OPERATOR)).isZero();
+    assertThat(shard.reviewer.unsettled(OPERATOR)).isEmpty();
     assertTheStayEndsWhenItLeft();
   }
 

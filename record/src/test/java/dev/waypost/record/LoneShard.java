@@ -93,7 +93,7 @@ final class LoneShard implements Reviewer.Host {
   /// Lets every wait end, and then waits as `send --wait` does.
   LoneShard settle() throws IOException {
     passUntil(nowMillis + 20 * 60_000);
-    for (int round = 0; reviewing && reviewer.unsettled(null) > 0; round++) {
+    for (int round = 0; reviewing && !reviewer.unsettled(null).isEmpty(); round++) {
       assertThat(round).as("rounds until settled").isLessThan(100);
       passUntil(nowMillis + 1000);
     }

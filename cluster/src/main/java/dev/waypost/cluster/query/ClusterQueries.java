@@ -12,11 +12,13 @@ import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.query.EditStatus;
+import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
+import dev.waypost.record.Reviewer;
 import dev.waypost.record.Unjudged;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
@@ -118,11 +120,25 @@ public final class ClusterQueries {
     scatter.serve(
         UNJUDGED,
         (shard, q) -> new Stretches(Unjudged.since(shard.notes(), q.operator(), q.millis())));
-    scatter.serve(
-        WAITING,
-        (shard, q) -> {
-          int waiting = shard.withEngine(engine -> engine.queries().waiting(q.operator()));
-          return waiting + corrector.unsettled(shard, q.operator());
+    scatter.serve(WAITING, (shard, q) -> waitingIn(shard, corrector, q.operator()));
+  }
+
+  /// A device may wait for both its positions and its review. The engine is asked first too, since
+  /// the end of a wait can make a review due.
+  private static int waitingIn(Shard shard, Corrector corrector, @Nullable String operator) {
+    int before = shard.withEngine(engine -> engine.queries().waiting(operator));
+    List<Reviewer.Case> unreviewed = corrector.unsettled(shard, operator);
+    if (unreviewed.isEmpty()) {
+      return before;
+    }
+    return shard.withEngine(
+        engine -> {
+          EngineQuestions now = engine.queries();
+          long others =
+              unreviewed.stream()
+                  .filter(each -> !now.countsAsWaiting(each.operator(), each.device()))
+                  .count();
+          return now.waiting(operator) + (int) others;
         });
   }
 

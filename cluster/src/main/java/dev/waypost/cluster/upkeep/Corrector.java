@@ -130,7 +130,7 @@ public final class Corrector implements AutoCloseable {
   }
 
   /// See [Reviewer#unsettled]. For any thread.
-  public int unsettled(Shard shard, @Nullable String operator) {
+  public List<Reviewer.Case> unsettled(Shard shard, @Nullable String operator) {
     return reviewerOf(shard).unsettled(operator);
   }
 

@@ -51,6 +51,11 @@ public interface EngineQuestions {
   /// The devices with positions that a wait still keeps from being judged, of one operator or all.
   int waiting(@Nullable String operator);
 
+  /// Whether [#waiting] counts a device. The engine of releases before 0.4.0 does not tell.
+  default boolean countsAsWaiting(String operator, String name) {
+    return false;
+  }
+
   /// See `LargeOperators.usage`.
   Map<String, Usage> usageOfLarge(Set<String> named);
 

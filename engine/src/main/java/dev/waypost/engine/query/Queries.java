@@ -130,12 +130,21 @@ public final class Queries implements EngineQuestions {
   public int waiting(@Nullable String operator) {
     long waiting = 0;
     for (Operator each : world.operators.select(operator)) {
-      Arrears arrears = each.arrears;
       // Which devices the queue is for is not known, so this may be too many.
-      long putOff = arrears.positions() + arrears.retirements() + arrears.overdue.cardinality();
+      long putOff = putOff(each.arrears);
       waiting += Math.min(each.waiting + putOff, Math.max(each.tally.devices, putOff > 0 ? 1 : 0));
     }
     return (int) waiting;
+  }
+
+  @Override
+  public boolean countsAsWaiting(String operator, String name) {
+    return find(operator, name)
+        && (device.has(Device.WAITING) || putOff(device.operator().arrears) > 0);
+  }
+
+  private static long putOff(Arrears arrears) {
+    return arrears.positions() + arrears.retirements() + arrears.overdue.cardinality();
   }
 
   @Override
