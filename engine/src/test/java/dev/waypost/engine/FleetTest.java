@@ -25,6 +25,9 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Guess;
+import dev.waypost.model.LateStretch;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
@@ -214,6 +217,15 @@ class FleetTest {
     engine.apply(Tick.of(trip.wallMillis, 0, 1), rows.array(), 0, rows.size(), out);
     assertThat(out.cursor().drain()).extracting(Alert::device).containsExactly("d0", "d1");
     assertThat(engine.takeFaults()).singleElement().asString().contains("d0", "afresh");
+    Position skipped = fleet(OPERATOR, 0, 1, IN, 2).getFirst();
+    assertThat(engine.takeGuesses())
+        .singleElement()
+        .returns(Guess.Cause.FAILED, Guess::cause)
+        .returns("d0", guess -> DeviceKey.device(guess.key(), 0))
+        .returns(skipped.timeMillis(), Guess::toMillis);
+    assertThat(engine.takeLate())
+        .singleElement()
+        .returns(skipped.timeMillis(), LateStretch::toMillis);
     assertThat(engine.queries().device(OPERATOR, "d0").orElseThrow().waits()).isEmpty();
   }
 }

@@ -223,7 +223,7 @@ public final class Arrivals {
           stage = JUDGED;
         }
       } catch (RuntimeException e) {
-        pipeline.onFault(device, e);
+        pipeline.onFault(device, e, batch.timeMillis(rows[i]));
       }
       passageNumbers[i] = -1;
       if (stage != DONE) {
@@ -298,7 +298,7 @@ public final class Arrivals {
         }
         pipeline.waits.afterPosition(device);
       } catch (RuntimeException e) {
-        pipeline.onFault(device, e);
+        pipeline.onFault(device, e, batch.timeMillis(passage.row));
       }
       world.meter.charge(device, 0);
     }

@@ -24,8 +24,12 @@ import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.model.Guess;
+import dev.waypost.model.Position;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /// The state of one engine and its stages, wired together. A position goes from [Arrivals] through
 /// [Sequencer], [Timeline], [Tracker] and [Judge] to [Transitions]. Time goes from [Schedule] to
@@ -85,9 +89,21 @@ public final class Pipeline {
   ///
   /// It keeps its place in its sequence and its open episodes, and forgets its track. Its next
   /// believed position is located afresh, which closes and opens what it must. Its held positions
-  /// stay too. If it keeps failing with none of them taken, they cannot be read.
+  /// stay too. If it keeps failing with none of them taken, they cannot be read. All that it may
+  /// have skipped is named and reviewed.
+  ///
+  /// A failure of this node's files is thrown on, since another replica would judge the position.
   void onFault(Device device, RuntimeException cause) {
+    onFault(device, cause, Position.ABSENT);
+  }
+
+  /// The same while a position was being taken, which was sent with this time or with none.
+  void onFault(Device device, RuntimeException cause, long sentMillis) {
+    if (cause instanceof UncheckedIOException) {
+      throw cause;
+    }
     transitions.end();
+    nameSkipped(device, sentMillis);
     world.count(Counter.FAULTS);
 
     sequencer.recover(device);
@@ -106,6 +122,25 @@ public final class Pipeline {
             "judging device %s of operator %s failed, so it starts afresh at its next position"
                 .formatted(device.name(), device.operator().name),
             cause));
+  }
+
+  /// The stretch runs from the last position that was believed to the last that has come.
+  private void nameSkipped(Device device, long sentMillis) {
+    var times = new LongSummaryStatistics();
+    if (device.has(Device.PLACED)) {
+      times.accept(device.believedTimeMillis());
+    }
+    if (device.has(Device.STARTED)) {
+      times.accept(device.timeMillis());
+    }
+    if (device.has(Device.BUSY)) {
+      device.ledger().heldTimes().forEach(times);
+    }
+    if (sentMillis != Position.ABSENT || times.getCount() == 0) {
+      times.accept(sentMillis == Position.ABSENT ? world.wallMillis : sentMillis);
+    }
+    world.guesses.name(device, times.getMin(), times.getMax(), Guess.Cause.FAILED);
+    world.late.addSkipped(device, times.getMin(), times.getMax());
   }
 
   /// Takes up a device whose state has been filled in from elsewhere: its timer, and its part in

@@ -7,6 +7,8 @@ import dev.waypost.model.ByteReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The runs of one device. One whose whole past is a single run has no ledger, since its row says
@@ -203,6 +205,16 @@ public final class Ledger {
     return held.positions()
         + doubtedPositions()
         + (interrupted == null || interrupted.rows == null ? 0 : interrupted.rows.size());
+  }
+
+  /// The times at the ends of all that it has yet to judge. No row is read for them.
+  public LongStream heldTimes() {
+    return LongStream.concat(
+        Stream.concat(held.all().stream(), Stream.ofNullable(interrupted))
+            .flatMapToLong(Run::times),
+        doubted == null
+            ? LongStream.empty()
+            : LongStream.of(doubted.first().timeMillis, doubted.last().timeMillis));
   }
 
   private int doubtedPositions() {

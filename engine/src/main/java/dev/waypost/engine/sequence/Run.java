@@ -9,6 +9,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.Halves;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /// Positions of one device in which the counter and the clock rise together. It is known by its two
@@ -150,6 +151,15 @@ public final class Run {
 
   public boolean isTimed() {
     return fromMillis != NO_TIME;
+  }
+
+  /// The times of its ends, which are those of their arrival if it has no other. None if it is
+  /// blind.
+  public LongStream times() {
+    if (isTimed()) {
+      return LongStream.of(fromMillis, toMillis);
+    }
+    return timeless ? LongStream.of(firstDatedMillis, datedMillis) : LongStream.empty();
   }
 
   public void forgetTimes() {

@@ -103,6 +103,14 @@ public final class LatePositions {
     }
   }
 
+  /// For a stretch in which a fault of the engine may have skipped positions.
+  public void addSkipped(Device device, long fromMillis, long toMillis) {
+    if (wanted && world.has(Provision.GUESSES_ARE_NAMED)) {
+      add(device, fromMillis, List.of());
+      add(device, toMillis, List.of());
+    }
+  }
+
   /// For a position whose time seems wrong. If it came before one that was put ahead of it, the
   /// order may be what is wrong.
   public void addIfOutOfTurn(Device device, Fix fix) {

@@ -20,6 +20,7 @@ import dev.waypost.legacy.frozen.state.Timers;
 import dev.waypost.legacy.frozen.state.World;
 import dev.waypost.legacy.frozen.storage.Spill;
 import dev.waypost.legacy.frozen.tick.Counter;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -68,6 +69,9 @@ public final class Pipeline {
   /// stay too. If it fails twice with none of them taken, they wait no longer, and only if that
   /// fails as well can they not be read.
   void onFault(Device device, RuntimeException cause) {
+    if (cause instanceof UncheckedIOException) {
+      throw cause; // This node's files failed, and another replica would judge the position.
+    }
     transitions.end();
     world.count(Counter.FAULTS);
     if (world.isV1()) {
