@@ -187,8 +187,9 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private void scrub() throws IOException {
     List<ZoneStore> held = generations().held();
     checks.keySet().retainAll(held);
-    for (ZoneStore store : held) {
-      checkOf(store).scrub(SCRUB_BYTES);
+    // Each gets its mender first, since damage in an older one ends this round.
+    for (JournalCheck check : held.stream().map(this::checkOf).toList()) {
+      check.scrub(SCRUB_BYTES);
     }
   }
 
