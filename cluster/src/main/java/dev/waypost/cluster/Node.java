@@ -11,6 +11,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.erasure.Erasures;
 import dev.waypost.cluster.erasure.Leftovers;
 import dev.waypost.cluster.feed.Feed;
+import dev.waypost.cluster.feed.Restores;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.membership.Administration;
@@ -78,7 +79,9 @@ public final class Node implements AutoCloseable {
                 catalog,
                 shares.verdicts(),
                 registry()));
-    feed = new Feed(shards, shares.turns(), catalog::clockCorrectionMillis);
+    feed =
+        new Feed(
+            shards, shares.turns(), catalog::clockCorrectionMillis, Restores.in(control().view()));
     var corrector =
         new Corrector(
             shards::local, shares.turns(), () -> System.nanoTime() / 1_000_000, registry());

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -127,6 +128,23 @@ public record Backup(
         catalogEnd,
         tables,
         newStats);
+  }
+
+  /// This backup with other rows in one of its tables.
+  Backup withTable(Table<?> table, Map<String, JsonNode> rows) {
+    Map<String, Map<String, JsonNode>> changed = new TreeMap<>(tables);
+    changed.put(table.name(), rows);
+    return new Backup(
+        format,
+        id,
+        clusterId,
+        takenAt,
+        shards,
+        catalog,
+        catalogAdditions,
+        catalogEnd,
+        changed,
+        stats);
   }
 
   /// The files that make up the catalog, one after the other.

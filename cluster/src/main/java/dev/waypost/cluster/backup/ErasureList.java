@@ -83,19 +83,6 @@ public record ErasureList(List<Erasure> later) {
         open.put(order.id(), Json.toTree(ErasureOrders.Stage.AFTER_BACKUP));
       }
     }
-    Map<String, Map<String, JsonNode>> tables = new TreeMap<>(backup.tables());
-    tables.put(ErasureOrders.ALL.name(), all);
-    tables.put(ErasureOrders.OPEN.name(), open);
-    return new Backup(
-        backup.format(),
-        backup.id(),
-        backup.clusterId(),
-        backup.takenAt(),
-        backup.shards(),
-        backup.catalog(),
-        backup.catalogAdditions(),
-        backup.catalogEnd(),
-        tables,
-        backup.stats());
+    return backup.withTable(ErasureOrders.ALL, all).withTable(ErasureOrders.OPEN, open);
   }
 }

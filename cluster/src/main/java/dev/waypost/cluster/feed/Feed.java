@@ -73,16 +73,18 @@ public final class Feed {
   private final ShardFeeds shards;
   private final ReadTurns turns;
   private final LongSupplier correctionMillis;
+  private final Restores restores;
 
   /// There is one on each node, since it also answers the others.
   ///
   /// @param correctionMillis what to add to this node's clock for the time by which shards are
   ///   stamped
-  public Feed(Shards shards, ReadTurns turns, LongSupplier correctionMillis) {
-    this(ShardPort.of(shards), turns, correctionMillis);
+  public Feed(Shards shards, ReadTurns turns, LongSupplier correctionMillis, Restores restores) {
+    this(ShardPort.of(shards), turns, correctionMillis, restores);
   }
 
-  Feed(ShardPort direct, ReadTurns turns, LongSupplier correctionMillis) {
+  Feed(ShardPort direct, ReadTurns turns, LongSupplier correctionMillis, Restores restores) {
+    this.restores = restores;
     this.correctionMillis = correctionMillis;
     port = new Detours(direct);
     this.turns = turns;
@@ -131,7 +133,7 @@ public final class Feed {
       Duration wait)
       throws InterruptedException {
     long begunStamp = nowStamp() + correctionMillis.getAsLong() * 1000;
-    FeedPage page = awaitPage(subject, operator, slots, from, room, wait);
+    FeedPage page = awaitPage(subject, operator, slots, from.on(restores.branch()), room, wait);
     return new FeedPage(
         page.groups(), page.alerts(), page.cursor().begunBy(begunStamp, slots), page.caughtUp());
   }
@@ -283,6 +285,8 @@ public final class Feed {
   }
 
   /// Reads a cursor as users give it: `now`, or what [FeedCursor#parse] takes.
+  ///
+  /// @throws LostCursorException if it lies beyond what a restore brought back
   public FeedCursor resolve(String cursor) throws InterruptedException {
     return resolve(cursor, SlotRange.ALL);
   }
@@ -290,14 +294,14 @@ public final class Feed {
   /// The same, for a reader of some slots, who then costs only their shards anything.
   public FeedCursor resolve(String cursor, SlotRange slots) throws InterruptedException {
     if (cursor.equals("now")) {
-      return end(slots);
+      return end(slots).on(restores.branch());
     }
     FeedCursor parsed = FeedCursor.parse(cursor);
     // Runs end only where shards do, and each costs a read. This node may not know of every split.
     if (parsed.runCount() > SPARE_RUNS + 2 * ranges(SlotRange.ALL).size()) {
       throw new MalformedException("this cursor is not of this cluster's alert feed");
     }
-    return parsed;
+    return FeedCursor.isToken(cursor) ? restores.admit(parsed) : parsed.on(restores.branch());
   }
 
   private List<SlotRange> ranges(SlotRange slots) {

@@ -31,9 +31,15 @@ public final class FeedCursor {
   private final long round;
   private final boolean skipsExpired;
   private final long begunStamp;
+  private final int branch;
 
   private FeedCursor(
-      NavigableMap<Integer, AlertPlace> places, long round, boolean skipsExpired, long begunStamp) {
+      NavigableMap<Integer, AlertPlace> places,
+      long round,
+      boolean skipsExpired,
+      long begunStamp,
+      int branch) {
+    this.branch = branch;
     this.places = Collections.unmodifiableNavigableMap(places);
     this.round = round;
     this.skipsExpired = skipsExpired;
@@ -47,12 +53,15 @@ public final class FeedCursor {
 
   /// Reads [#toString], `start`, or a time in ISO 8601.
   public static FeedCursor parse(String text) {
-    if (text.equals("start")) {
-      return START;
+    if (isToken(text)) {
+      return Tokens.FEED.read(text, FeedCursor::readFrom);
     }
-    return text.contains(":")
-        ? loggedFrom(parseTime(text))
-        : Tokens.FEED.read(text, FeedCursor::readFrom);
+    return text.equals("start") ? START : loggedFrom(parseTime(text));
+  }
+
+  /// Whether a text is meant as one that some cluster gave out.
+  static boolean isToken(String text) {
+    return !text.equals("start") && !text.contains(":");
   }
 
   private static Instant parseTime(String text) {
@@ -70,7 +79,7 @@ public final class FeedCursor {
   }
 
   private static FeedCursor everywhere(AlertPlace place) {
-    return new FeedCursor(new TreeMap<>(Map.of(0, place)), 0, false, 0);
+    return new FeedCursor(new TreeMap<>(Map.of(0, place)), 0, false, 0, 0);
   }
 
   /// The runs, cut to fit a range of slots.
@@ -95,7 +104,7 @@ public final class FeedCursor {
     if (slots.to() < SlotRange.SLOTS && !placeOf(places, slots.to()).equals(place)) {
       moved.put(slots.to(), placeOf(places, slots.to()));
     }
-    return new FeedCursor(moved, round, skipsExpired, begunStamp);
+    return new FeedCursor(moved, round, skipsExpired, begunStamp, branch);
   }
 
   private static AlertPlace placeOf(NavigableMap<Integer, AlertPlace> places, int slot) {
@@ -112,7 +121,16 @@ public final class FeedCursor {
   }
 
   FeedCursor inRound(long stamp) {
-    return new FeedCursor(places, stamp, skipsExpired, begunStamp);
+    return new FeedCursor(places, stamp, skipsExpired, begunStamp, branch);
+  }
+
+  /// That of the cluster which gave it out: see [Restores].
+  int branch() {
+    return branch;
+  }
+
+  FeedCursor on(int newBranch) {
+    return new FeedCursor(places, round, skipsExpired, begunStamp, newBranch);
   }
 
   /// Whether its reader, at a place, goes without alerts that a shard had dropped by a stamp. One
@@ -127,19 +145,19 @@ public final class FeedCursor {
 
   /// This cursor for a reader who begins anew, and accepts that some alerts are gone.
   FeedCursor skippingExpired() {
-    return new FeedCursor(places, round, true, 0);
+    return new FeedCursor(places, round, true, 0, branch);
   }
 
   /// This cursor once its reader has caught up.
   FeedCursor skippingNothing() {
-    return new FeedCursor(places, round, false, 0);
+    return new FeedCursor(places, round, false, 0, branch);
   }
 
   /// This cursor as a reader of some slots gets it back, whose reading began no later than a stamp.
   FeedCursor begunBy(long stamp, SlotRange slots) {
     boolean accepts = runs(slots).stream().map(Run::place).anyMatch(this::acceptsLossAt);
     return new FeedCursor(
-        places, round, skipsExpired, !accepts ? 0 : begunStamp == 0 ? stamp : begunStamp);
+        places, round, skipsExpired, !accepts ? 0 : begunStamp == 0 ? stamp : begunStamp, branch);
   }
 
   private static FeedCursor readFrom(ByteReader in) {
@@ -155,7 +173,8 @@ public final class FeedCursor {
           slot, new AlertPlace(stamp, withinEntry ? in.count() : 0, withinEntry ? in.count() : 0));
       slot = new SlotRange(slot, slot + (sizeAndWithin >> 1)).to();
     }
-    return new FeedCursor(places, round, skipsExpired, in.hasMore() ? in.varint() : 0);
+    long begunStamp = in.hasMore() ? in.varint() : 0;
+    return new FeedCursor(places, round, skipsExpired, begunStamp, in.hasMore() ? in.count() : 0);
   }
 
   /// The text that users hold: about seven characters a run.
@@ -175,8 +194,11 @@ public final class FeedCursor {
             }
             stamp = place.stamp();
           }
-          if (begunStamp != 0) {
+          if (begunStamp != 0 || branch != 0) {
             out.varint(begunStamp);
+          }
+          if (branch != 0) {
+            out.varint(branch);
           }
         });
   }

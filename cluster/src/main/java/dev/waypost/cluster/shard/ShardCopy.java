@@ -80,6 +80,11 @@ public final class ShardCopy {
     return Preamble.readFrom(state).ledger().catalogVersion();
   }
 
+  /// The stamp of the last entry that a copy's file `state` covers.
+  public static long stampOf(InputStream state) throws IOException {
+    return Preamble.readFrom(state).ledger().stamp();
+  }
+
   /// Writes the files of one founder of a new shard with `part` of these slots, unless the node has
   /// that shard already. The copy must be on the node's disk, and may be deleted afterwards.
   public void found(RaftHost raft, SlotRange part, List<Voter> founders, Voter self)

@@ -51,7 +51,7 @@ class CutLinkTest {
       throws Exception {
     var shards = new BareShards(root, 6);
     var cut = new Cut(shards, shards.at(DeviceKey.slot("acme", "van")).slots());
-    var feed = new Feed(cut, new ReadTurns(64), () -> 0);
+    var feed = new Feed(cut, new ReadTurns(64), () -> 0, Restores.NONE);
     shards.log("acme", "van", 1, Duration.ZERO);
 
     assertThat(feed.read("acme", FeedCursor.START, 10, Duration.ofSeconds(20)).alerts()).isOne();

@@ -55,6 +55,6 @@ class FeedClocksTest {
   private void start(int count, Duration ownersAhead) throws IOException {
     shards = new BareShards(root, count);
     shards.skew = _ -> ownersAhead;
-    feed = new Feed(shards, new ReadTurns(64), () -> 0);
+    feed = new Feed(shards, new ReadTurns(64), () -> 0, Restores.NONE);
   }
 }

@@ -136,6 +136,6 @@ class FeedExpiryTest {
   private void start(int count) throws IOException {
     shards = new BareShards(root, count);
     shards.skew = _ -> skew;
-    feed = new Feed(shards, new ReadTurns(64), skew::toMillis);
+    feed = new Feed(shards, new ReadTurns(64), skew::toMillis, Restores.NONE);
   }
 }

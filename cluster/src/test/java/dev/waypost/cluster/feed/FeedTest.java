@@ -345,7 +345,7 @@ class FeedTest {
 
   private void start(int count) throws IOException {
     shards = new BareShards(root, count);
-    feed = new Feed(shards, new ReadTurns(64), () -> 0);
+    feed = new Feed(shards, new ReadTurns(64), () -> 0, Restores.NONE);
   }
 
   private void logSome(int positions) {

@@ -14,6 +14,7 @@ import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.catalog.ErasedZones;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.feed.Restores;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
@@ -144,6 +145,8 @@ public record StorageApi(Node node) {
             view.list(ErasureOrders.ALL),
             ErasedZones.TABLE.name(),
             view.list(ErasedZones.TABLE),
+            Restores.TABLE.name(),
+            view.list(Restores.TABLE),
             Recomputations.TABLE_NAME,
             Recomputations.forBackup(view),
             Sinks.TABLE_NAME,

@@ -4,6 +4,7 @@ import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.catalog.CatalogUnavailableException;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.feed.ExpiredCursorException;
+import dev.waypost.cluster.feed.LostCursorException;
 import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.query.UnansweredException;
@@ -79,6 +80,14 @@ public final class Problem extends WaypostException {
       case ExpiredCursorException e ->
           new Problem(
                   410, detail(e) + "; to go on without them, use the cursor " + e.resumeCursor())
+              .with("cursor", e.resumeCursor());
+      case LostCursorException e ->
+          new Problem(
+                  410,
+                  detail(e)
+                      + ". Read again from the start, or go on from the backup's end with the cursor "
+                      + e.resumeCursor())
+              .with("backup_taken_at", e.backupTakenAt())
               .with("cursor", e.resumeCursor());
       case TimeoutException _ -> unavailable("the cluster did not answer in time");
       default -> {

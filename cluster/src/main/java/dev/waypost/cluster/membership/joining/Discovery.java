@@ -2,6 +2,7 @@ package dev.waypost.cluster.membership.joining;
 
 import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.backup.ErasureList;
+import dev.waypost.cluster.backup.RestoreRecord;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
@@ -289,7 +290,11 @@ public final class Discovery {
   }
 
   private void found(Collection<Member> founders, @Nullable Backup backup) throws IOException {
-    ControlView first = Founding.firstView(founders, config.initialShards(), backup);
+    Backup noted =
+        backup == null
+            ? null
+            : RestoreRecord.addTo(backup, Objects.requireNonNull(config.restore()));
+    ControlView first = Founding.firstView(founders, config.initialShards(), noted);
     mirror.adopt(first);
     LOG.info(
         "Founded a cluster of {} node(s) and {} shards",
