@@ -7,6 +7,8 @@ info:
     Geofence alerts from positions. Any node takes any request. An operator's key acts for that operator, within its
     scopes. The admin key acts for `operator`, else for `default`, or for all operators where a request says so.
     A query parameter that a request does not list is a 400, and so is a repeat of one that is no array. Trackers may send any.
+    A query that names an operator or a zone that never existed is a 404, and one whose period ends before it begins is a 400.
+    A cursor from beyond what a restore brought back is a 410, with `backup_taken_at`.
     Errors are RFC 9457 problem documents. After a 429 or 503, wait for `Retry-After` and send the whole request again.
     A change takes effect once for all its tries that have the same random `Idempotency-Key` header. Positions need none.
     Each answer is described in its JSON form, so that a generated client has one type for it. Where `format` offers CSV, lines or
@@ -81,7 +83,7 @@ paths:
       operationId: listAlerts
       tags: [alerts]
       summary: Read the alert log
-      description: The admin key with no operator reads all. A cursor that retention has passed gets 410.
+      description: The admin key with no operator reads all. A cursor that retention has passed gets 410, as does one from beyond what a restore brought back.
       security: [key: [read]]
       parameters:
         - $ref: "#/components/parameters/operator"
@@ -322,7 +324,7 @@ paths:
       security: [key: [read]]
       parameters:
         - $ref: "#/components/parameters/operator"
-        - { name: zone, in: query, schema: { type: string } }
+        - { name: zone, in: query, schema: { type: string }, description: "One that never existed gets 404, but a deleted one does not." }
         - { name: episode, in: query, schema: { type: string }, description: Only this visit. It is found much sooner with its device or zone. }
         - { name: tag, in: query, schema: { type: array, items: { type: string } }, description: Only zones that had one of these when the stay ended. }
         - { name: recomputation, in: query, schema: { type: string }, description: "List what this recomputation would change instead, each visit with its `change`." }
@@ -350,7 +352,7 @@ paths:
       operationId: listVisitChanges
       tags: [visits]
       summary: Each visit when it closes, and whenever it changes afterwards
-      description: Each episode and version comes once. The admin key with no operator reads all. A cursor that retention has passed gets 410.
+      description: Each episode and version comes once. The admin key with no operator reads all. A cursor that retention has passed gets 410, as does one from beyond what a restore brought back.
       security: [key: [read]]
       parameters:
         - $ref: "#/components/parameters/operator"
@@ -373,7 +375,7 @@ paths:
       operationId: startRecomputation
       tags: [visits]
       summary: Judge a past period again, by the zones' history as it is now
-      description: No visit changes until it is applied. A period whose positions, visits or zones are not all kept gets 410, with `complete_from`.
+      description: No visit changes until it is applied. A period whose positions, visits or zones are not all kept gets 410, with `complete_from`. An unknown zone or device gets 404.
       security: [key: [manage]]
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
@@ -549,6 +551,7 @@ paths:
       operationId: getOperator
       tags: [operators]
       summary: An operator's rules
+      description: One that has never been used gets 404.
       security: [key: [read]]
       parameters:
         - $ref: "#/components/parameters/name"
@@ -615,7 +618,7 @@ paths:
       operationId: getOsmand
       tags: [trackers]
       summary: Save a position in the OsmAnd protocol
-      description: Its fields come in the query, as a form, or as JSON.
+      description: Its fields come in the query, as a form, or as JSON. A fix that names no device gets 400.
       security: [key: [send]]
       responses:
         "200": { $ref: "#/components/responses/Tracked" }
@@ -1121,7 +1124,7 @@ components:
   securitySchemes:
     key: { type: http, scheme: bearer }
   parameters:
-    operator: { name: operator, in: query, schema: { type: string }, description: Whom the admin key acts for. }
+    operator: { name: operator, in: query, schema: { type: string }, description: "Whom the admin key acts for. Saving positions, zones, a key, a sink or a source makes a new one. Anything else gets 404 if it has never been used." }
     id: { name: id, in: path, required: true, schema: { type: string } }
     name: { name: name, in: path, required: true, schema: { type: string } }
     device: { name: device, in: query, schema: { type: string } }
@@ -1130,7 +1133,7 @@ components:
     partial: { name: partial, in: query, schema: { type: boolean }, description: "Give what is left of a period that retention has cut into, and not a 410." }
     format: { name: format, in: query, schema: { type: string, enum: [json, csv] }, description: Overrides `Accept`. }
     historyLimit: { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 50000 }, description: "For JSON, 1,000 by default." }
-    page: { name: cursor, in: query, schema: { type: string }, description: The last page's `next`. }
+    page: { name: cursor, in: query, schema: { type: string }, description: "The last page's `next`. One from before a restore gets 410." }
     bbox: { name: bbox, in: query, schema: { type: string }, description: "west,south,east,north in degrees. It may cross the antimeridian." }
     ifMatch: { name: If-Match, in: header, schema: { type: string }, description: "The revision that the zone must be at, or *. Otherwise 412." }
     include: { name: include, in: query, schema: { type: string, enum: [zone] }, description: "Adds `zone_properties`, as of each item's revision; for a delete, as they were until then." }
@@ -1212,6 +1215,7 @@ components:
         limit: { type: string, description: "With 429, or 403 for a quota of zones: the limit that the operator is at, if it is at one." }
         revision: { type: integer, format: int64, description: "With 412: the zone's revision, or 0." }
         cursor: { type: string, description: "With 410: a cursor that passes over what is gone." }
+        backup_taken_at: { type: string, format: date-time, description: "With 410: the time of the backup from which the cluster was restored." }
         complete_from: { $ref: "#/components/schemas/CompleteFrom" }
     CompleteFrom:
       type: string

@@ -24,7 +24,7 @@ final class AlertsCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (include.value() != null) {
       // The binary feed is the log as it is stored.
       new HttpFeed("/v1/alerts", "alerts", "alert", types.value())
@@ -33,7 +33,9 @@ final class AlertsCommand implements Callable<Integer> {
     }
     try (WaypostClient client = cluster.connect();
         AlertFeed feed =
-            client.alerts(operator.name(), flags.start()).only(types.or(AlertTypes.USUAL));
+            client
+                .alerts(operator.name(), flags.startFor(operator, client))
+                .only(types.or(AlertTypes.USUAL));
         AlertPrinter out = new AlertPrinter(Output.open())) {
       AlertPage page;
       do {

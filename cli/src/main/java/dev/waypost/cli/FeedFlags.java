@@ -1,5 +1,6 @@
 package dev.waypost.cli;
 
+import dev.waypost.client.WaypostClient;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -36,6 +37,15 @@ final class FeedFlags {
     return cursorFile != null && Files.exists(cursorFile)
         ? Files.readString(cursorFile).strip()
         : from;
+  }
+
+  /// The same, once a follower has awaited its operator's first use. All that this brings is after
+  /// `now`.
+  @Nullable String startFor(OperatorOption operator, WaypostClient client)
+      throws IOException, InterruptedException {
+    String start = start();
+    boolean isNew = follow && operator.awaitFirstUse(client.http());
+    return isNew && "now".equals(start) ? null : start;
   }
 
   /// How long to wait for a page. The first is not awaited, so that `now` is saved as a cursor.

@@ -15,11 +15,12 @@ import org.jspecify.annotations.Nullable;
 record HttpFeed(String path, String member, String noun, @Nullable String types) {
   /// Prints each item as a line.
   void print(FeedFlags feed, OperatorOption operator, IncludeOption include, ClusterOptions cluster)
-      throws IOException {
-    String cursor = feed.start();
+      throws IOException, InterruptedException {
+    String cursor;
     long printed = 0;
     try (var client = cluster.connect();
         OutputStream out = Output.open()) {
+      cursor = feed.startFor(operator, client);
       JsonNode page;
       do {
         String request =

@@ -1,7 +1,12 @@
 package dev.waypost.cli;
 
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
+import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostException;
 import dev.waypost.model.Ids;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +14,8 @@ import picocli.CommandLine.Option;
 
 /// Whom a command acts for.
 final class OperatorOption {
+  private static final Duration POLL_GAP = Duration.ofMillis(500);
+
   @Option(
       names = "--operator",
       paramLabel = "NAME",
@@ -21,6 +28,31 @@ final class OperatorOption {
 
   String nameOrDefault() {
     return Objects.requireNonNullElse(name, Ids.DEFAULT_OPERATOR);
+  }
+
+  /// Returns whether it had to wait, because the operator named did not exist yet.
+  boolean awaitFirstUse(HttpApi http) throws InterruptedException {
+    if (name == null || exists(name, http)) {
+      return false;
+    }
+    System.err.println("There is no operator '" + name + "' yet. Waiting for its first use.");
+    do {
+      Thread.sleep(POLL_GAP);
+    } while (!exists(name, http));
+    return true;
+  }
+
+  private static boolean exists(String operator, HttpApi http) {
+    try {
+      // Unlike most requests, this one needs no group's quorum.
+      var _ = http.get(HttpApi.path("/v1/erasures/count", "operator", operator));
+      return true;
+    } catch (WaypostException e) {
+      if (e.status() != HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /// Call when a question about one operator has found nothing. If the admin key asked about

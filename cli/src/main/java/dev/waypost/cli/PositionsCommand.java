@@ -21,13 +21,14 @@ final class PositionsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    String meant = device == null ? null : TypedDevice.meant(device, operator, cluster);
     String path =
         HttpApi.path(
             "/v1/positions",
             "operator",
             operator.name(),
             "device",
-            device == null ? null : TypedDevice.meant(device, operator, cluster),
+            meant,
             "from",
             period.from(),
             "to",
@@ -37,8 +38,9 @@ final class PositionsCommand implements Callable<Integer> {
             "history",
             "true");
     // With no device, the admin key reads every operator's.
-    if (!Answers.copy(cluster, path) && device != null) {
+    if (!Answers.copy(cluster, path) && meant != null) {
       operator.explainNothingFound(cluster);
+      TypedDevice.sayIfUnknown(meant, operator, cluster);
     }
     return 0;
   }

@@ -29,6 +29,16 @@ final class TypedDevice {
     }
   }
 
+  /// Call when a question about a device has found nothing.
+  static void sayIfUnknown(String id, OperatorOption operator, ClusterOptions cluster)
+      throws IOException {
+    try (var client = cluster.connect()) {
+      if (!isKnown(client.http(), operator.name(), id)) {
+        System.err.println("Nothing was found: no position of a device '" + id + "' is kept.");
+      }
+    }
+  }
+
   /// A device that was retired or only imported is known by its history. A key that may not read
   /// knows none.
   private static boolean isKnown(HttpApi http, @Nullable String operator, String id)

@@ -18,7 +18,7 @@ final class VisitChangesCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     new HttpFeed("/v1/visits/changes", "visits", "change", null)
         .print(feed, operator, include, cluster);
     return 0;

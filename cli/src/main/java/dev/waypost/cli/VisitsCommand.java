@@ -64,9 +64,7 @@ final class VisitsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (zone != null) {
-      requireZone(zone);
-    }
+    String meant = device == null ? null : TypedDevice.meant(device, operator, cluster);
     String path =
         HttpApi.path(
             "/v1/visits",
@@ -77,7 +75,7 @@ final class VisitsCommand implements Callable<Integer> {
             "zone",
             zone,
             "device",
-            device == null ? null : TypedDevice.meant(device, operator, cluster),
+            meant,
             "include",
             include.value(),
             "episode",
@@ -99,14 +97,10 @@ final class VisitsCommand implements Callable<Integer> {
     path += tags.stream().map(tag -> "&tag=" + HttpApi.escape(tag)).collect(joining());
     if (!Answers.copy(cluster, path)) {
       operator.explainNothingFound(cluster);
+      if (meant != null) {
+        TypedDevice.sayIfUnknown(meant, operator, cluster);
+      }
     }
     return 0;
-  }
-
-  /// A mistyped zone must not pass for one that nobody visited.
-  private void requireZone(String id) {
-    try (var client = cluster.connect()) {
-      ZonesCommand.requireKnown(client.http(), operator.name(), id);
-    }
   }
 }

@@ -48,7 +48,8 @@ public final class AlertFeed implements AutoCloseable {
   /// Returns the alerts after the last page, or an empty page if none comes within `wait`. A node
   /// waits a minute at most.
   ///
-  /// @throws WaypostException with status 410 if retention has passed the cursor
+  /// @throws WaypostException with status 404 if the operator has never been used, or 410 if
+  ///   retention has passed the cursor or it lies beyond what a restore brought back
   public AlertPage next(Duration wait) {
     if ("now".equals(cursor) && wait.isPositive()) {
       // Another node would take the word for a later moment, so it becomes a place before any wait.

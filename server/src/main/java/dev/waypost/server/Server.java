@@ -22,8 +22,10 @@ import dev.waypost.server.api.HealthApi;
 import dev.waypost.server.api.HistoryApi;
 import dev.waypost.server.api.HistoryUpload;
 import dev.waypost.server.api.KeysApi;
+import dev.waypost.server.api.KnownNames;
 import dev.waypost.server.api.LimitsApi;
 import dev.waypost.server.api.OperatorsApi;
+import dev.waypost.server.api.PageCursors;
 import dev.waypost.server.api.RecomputationsApi;
 import dev.waypost.server.api.StorageApi;
 import dev.waypost.server.api.UploadApi;
@@ -36,6 +38,7 @@ import dev.waypost.server.binary.BinaryService;
 import dev.waypost.server.binary.Spacing;
 import dev.waypost.server.erasure.ErasuresApi;
 import dev.waypost.server.erasure.OperatorRemoval;
+import dev.waypost.server.erasure.OperatorRows;
 import dev.waypost.server.http.Budget;
 import dev.waypost.server.http.Parsers;
 import dev.waypost.server.http.Routes;
@@ -110,7 +113,9 @@ public final class Server implements AutoCloseable {
             ClusterShards.timer(registry));
     var edits = new CatalogAccess(node.catalog(), node.shards(), node.control());
     var details = new CatalogDetails(node);
-    var alerts = new AlertsApi(node.feed(), node.shares().readers(), details);
+    var names = new KnownNames(edits, node.queries(), OperatorRows::hasAny);
+    var cursors = new PageCursors(node.control());
+    var alerts = new AlertsApi(node.feed(), node.shares().readers(), details, names);
     ingest = new Ingest(shards, budget, credit);
     ticking =
         new Chore(
@@ -163,6 +168,7 @@ public final class Server implements AutoCloseable {
     routes =
         new Routes(vertx, signIns, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
 
+    routes.checkOperatorsWith(names::requireOperator);
     new UploadApi(
             ingest,
             malformed,
@@ -173,9 +179,9 @@ public final class Server implements AutoCloseable {
     new ZonesApi(edits, node.shares().readers(), node.stateFolder()).addTo(routes);
     zoneUploads = new ZoneUploads(node.catalog(), node.shares(), node.usage());
     new ZoneEditsApi(edits, zoneUploads, node.control()).addTo(routes);
-    new EditsApi(edits, node.queries()).addTo(routes);
-    new DevicesApi(node.queries(), node.shares().readers()).addTo(routes);
-    var recomputations = new RecomputationsApi(node.recomputations(), node.control(), edits);
+    new EditsApi(edits, node.queries(), names).addTo(routes);
+    new DevicesApi(node.queries(), node.shares().readers(), cursors).addTo(routes);
+    var recomputations = new RecomputationsApi(node.recomputations(), node.control(), edits, names);
     recomputations.addTo(routes);
     new HistoryApi(
             node.queries(),
@@ -183,7 +189,9 @@ public final class Server implements AutoCloseable {
             node.shares().readers(),
             node.stateFolder(),
             details,
-            recomputations)
+            recomputations,
+            names,
+            cursors)
         .addTo(routes);
     new VisitChangesApi(
             node.feed(),
@@ -199,15 +207,15 @@ public final class Server implements AutoCloseable {
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
     new StorageApi(node).addTo(routes);
     new BackupAgeApi(node.control(), System::currentTimeMillis, registry).addTo(routes);
-    new ErasuresApi(node, operatorRemoval).addTo(routes);
+    new ErasuresApi(node, operatorRemoval, names).addTo(routes);
     node.erasures()
         .attach(
             order -> sinks.readAgain(order.operator(), order.device()),
             List.of(malformedCopies::erase));
     new ClusterApi(node.admin()).addTo(routes);
     new ActivityApi(node, shards.saving()).addTo(routes);
-    new OperatorsApi(edits, keys, node.queries(), node.control()).addTo(routes);
-    new LimitsApi(node.shares(), node.usage()).addTo(routes);
+    new OperatorsApi(edits, keys, node.queries(), node.control(), names).addTo(routes);
+    new LimitsApi(node.shares(), node.usage(), names).addTo(routes);
     new KeysApi(keys).addTo(routes);
     new HealthApi(node, sinks::metrics).addTo(routes);
     new Console(options.tileUrl(), options.tileAttribution()).addTo(routes.router());

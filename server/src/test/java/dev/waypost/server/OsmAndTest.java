@@ -19,6 +19,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -88,6 +89,62 @@ class OsmAndTest {
     post("?id=van&lat=52&lon=21&timestamp=1772352000&" + speed, "");
     assertThat(nodes.shards.saved().getFirst().speedDmps()).isEqualTo(103);
     assertThat(nodes.shards.guessedSpeed).isEqualTo(marked);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "osmand, '', true, '', jane/phone",
+    "traccar, '', true, '', jane/phone",
+    "osmand, ?u=joe&d=tablet, false, '', joe/tablet",
+    "traccar, ?id=van, false, '', van",
+    "osmand, ?device=van, false, '', van",
+    "osmand, '', true, owntracks/joe/van, joe/van"
+  })
+  void ownTracksMayNameItsDeviceOutsideTheMessage(
+      String url, String query, boolean headers, String topic, String device) throws Exception {
+    String message =
+        "{\"_type\": \"location\", \"tid\": \"v7\", \"tst\": 1772352000, \"lat\": 52, \"lon\": 21%s}"
+            .formatted(topic.isEmpty() ? "" : ", \"topic\": \"" + topic + "\"");
+    var request = requestTo(url + query, message);
+    if (headers) {
+      request.header("X-Limit-U", "jane").header("X-Limit-D", "phone");
+    }
+    http.send(request.build(), HttpResponse.BodyHandlers.discarding());
+
+    assertThat(nodes.shards.saved()).extracting(row -> row.device()).containsExactly(device);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'_type': 'location', 'tid': 'v7', 'tst': 1772352000, 'lat': 52, 'lon': 21}",
+        "{'class': 'TPV', 'device': '/dev/ttyACM0', 'mode': 3, 'time': '2026-03-01T08:00:00Z', 'lat': 52, 'lon': 21}",
+        "{'position': {'fixTime': '2026-03-01T08:00:10Z', 'valid': true, 'latitude': 52, 'longitude': 21}}",
+        "{'location': {'timestamp': 1772352000, 'coords': {'latitude': 52, 'longitude': 21}}}",
+        "[{'time': 1772352000, 'lat': 52, 'lon': 21}]"
+      })
+  void aFixThatNamesNoDeviceIsRefusedSoThatItsSenderKeepsIt(String fix) throws Exception {
+    for (String url : List.of("osmand", "traccar")) {
+      var request = requestTo(url, fix.replace('\'', '"')).build();
+      var answer = http.send(request, HttpResponse.BodyHandlers.ofString());
+      assertThat(answer.statusCode()).as(answer.body()).isEqualTo(400);
+    }
+    assertThat(nodes.shards.saved()).isEmpty();
+  }
+
+  @Test
+  void whatHoldsNoFixOrSomeGoodOnesDoesNotHoldUpItsSender() throws Exception {
+    assertThat(post("", "{\"battery\": 80}").statusCode()).isEqualTo(200);
+    String mixed =
+        "[{'seq': 1, 'lat': 52, 'lon': 21}, {'device': 'van', 'seq': 1, 'lat': 52, 'lon': 21}]";
+    assertThat(post("", mixed.replace('\'', '"')).body())
+        .contains("\"saved\":1", "device is missing");
+  }
+
+  private HttpRequest.Builder requestTo(String url, String body) {
+    return HttpRequest.newBuilder(URI.create(nodes.url(0) + "/v1/" + url))
+        .header("Authorization", "Bearer " + key)
+        .POST(HttpRequest.BodyPublishers.ofString(body));
   }
 
   @Test

@@ -341,6 +341,9 @@ public final class PositionBuilder {
   private Slice device() {
     setIfAbsent(PositionField.DEVICE, options.device())
         .setIfAbsent(PositionField.DEVICE, lastResort);
+    if (!has(PositionField.DEVICE) && (port == null || portIsRefused) && has(PositionField.LAT)) {
+      set(PositionField.DEVICE, options.lastResort().get());
+    }
     if (has(PositionField.DEVICE)) {
       return text(PositionField.DEVICE);
     }

@@ -5,6 +5,7 @@ import dev.waypost.formats.value.TimeReader;
 import dev.waypost.model.Ids;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// What the reader of positions must be told, because the input may not say.
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 ///   from a program, and are exact
 /// @param exactIds whether a file's ids are as exact as a program's
 /// @param isHistory whether the rows are imported, so that their arrival cannot stand for a time
+/// @param lastResort is asked for the device of a fix that would otherwise be refused for having
+///   none
 public record PositionOptions(
     String operator,
     boolean onlyThatOperator,
@@ -26,7 +29,8 @@ public record PositionOptions(
     TimeReader times,
     @Nullable BiPredicate<String, String> hasDevice,
     boolean exactIds,
-    boolean isHistory) {
+    boolean isHistory,
+    Supplier<@Nullable String> lastResort) {
   public static final PositionOptions DEFAULT = withDefaultOperator(Ids.DEFAULT_OPERATOR);
 
   /// For the operator that a key or a flag names, if one does.
@@ -37,18 +41,39 @@ public record PositionOptions(
   /// For rows that must all be one operator's.
   public static PositionOptions forOperator(String operator) {
     return new PositionOptions(
-        operator, true, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false, false);
+        operator, true, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false, false, () -> null);
   }
 
   /// For an administrator, whose rows may name any operator.
   public static PositionOptions withDefaultOperator(String operator) {
     return new PositionOptions(
-        operator, false, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false, false);
+        operator, false, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false, false, () -> null);
   }
 
   public PositionOptions withDevice(@Nullable String newDevice) {
     return new PositionOptions(
-        operator, onlyThatOperator, newDevice, columns, times, hasDevice, exactIds, isHistory);
+        operator,
+        onlyThatOperator,
+        newDevice,
+        columns,
+        times,
+        hasDevice,
+        exactIds,
+        isHistory,
+        lastResort);
+  }
+
+  public PositionOptions withLastResort(Supplier<@Nullable String> newLastResort) {
+    return new PositionOptions(
+        operator,
+        onlyThatOperator,
+        device,
+        columns,
+        times,
+        hasDevice,
+        exactIds,
+        isHistory,
+        newLastResort);
   }
 
   public PositionOptions withColumns(Map<PositionField, String> newColumns) {
@@ -60,22 +85,47 @@ public record PositionOptions(
         times,
         hasDevice,
         exactIds,
-        isHistory);
+        isHistory,
+        lastResort);
   }
 
   public PositionOptions withTimes(TimeReader newTimes) {
     return new PositionOptions(
-        operator, onlyThatOperator, device, columns, newTimes, hasDevice, exactIds, isHistory);
+        operator,
+        onlyThatOperator,
+        device,
+        columns,
+        newTimes,
+        hasDevice,
+        exactIds,
+        isHistory,
+        lastResort);
   }
 
   public PositionOptions asHistory(boolean history) {
     return new PositionOptions(
-        operator, onlyThatOperator, device, columns, times, hasDevice, exactIds, history);
+        operator,
+        onlyThatOperator,
+        device,
+        columns,
+        times,
+        hasDevice,
+        exactIds,
+        history,
+        lastResort);
   }
 
   public PositionOptions withExactIds(boolean exact) {
     return new PositionOptions(
-        operator, onlyThatOperator, device, columns, times, hasDevice, exact, isHistory);
+        operator,
+        onlyThatOperator,
+        device,
+        columns,
+        times,
+        hasDevice,
+        exact,
+        isHistory,
+        lastResort);
   }
 
   /// For the operator that a key or a source names, if one does.
@@ -110,6 +160,14 @@ public record PositionOptions(
   /// Reads the input as a file that a person may have edited, or with null as a program's message.
   public PositionOptions asFile(@Nullable BiPredicate<String, String> newHasDevice) {
     return new PositionOptions(
-        operator, onlyThatOperator, device, columns, times, newHasDevice, exactIds, isHistory);
+        operator,
+        onlyThatOperator,
+        device,
+        columns,
+        times,
+        newHasDevice,
+        exactIds,
+        isHistory,
+        lastResort);
   }
 }

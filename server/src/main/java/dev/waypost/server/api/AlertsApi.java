@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The alert log for its three kinds of reader: polling, server-sent events and the binary
 /// protocol.
-public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
+public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones, KnownNames names)
     implements BinaryService.AlertSource {
   private static final int DEFAULT_PAGE = 1_000;
 
@@ -72,6 +72,9 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones)
       @Nullable String cursor,
       Duration wait,
       AlertTypes types) {
+    if (operator != null) {
+      names.requireOperator(operator);
+    }
     try (var reader = readers.openFeed(operator, BYTES_PER_ALERT)) {
       FeedRoom room = reader.pages(BINARY_PAGE, BYTES_PER_ALERT);
       var wanted = new WantedAlerts(operator, slots, Set.of(), types);

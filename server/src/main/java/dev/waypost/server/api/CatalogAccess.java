@@ -49,8 +49,11 @@ public record CatalogAccess(Catalog catalog, Shards shards, Control control) {
   }
 
   static Problem noSuchZone(Call call) {
-    return Problem.notFound(
-        "operator '%s' has no zone '%s'".formatted(call.operator(), call.pathParam("id")));
+    return noSuchZone(call.operator(), call.pathParam("id"));
+  }
+
+  static Problem noSuchZone(String operator, String id) {
+    return Problem.notFound("operator '%s' has no zone '%s'".formatted(operator, id));
   }
 
   /// Waits a while for every shard to log `version`, and returns whether they did.

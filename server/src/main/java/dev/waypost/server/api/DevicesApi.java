@@ -25,7 +25,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// The present: where devices are and what they wait for.
-public record DevicesApi(ClusterQueries queries, Readers readers) {
+public record DevicesApi(ClusterQueries queries, Readers readers, PageCursors cursors) {
   private static final String JSON = "application/json";
   private static final int DEFAULT_LIMIT = 1_000;
   private static final int MAX_LIMIT = 10_000;
@@ -170,7 +170,13 @@ public record DevicesApi(ClusterQueries queries, Readers readers) {
         (cursor, wanted) ->
             queries.devicesIn(operator, boxes.isEmpty() ? List.of(WORLD) : boxes, cursor, wanted);
     try (var pager =
-        new Pager<>(readers, operator, limit, ClusterQueries.BYTES_PER_VISIT, List::size, query)) {
+        new Pager<>(
+            readers,
+            operator,
+            limit,
+            ClusterQueries.BYTES_PER_VISIT,
+            List::size,
+            cursors.guarding(query))) {
       Page<List<List<DevicePlace>>> page = pager.page(call.param("cursor"), limit);
       List<Place> places = page.items().stream().flatMap(List::stream).map(Place::of).toList();
       ApiJson.MAPPER.writeValue(
@@ -194,7 +200,7 @@ public record DevicesApi(ClusterQueries queries, Readers readers) {
     call.json(done ? 200 : 202, new Retired(call.operator(), id, done));
   }
 
-  private static Problem unknown(String operator, String id) {
+  static Problem unknown(String operator, String id) {
     return Problem.notFound("operator '%s' has no device '%s'".formatted(operator, id));
   }
 

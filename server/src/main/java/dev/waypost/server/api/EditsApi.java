@@ -12,7 +12,7 @@ import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 
 /// `/v1/edits`: how far an edit has got with the caller's devices.
-public record EditsApi(CatalogAccess edits, ClusterQueries queries) {
+public record EditsApi(CatalogAccess edits, ClusterQueries queries, KnownNames names) {
   record Status(String edit, boolean inForce, long reclassified, long awaited) {}
 
   public void addTo(Routes routes) {
@@ -21,6 +21,7 @@ public record EditsApi(CatalogAccess edits, ClusterQueries queries) {
   }
 
   private void reclassify(Call call) {
+    names.requireOperator(call.operator());
     long version = version(call);
     if (!edits.inForce(version)) {
       throw Problem.unavailable("some shard has yet to learn of this edit");

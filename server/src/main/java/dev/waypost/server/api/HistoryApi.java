@@ -41,7 +41,9 @@ public record HistoryApi(
     Readers readers,
     Path stagingFolder,
     ZoneDetails zones,
-    RecomputationsApi recomputations) {
+    RecomputationsApi recomputations,
+    KnownNames names,
+    PageCursors cursors) {
   private static final String CSV = "text/csv; charset=utf-8";
   private static final int JSON_PAGE = 1_000;
   private static final int MAX_PAGE = 50_000;
@@ -79,7 +81,9 @@ public record HistoryApi(
             limit,
             BYTES_PER_POSITION,
             HistoryApi::countRows,
-            period.guarding((cursor, wanted) -> queries.positions(selection, cursor, wanted)))) {
+            cursors.guarding(
+                period.guarding(
+                    (cursor, wanted) -> queries.positions(selection, cursor, wanted))))) {
       if (json) {
         Page<List<byte[]>> page = pager.page(call.param("cursor"), limit);
         writeJson(page, period.completeFrom(), pager.paced(call.stream("application/json")));
@@ -147,6 +151,9 @@ public record HistoryApi(
             select(call, call.operator())
                 .withZone(Params.id(call, "zone"))
                 .withEpisode(Params.id(call, "episode")));
+    if (selection.zone() != null) {
+      names.requireZone(selection.operator(), selection.zone());
+    }
     String recomputation = Params.id(call, "recomputation");
     if (recomputation != null) {
       answerShown(
@@ -203,7 +210,9 @@ public record HistoryApi(
     ZoneDetails details = Params.included(call, zones);
     boolean asCsv = call.prefers("csv", "text/csv", "json");
     int limit = limit(call, asCsv ? MAX_PAGE : JSON_PAGE);
-    try (var pager = new Pager<>(readers, operator, limit, BYTES_PER_VISIT, List::size, query)) {
+    try (var pager =
+        new Pager<>(
+            readers, operator, limit, BYTES_PER_VISIT, List::size, cursors.guarding(query))) {
       if (!asCsv) {
         Page<List<List<ShownVisit>>> page = pager.page(call.param("cursor"), limit);
         List<ShownVisit> visits = page.items().stream().flatMap(List::stream).toList();
@@ -254,6 +263,7 @@ public record HistoryApi(
   }
 
   private static Selection select(Call call, String operator) {
+    Params.requireInOrder(call, "from", "to");
     return Selection.of(operator)
         .withDevice(Params.id(call, "device"))
         .between(

@@ -21,7 +21,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// An operator's limits, and how much of each it has used.
-public record LimitsApi(Shares shares, UsageWatch usage) {
+public record LimitsApi(Shares shares, UsageWatch usage, KnownNames names) {
   private static final String PATH = "/v1/operators/:name/limits";
 
   record Shown(long limit, @Nullable Long used, boolean set) {}
@@ -35,6 +35,7 @@ public record LimitsApi(Shares shares, UsageWatch usage) {
 
   private void show(Call call) {
     String operator = operator(call);
+    names.requireOperator(operator);
     shares.limits().control().refresh();
     Map<Limit, Long> used = usage.of(operator);
     Map<String, Shown> shown = new LinkedHashMap<>();

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /// `/v1/operators`. All is for the admin key, but that an operator may read its own rules, and set
 /// its numbers.
 public record OperatorsApi(
-    CatalogAccess edits, Keys keys, ClusterQueries queries, Control control) {
+    CatalogAccess edits, Keys keys, ClusterQueries queries, Control control, KnownNames names) {
   record Wanted(@Nullable String name, boolean strict) {}
 
   record Rules(boolean strict) {}
@@ -117,10 +117,12 @@ public record OperatorsApi(
   }
 
   private void show(Call call) {
-    call.json(shown(call.caller().actingFor(call.pathParam("name"))));
+    String name = call.caller().actingFor(call.pathParam("name"));
+    names.requireOperator(name);
+    call.json(shown(name));
   }
 
-  /// One that has yet to be used has the rules that its first use will give it.
+  /// One that has only sent positions has the usual rules.
   private Shown shown(String name) {
     return new Shown(edits.saved().operator(name).orElse(new OperatorSettings(name, false)), null);
   }

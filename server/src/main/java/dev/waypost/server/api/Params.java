@@ -63,6 +63,17 @@ public final class Params {
     }
   }
 
+  /// Refuses a period that ends before it begins.
+  static void requireInOrder(Call call, String start, String end) {
+    Long from = millis(call, start);
+    Long to = millis(call, end);
+    if (from != null && to != null && to < from) {
+      throw Problem.badRequest(
+          "the period ends before it begins: %s is %s, and %s is %s"
+              .formatted(start, TimeReader.format(from), end, TimeReader.format(to)));
+    }
+  }
+
   /// A longitude and a latitude, as a box with no size, or null if the parameter is absent.
   static @Nullable Bounds point(Call call, String name) {
     String text = call.param(name);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Judging a past period again, showing what that would change, and applying it.
 public record RecomputationsApi(
-    Recomputations recomputations, Control control, CatalogAccess edits) {
+    Recomputations recomputations, Control control, CatalogAccess edits, KnownNames names) {
   private static final int MOST_ORDER_BYTES = 32 << 10;
   private static final Duration APPLY_POLL = Duration.ofMillis(100);
   private static final int APPLY_POLLS = 50;
@@ -64,12 +64,9 @@ public record RecomputationsApi(
     }
     Set<String> zones = ids("zone", wanted.zones());
     Set<String> devices = ids("device", wanted.devices());
+    names.requireOperator(call.operator());
+    zones.forEach(zone -> names.requireZone(call.operator(), zone));
     SavedZones saved = edits.saved();
-    for (String zone : zones) {
-      if (edits.revisions(call.operator(), zone, saved).isEmpty()) {
-        throw Problem.notFound("operator '%s' has no zone '%s'".formatted(call.operator(), zone));
-      }
-    }
     KeptPast kept = recomputations.keptPast(call.operator());
     requireKept(kept, from);
     var order =
@@ -78,6 +75,7 @@ public record RecomputationsApi(
     if (order.toBytes().length > MOST_ORDER_BYTES) {
       throw Problem.badRequest("zones and devices may take 32 KiB together; name fewer, or none");
     }
+    devices.forEach(device -> names.requireDevice(call.operator(), device));
     call.json(
         201,
         shown(

@@ -28,6 +28,8 @@ final class VisitCriteria {
         saved == null ? null : new ZoneTags((owner, zone, _) -> saved.revisions(owner, zone));
     nowMillis = saved == null ? 0 : saved.timeMillis();
     minDwellMillis = 1000L * call.intParam("min_dwell_s", 0, 0, Integer.MAX_VALUE);
+    Params.requireInOrder(call, "exited_from", "exited_to");
+    Params.requireInOrder(call, "from", "exited_to");
     exitedFromMillis = Params.millis(call, "exited_from");
     exitedToMillis = Params.millis(call, "exited_to");
   }

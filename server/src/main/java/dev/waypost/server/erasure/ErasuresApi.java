@@ -14,6 +14,7 @@ import dev.waypost.formats.value.TypedIds;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Ids;
+import dev.waypost.server.api.KnownNames;
 import dev.waypost.server.api.Params;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
@@ -29,7 +30,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/erasures`, and the erasure of an operator.
-public record ErasuresApi(Node node, OperatorRemoval operators) {
+public record ErasuresApi(Node node, OperatorRemoval operators, KnownNames names) {
   private static final int ID_BYTES = 12;
   private static final int MOST_A_DAY = 1_000;
 
@@ -75,6 +76,7 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
       throw Problem.badRequest("an erasure needs a device");
     }
     Ids.encode("device", wanted.device());
+    names.requireOperator(call.operator());
     requireSameSpelling(call.operator(), wanted.device());
     long from = wanted.from() == null ? Long.MIN_VALUE : Params.millis(wanted.from(), "from");
     long to = wanted.to() == null ? Long.MAX_VALUE : Params.millis(wanted.to(), "to");
@@ -125,9 +127,7 @@ public record ErasuresApi(Node node, OperatorRemoval operators) {
     Erasure order = orderOf(call, name, null, Long.MIN_VALUE, Long.MAX_VALUE);
     call.confirmAfresh();
     if (node.control().refresh().get(ErasureOrders.ALL, order.id()).isEmpty()) {
-      if (!operators.isKnown(name)) {
-        throw Problem.notFound("there is no operator '%s'".formatted(name));
-      }
+      names.requireUsed(name);
       operators.remove(order);
     }
     // Dated anew, so that no position which is kept can be from a time when its zones stood.

@@ -35,13 +35,6 @@ public record OperatorRemoval(Node node, Keys keys) {
     }
   }
 
-  boolean isKnown(String operator) {
-    return node.catalog().current().saved().operator(operator).isPresent()
-        || !node.control().view().ofOperator(Keys.TABLE, operator).isEmpty()
-        || !OperatorRows.removalIn(node.control().view(), operator).isEmpty()
-        || node.queries().operators().contains(operator);
-  }
-
   /// Whether the tables know of a removal that a restored catalog lacks.
   public boolean isAheadOfCatalog(String operator) {
     long through = ErasedZones.of(node.control().view(), operator).throughVersion();

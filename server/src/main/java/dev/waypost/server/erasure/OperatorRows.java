@@ -56,7 +56,14 @@ public record OperatorRows(Control control, Erasure order) {
             .ifUnchanged(seen, ErasureOrders.OPEN, order.id()));
   }
 
-  static Change removalIn(ControlView view, String operator) {
+  /// Whether the tables hold anything of an operator's, be it only a revoked key or an erasure.
+  public static boolean hasAny(ControlView view, String operator) {
+    return !view.ofOperator(Keys.TABLE, operator).isEmpty()
+        || !view.ofOperator(ErasureOrders.ALL, operator).isEmpty()
+        || !removalIn(view, operator).isEmpty();
+  }
+
+  private static Change removalIn(ControlView view, String operator) {
     var removal = new Change();
     view.ofOperator(Keys.TABLE, operator).stream()
         .filter(key -> !key.revoked())

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -54,6 +55,7 @@ public final class Routes {
   private final Duration patience;
   private final MeterRegistry registry;
   private @Nullable Shortcut shortcut;
+  private Consumer<String> operatorCheck = _ -> {};
 
   /// A body that all but stands still for `patience` is refused.
   public Routes(
@@ -80,6 +82,11 @@ public final class Routes {
     }
   }
 
+  /// `check` may refuse the operator that the admin key names in a GET, and may block.
+  public void checkOperatorsWith(Consumer<String> check) {
+    operatorCheck = check;
+  }
+
   /// Call for each request.
   public void handle(HttpServerRequest request) {
     String path = Objects.requireNonNullElse(request.path(), "");
@@ -93,14 +100,18 @@ public final class Routes {
   /// @param scope what the key must have; null admits any valid key
   public void add(HttpMethod method, String path, @Nullable Scope scope, Endpoint endpoint) {
     boolean changes = !method.equals(HttpMethod.GET) && scope != Scope.SEND;
+    Parameters parameters = described(method, path);
+    boolean isQuery = method.equals(HttpMethod.GET) && parameters.has("operator");
     Endpoint confirmed =
         call -> {
           if (changes) {
             call.confirm();
+          } else if (isQuery && call.caller().operator() == null) {
+            operatorCheck.accept(call.operator());
           }
           endpoint.handle(call);
         };
-    add(method, path, scope, Routes::bearer, described(method, path), null, BLOCKING, confirmed);
+    add(method, path, scope, Routes::bearer, parameters, null, BLOCKING, confirmed);
   }
 
   /// Adds a request whose endpoint runs on the event loop, and must not block.

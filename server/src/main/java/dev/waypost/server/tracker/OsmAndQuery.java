@@ -131,7 +131,7 @@ final class OsmAndQuery {
     return Stream.of("lat", "longitude", "time").allMatch(parameters::containsKey);
   }
 
-  private @Nullable String first(String... names) {
+  @Nullable String first(String... names) {
     for (String name : names) {
       if (parameters.containsKey(name)) {
         return parameters.get(name);

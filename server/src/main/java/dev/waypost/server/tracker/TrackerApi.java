@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 /// `/v1/osmand` and `/v1/traccar`.
 ///
 /// A fix that cannot be read is answered 200, with the cause in the body: these clients send the
-/// oldest fix until it is accepted, so a refusal would silence the device for good.
+/// oldest fix until it is accepted, so a refusal would silence the device for good. Fixes that name
+/// no device are refused, since their sender can be set up anew and then still has them.
 public final class TrackerApi {
   private static final int MAX_EXPLAINED = 100;
   private static final int TOO_LARGE = 413;
@@ -202,7 +203,8 @@ public final class TrackerApi {
   }
 
   private CompletableFuture<Answer> take(Call call, WayIn way, Decoder decoder) {
-    PositionOptions options = optionsOf(call);
+    var sender = new RequestDevice(call.request());
+    PositionOptions options = optionsOf(call).withLastResort(sender::find);
     var rows = new PositionWriter(64);
     List<String> malformed = new ArrayList<>();
     return call.parse(
@@ -210,6 +212,9 @@ public final class TrackerApi {
               byte[] body = call.body();
               Consumer<String> refused = explaining(call, way, messageOf(call, body), malformed);
               decoder.read(call, body, options, rows, refused);
+              if (rows.rows() == 0) {
+                sender.requireFound();
+              }
               return rows;
             })
         .thenCompose(_ -> ingest.submit(call, rows))
