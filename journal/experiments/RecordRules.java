@@ -1,14 +1,15 @@
 package dev.waypost.legacy;
 
+import dev.waypost.model.Alert;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.Rules;
 import java.io.DataOutputStream;
 import java.io.FileOutputStream;
 import java.util.zip.GZIPOutputStream;
 
-/// Wrote engine-legacy/src/test/resources/release-0.4.0.bin.gz. Compile it with the test classes
-/// Recital, Replica and Story against that release's waypost.jar and AssertJ, and name the file and
-/// the number of seeds.
+/// Wrote engine-legacy/src/test/resources/release-0.5.0.bin.gz. Compile it with the test classes
+/// Recital, Replica, Story, Storm and Surround against that release's waypost.jar and AssertJ, and
+/// name the file and the number of seeds.
 public class RecordRules {
   public static void main(String[] args) throws Exception {
     try (var out = new DataOutputStream(new GZIPOutputStream(new FileOutputStream(args[0])))) {
@@ -22,6 +23,17 @@ public class RecordRules {
         out.writeLong(replica.engine.digest());
         out.writeInt(checkpoint.length);
         out.write(checkpoint);
+        out.writeInt(replica.surround.checksum());
+        if (recital.hasStorm()) {
+          System.out.printf(
+              "seed %d: %d alerts, %d late, %d late stretches, %d look-ups, %d bytes of state%n",
+              seed,
+              replica.log.alerts(),
+              replica.log.cursor().drain().stream().filter(each -> each.has(Alert.LATE)).count(),
+              replica.surround.lateStretches,
+              replica.surround.lookUps,
+              checkpoint.length);
+        }
       }
     }
   }

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.query.OpenEpisode;
+import dev.waypost.legacy.Replica.Erased;
 import dev.waypost.model.Alert;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /// Hands over the untidy states that earlier releases saved. It looks only at what users see.
@@ -58,30 +61,47 @@ class HandOverTest {
           List<Alert> alerts = fromStart.finish();
           assertThat(alerts).as("%s", old).containsAll(restored.finish());
           assertThat(alerts.stream().map(Alert::id)).as("%s", old).doesNotHaveDuplicates();
-          // An erasure ends a stay with no alert.
-          Set<List<String>> erased = old.recital().erasedDevices();
-          alerts.stream()
-              .filter(alert -> OF_STAYS.contains(alert.type()))
-              .filter(alert -> !erased.contains(List.of(alert.operator(), alert.device())))
-              .collect(groupingBy(alert -> List.of(alert.operator(), alert.device(), alert.zone())))
+          IntStream.range(0, alerts.size())
+              .mapToObj(place -> new Logged(place, alerts.get(place)))
+              .filter(each -> OF_STAYS.contains(each.alert().type()))
+              .collect(groupingBy(Logged::pair))
               .values()
-              .forEach(pair -> checkOrder(old, pair));
+              .forEach(pair -> checkOrder(old, pair, fromStart.erasures));
         });
   }
 
-  private static void checkOrder(Recorded old, List<Alert> pair) {
-    assertThat(pair.getFirst().type()).as("%s", old).isEqualTo(Alert.Type.ENTER);
+  private record Logged(int place, Alert alert) {
+    List<String> pair() {
+      return List.of(alert.operator(), alert.device(), alert.zone());
+    }
+
+    List<Erased> erasuresUpTo(Logged next, List<Erased> all) {
+      return all.stream()
+          .filter(each -> place < each.place() && each.place() <= next.place)
+          .filter(each -> each.order().operator().equals(alert.operator()))
+          .filter(each -> alert.device().equals(each.order().device()))
+          .toList();
+    }
+  }
+
+  /// An erasure can end a stay with no alert. That of release 0.4.0 also forgets the device's
+  /// count.
+  private static void checkOrder(Recorded old, List<Logged> pair, List<Erased> erasures) {
+    assertThat(pair.getFirst().alert().type()).as("%s", old).isEqualTo(Alert.Type.ENTER);
     for (int i = 1; i < pair.size(); i++) {
-      Alert last = pair.get(i - 1);
-      Alert next = pair.get(i);
+      Alert last = pair.get(i - 1).alert();
+      Alert next = pair.get(i).alert();
+      List<Erased> between = pair.get(i - 1).erasuresUpTo(pair.get(i), erasures);
       boolean opens = next.type() == Alert.Type.ENTER;
+      boolean alternates = opens == (last.type() == Alert.Type.EXIT) && next.type() != last.type();
+      boolean goesOn =
+          last.epoch() == next.epoch() ? last.seq() <= next.seq() : last.epoch() < next.epoch();
+      boolean isForgotten =
+          between.stream().anyMatch(each -> !each.rules().has(Provision.EXACT_ERASURE));
       boolean follows =
-          opens == (last.type() == Alert.Type.EXIT)
+          (alternates || (opens && !between.isEmpty()))
               && opens != next.episode().equals(last.episode())
-              && next.type() != last.type()
-              && (last.epoch() == next.epoch()
-                  ? last.seq() <= next.seq()
-                  : last.epoch() < next.epoch())
+              && (goesOn || (opens && isForgotten))
               && last.revision() <= next.revision();
       assertThat(follows).as("%s:%n%s%nfollows%n%s", old, next, last).isTrue();
     }

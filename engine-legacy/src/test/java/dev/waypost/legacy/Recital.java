@@ -20,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// A [Story] as a shard's log, with stated accuracies and speeds, lost fixes and delays of ours.
@@ -35,8 +33,11 @@ final class Recital {
   /// Still later ones also allow each tick so little work that operators fall behind.
   static final int SEEDS_SINCE_V3 = 144;
 
-  /// The last seeds also have job zones, limits on silence and speed, and erasures.
+  /// The next seeds also have job zones, limits on silence and speed, and erasures.
   static final int SEEDS_SINCE_V4 = 192;
+
+  /// The last seeds also have a [Storm], and a [Surround] that answers their look-ups.
+  static final int SEEDS_SINCE_V5 = 240;
 
   /// One entry of the log. Its orders are carried out before its tick.
   ///
@@ -84,11 +85,21 @@ final class Recital {
   Recital(long seed) {
     this.seed = seed;
     story = new Story(seed, Trouble.values()[(int) (seed % 4)]);
-    bySecond = story.arrivals.stream().map(this::dressed).collect(groupingBy(Arrival::second));
+    List<Arrival> arrivals = story.arrivals.stream().map(this::dressed).toList();
+    bySecond =
+        (hasStorm() ? new Storm(seed).strike(arrivals) : arrivals)
+            .stream().collect(groupingBy(Arrival::second));
+  }
+
+  boolean hasStorm() {
+    return seed >= SEEDS_SINCE_V4;
   }
 
   /// The tick before which the checkpoint on record was taken.
   int checkpointTick() {
+    if (hasStorm() && seed % 8 < 6) {
+      return new Storm(seed).height();
+    }
     return HALF_READ_TICKS.getOrDefault(seed, 100 + new Random(Story.mix(seed, 0)).nextInt(600));
   }
 
@@ -127,15 +138,6 @@ final class Recital {
 
   private boolean erasesAt(int second) {
     return seed >= SEEDS_SINCE_V3 && second % 211 == 210;
-  }
-
-  /// Each is an operator and a device.
-  Set<List<String>> erasedDevices() {
-    return IntStream.range(0, TICKS)
-        .filter(this::erasesAt)
-        .mapToObj(this::erasure)
-        .map(order -> List.of(order.operator(), String.valueOf(order.device())))
-        .collect(Collectors.toSet());
   }
 
   private Erasure erasure(int second) {

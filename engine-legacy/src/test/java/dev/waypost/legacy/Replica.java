@@ -7,17 +7,27 @@ import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.ErasedPeriod;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /// An engine that follows a [Recital], with its own copy of the zones and its own log of alerts.
 final class Replica {
+  /// @param place the number of alerts that came before it
+  record Erased(Erasure order, int place, Rules rules) {}
+
   final AlertWriter log = new AlertWriter();
+  final Surround surround = new Surround();
+  final List<Erased> erasures = new ArrayList<>();
   ShardEngine engine;
 
   private final Recital recital;
@@ -61,13 +71,29 @@ final class Replica {
       }
       engine = engine.under(rules);
       if (entry.erasure() != null) {
-        var _ = ((Engine) engine).forget(entry.erasure(), false);
+        erase(entry.erasure(), (Engine) engine);
+      }
+      if (recital.hasStorm()) {
+        surround.answer((Engine) engine, next);
       }
       engine.apply(
           entry.tick(), new PositionBatch().decode(entry.rows(), 0, entry.rows().length), log);
       assertThat(engine.takeFaults()).isEmpty();
+      if (engine instanceof Engine current) {
+        surround.take(current);
+      }
     }
     return this;
+  }
+
+  private void erase(Erasure order, Engine current) {
+    erasures.add(new Erased(order, log.alerts(), current.rules()));
+    if (current.rules().has(Provision.EXACT_ERASURE)) {
+      var _ =
+          current.erasing().erase(ErasedPeriod.loggedAt(order, order.orderedMillis()), Set.of());
+    } else {
+      var _ = current.forget(order, false);
+    }
   }
 
   List<Alert> finish() {

@@ -82,7 +82,7 @@ final class Story {
     return mixed ^ (mixed >>> 29);
   }
 
-  private static Position with(Position p, long seq, long timeMillis) {
+  static Position with(Position p, long seq, long timeMillis) {
     return new Position(
         p.operator(),
         p.device(),

@@ -20,6 +20,12 @@ class UpgradeTest {
               .as("alerts' bytes, %s", old)
               .isEqualTo(old.checksum());
           assertThat(replica.engine.digest()).as("state, %s", old).isEqualTo(old.digest());
+          old.taken()
+              .ifPresent(
+                  taken ->
+                      assertThat(replica.surround.checksum())
+                          .as("for visits, %s", old)
+                          .isEqualTo(taken));
         });
   }
 
