@@ -84,8 +84,8 @@ class HandOverTest {
     }
   }
 
-  /// An erasure can end a stay with no alert. That of release 0.4.0 also forgets the device's
-  /// count.
+  /// An erasure can end a stay with no alert, and leaves no trace of its revision. That of release
+  /// 0.4.0 also forgets the device's count.
   private static void checkOrder(Recorded old, List<Logged> pair, List<Erased> erasures) {
     assertThat(pair.getFirst().alert().type()).as("%s", old).isEqualTo(Alert.Type.ENTER);
     for (int i = 1; i < pair.size(); i++) {
@@ -98,11 +98,14 @@ class HandOverTest {
           last.epoch() == next.epoch() ? last.seq() <= next.seq() : last.epoch() < next.epoch();
       boolean isForgotten =
           between.stream().anyMatch(each -> !each.rules().has(Provision.EXACT_ERASURE));
+      boolean isGone =
+          between.stream()
+              .anyMatch(each -> each.order().overlaps(last.enteredAtMillis(), last.timeMillis()));
       boolean follows =
           (alternates || (opens && !between.isEmpty()))
               && opens != next.episode().equals(last.episode())
               && (goesOn || (opens && isForgotten))
-              && last.revision() <= next.revision();
+              && (last.revision() <= next.revision() || (opens && isGone));
       assertThat(follows).as("%s:%n%s%nfollows%n%s", old, next, last).isTrue();
     }
   }

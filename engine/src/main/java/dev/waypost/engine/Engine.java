@@ -33,6 +33,7 @@ import dev.waypost.model.Guess;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
@@ -90,6 +91,10 @@ public final class Engine implements ShardEngine {
   public Engine under(Rules rules) {
     if (rules.compareTo(world.rules) < 0) {
       throw new IllegalArgumentException("rules " + rules + " cannot follow " + world.rules);
+    }
+    if (rules.has(Provision.RETIREMENT_KEEPS_ITS_MOMENT)
+        && !world.has(Provision.RETIREMENT_KEEPS_ITS_MOMENT)) {
+      world.operators.select(null).forEach(each -> each.arrears.dateRetirements(world.moment()));
     }
     world.rules = rules;
     return this;
@@ -234,7 +239,10 @@ public final class Engine implements ShardEngine {
   public void retire(String operator, String device) {
     Operator known = world.operators.find(operator);
     if (known != null) {
-      known.arrears.add(new Arrears.Retire(DeviceKey.of(operator, device)));
+      known.arrears.add(
+          new Arrears.Retire(
+              DeviceKey.of(operator, device),
+              world.has(Provision.RETIREMENT_KEEPS_ITS_MOMENT) ? world.moment() : null));
       world.meter.queue(known);
     }
   }

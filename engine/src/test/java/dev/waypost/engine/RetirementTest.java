@@ -7,9 +7,11 @@ import static dev.waypost.engine.Trip.TRUCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.shape.Shape;
+import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
@@ -19,6 +21,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +92,22 @@ class RetirementTest {
     trip.sleep(Duration.ofSeconds(30));
     retire(TRUCK).send(backlog).seconds(100);
     trip.expect("enter A 1 first_seen", "exit A 3 r2", "enter A 4 r2 first_seen");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void oneThatWaitsForItsTurnMeetsNoLaterRevision(boolean isPutOff, boolean isDated) {
+    trip.stay(IN, 2);
+    trip.allowance = new Allowance(100, Map.of(OPERATOR, isPutOff ? 100_000 : 1), Set.of());
+    trip.stay(IN, 1);
+    retire(TRUCK).stay(IN, 1).stay(OUT, 2).seconds(30);
+    assertThat(trip.engine.isBehind(OPERATOR)).isEqualTo(isPutOff);
+    Zone wider = Trip.zone("A", Shape.box(9.9999, 49.9999, 10.002, 50.002));
+    trip.edit(isDated ? wider.withEffectiveAt(trip.wallMillis) : wider);
+    trip.seconds(5).allowance = Allowance.UNMETERED;
+    trip.seconds(100);
+    assertThat(trip.alerts()).extracting(Alert::seq).containsExactly(1L, 3L, 4L, 5L);
+    assertThat(trip.alerts()).extracting(Alert::revision).startsWith(1, 1).isSorted();
   }
 
   @Test

@@ -39,6 +39,9 @@ public enum Provision {
   /// A retirement takes a device that does not keep our time to no date that it has yet to reach.
   RETIREMENT_KEEPS_A_RECORDINGS_DATE(Rules.V5),
 
+  /// A retirement that waits for its turn meets the zones of when it was ordered.
+  RETIREMENT_KEEPS_ITS_MOMENT(Rules.V6),
+
   /// A late position with no time starts a review too.
   LATE_POSITIONS_WITH_NO_TIME_ARE_REVIEWED(Rules.V5),
 

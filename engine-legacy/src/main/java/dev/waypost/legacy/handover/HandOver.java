@@ -93,7 +93,7 @@ public final class HandOver {
                     rows.version(),
                     rows.backlog(),
                     rows.price());
-            case Retire retire -> new Arrears.Retire(retire.key());
+            case Retire retire -> new Arrears.Retire(retire.key(), null);
           });
     }
   }

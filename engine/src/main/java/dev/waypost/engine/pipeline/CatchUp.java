@@ -7,6 +7,7 @@ import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.PositionBatch;
+import java.util.Objects;
 
 /// Does the work in each operator's [Arrears], oldest first, for as long as its credit lasts.
 public final class CatchUp {
@@ -53,7 +54,7 @@ public final class CatchUp {
       switch (arrears.first()) {
         case Arrears.Queued queued -> take(operator, queued);
         case Arrears.Retire retire -> {
-          going = retirement.retire(retire.key());
+          going = retire(retire);
           if (going) {
             arrears.removeFirst();
           }
@@ -73,6 +74,16 @@ public final class CatchUp {
       pipeline.onFault(overdue, e);
     }
     meter.chargePriced(overdue, Meter.WAKE_WORK);
+  }
+
+  /// It meets the zones of when it was ordered, as the rows behind it meet those of their arrival.
+  private boolean retire(Arrears.Retire job) {
+    Arrears.Moment now = world.moment();
+    Arrears.Moment ordered = Objects.requireNonNullElse(job.ordered(), now);
+    world.wallMillis = ordered.wallMillis();
+    boolean isDone = retirement.retire(job.key(), world.undatedBy(ordered.version()));
+    world.wallMillis = now.wallMillis();
+    return isDone;
   }
 
   /// The rows meet the wall clock of their arrival, as they would have then.

@@ -25,7 +25,9 @@ final class Retirement {
   }
 
   /// Returns false if the tick had no room for all of the device's held positions.
-  boolean retire(byte[] key) {
+  ///
+  /// @param undatedVersion the last whose undated revisions it meets
+  boolean retire(byte[] key, long undatedVersion) {
     if (!pipeline.table.find(key, device)) {
       return true;
     }
@@ -43,7 +45,7 @@ final class Retirement {
     }
     boolean judged = isJudged();
     if (judged) {
-      closeEpisodes();
+      closeEpisodes(undatedVersion);
       device.unplace();
       PairTimes.unpinAll(device);
       device.drop(Device.EXTRAS & ~(Retired.SEQUENCE_EXTRAS | Device.PINS));
@@ -62,13 +64,12 @@ final class Retirement {
   }
 
   /// A pair keeps an older revision for as long as its device is silent.
-  private int inForce(int revision) {
+  private int inForce(int revision, long undatedVersion) {
     Revisions revisions = world.revisions;
     int now =
         revisions.governing(
             revisions.zone(revision),
-            new ZoneView()
-                .set(world.version, world.undatedBy(world.version), device.presentMillis()));
+            new ZoneView().set(world.version, undatedVersion, device.presentMillis()));
     return now > revision && world.jobs.appliesTo(device, now) ? now : revision;
   }
 
@@ -83,7 +84,7 @@ final class Retirement {
     }
   }
 
-  private void closeEpisodes() {
+  private void closeEpisodes(long undatedVersion) {
     if (device.episodes() == null) {
       return;
     }
@@ -96,7 +97,7 @@ final class Retirement {
       // An edit may have opened it after the last position.
       long millis = Math.max(device.believedTimeMillis(), episodes.enteredAtMillis(pair));
       transitions.atLastPlace(device, millis, 0, device.believedSeq(), Alert.RETIRED);
-      int revision = inForce(episodes.revision(pair));
+      int revision = inForce(episodes.revision(pair), undatedVersion);
       revised |= revision != episodes.revision(pair);
       transitions.exit(device, episodes, pair, revision, 0);
     }

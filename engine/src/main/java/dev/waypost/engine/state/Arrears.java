@@ -34,7 +34,17 @@ public final class Arrears {
   }
 
   /// An order to retire the device with this key, once what came before it has been judged.
-  public record Retire(byte[] key) implements Job {}
+  ///
+  /// @param ordered null in earlier rules, which go by the moment when its turn comes
+  public record Retire(byte[] key, @Nullable Moment ordered) implements Job {}
+
+  /// Our clock and the catalog's version.
+  public record Moment(long wallMillis, long version) {}
+
+  // How a snapshot marks each kind of job.
+  private static final int RETIRE = 0;
+  private static final int ROWS = 1;
+  private static final int DATED_RETIRE = 2;
 
   /// The devices whose timers fell due, by number. They go before the queue.
   public final BitSet overdue = new BitSet(0);
@@ -141,6 +151,14 @@ public final class Arrears {
     }
   }
 
+  /// Gives the retirements that earlier rules left here the latest moment that they can have had.
+  public void dateRetirements(Moment now) {
+    for (int left = queue.size(); left > 0; left--) {
+      Job job = queue.removeFirst();
+      queue.addLast(job instanceof Retire retire ? new Retire(retire.key, now) : job);
+    }
+  }
+
   /// Forgets the jobs of devices outside a range of slots.
   public void narrow(SlotRange keep) {
     keepOnly((_, row) -> keep.contains(row.slot()), keep);
@@ -190,10 +208,15 @@ public final class Arrears {
         job -> {
           switch (job) {
             case Queued queued -> {
-              bytes.bool(true).blob(queued.rows).varint(queued.count).signed(queued.wallMillis);
+              bytes.u8(ROWS).blob(queued.rows).varint(queued.count).signed(queued.wallMillis);
               bytes.varint(queued.version).bool(queued.backlog).varint(queued.price);
             }
-            case Retire retire -> bytes.bool(false).blob(retire.key);
+            case Retire(byte[] key, Moment ordered) -> {
+              bytes.u8(ordered == null ? RETIRE : DATED_RETIRE).blob(key);
+              if (ordered != null) {
+                bytes.signed(ordered.wallMillis).varint(ordered.version);
+              }
+            }
           }
         });
   }
@@ -201,17 +224,13 @@ public final class Arrears {
   void readFrom(StateReader in) {
     ByteReader bytes = in.bytes();
     credit = -bytes.varint();
-    in.each(
-        () ->
-            add(
-                bytes.bool()
-                    ? new Queued(
-                        bytes.blob(),
-                        bytes.count(),
-                        bytes.signed(),
-                        bytes.varint(),
-                        bytes.bool(),
-                        bytes.count())
-                    : new Retire(bytes.blob())));
+    in.each(() -> add(readJob(bytes)));
+  }
+
+  private static Job readJob(ByteReader in) {
+    int kind = in.u8();
+    return kind == ROWS
+        ? new Queued(in.blob(), in.count(), in.signed(), in.varint(), in.bool(), in.count())
+        : new Retire(in.blob(), kind == DATED_RETIRE ? new Moment(in.signed(), in.varint()) : null);
   }
 }

@@ -128,6 +128,10 @@ public final class World {
     return Math.min(upTo, real.undatedLimit);
   }
 
+  public Arrears.Moment moment() {
+    return new Arrears.Moment(wallMillis, version);
+  }
+
   /// Our clock, which a world that is aside does not keep for itself.
   long realWallMillis() {
     return real.wallMillis;
