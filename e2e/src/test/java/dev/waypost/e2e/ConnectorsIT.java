@@ -124,6 +124,7 @@ class ConnectorsIT {
         .satisfiesExactly(
             osmAnd -> assertThat(osmAnd).contains("lat must be", "id=van&lat=95", "\"count\":1,"),
             mqtt -> assertThat(mqtt).contains("device is missing", "\"sender\":\"vans\""));
+    admin.http().post("/v1/operators", "{\"name\": \"other\"}");
     assertThat(admin.http().get("/v1/malformed?operator=other")).contains("[]");
 
     cluster.node(0).stop();

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -103,8 +104,11 @@ class MistakesIT {
     http.post("/v1/positions?operator=sending", TRIP);
     http.post("/v1/positions?operator=importing&history=true", TRIP);
     shell.lines("waypost limits limited --set devices=5");
+    String sink =
+        http.post("/v1/sinks?operator=hooked", "{\"url\": \"%s/x\"}".formatted(cluster.urls()));
+    http.delete("/v1/sinks/" + JSON.readTree(sink).required("id").asText());
 
-    for (String name : new String[] {"default", "keyed", "sending", "importing", "limited"}) {
+    for (String name : List.of("default", "keyed", "sending", "importing", "limited", "hooked")) {
       assertThat(http.get("/v1/visits?operator=" + name)).contains("\"visits\":[]");
     }
   }
@@ -149,7 +153,7 @@ class MistakesIT {
 
   @Test
   void theCommandsNameTheMistake() throws Exception {
-    for (String command : new String[] {"visits", "positions", "alerts", "visits changes"}) {
+    for (String command : List.of("visits", "positions", "alerts", "visits changes")) {
       Shell.Result result = shell.run("waypost " + command + " --operator hual");
       assertThat(result.exitCode()).as(command).isOne();
       assertThat(result.err()).contains("there is no operator 'hual'");

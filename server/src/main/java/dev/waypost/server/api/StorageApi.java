@@ -27,6 +27,7 @@ import dev.waypost.server.auth.AdminKey;
 import dev.waypost.server.auth.Keys;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.auth.SeenOperators;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
@@ -145,6 +146,8 @@ public record StorageApi(Node node) {
             view.list(ErasureOrders.ALL),
             ErasedZones.TABLE.name(),
             view.list(ErasedZones.TABLE),
+            SeenOperators.TABLE.name(),
+            view.list(SeenOperators.TABLE),
             Restores.TABLE.name(),
             view.list(Restores.TABLE),
             Recomputations.TABLE_NAME,

@@ -9,6 +9,7 @@ import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.model.Erasure;
 import dev.waypost.server.auth.Keys;
+import dev.waypost.server.auth.SeenOperators;
 import dev.waypost.server.sink.Sinks;
 import dev.waypost.server.source.SourcesApi;
 
@@ -60,6 +61,7 @@ public record OperatorRows(Control control, Erasure order) {
   public static boolean hasAny(ControlView view, String operator) {
     return !view.ofOperator(Keys.TABLE, operator).isEmpty()
         || !view.ofOperator(ErasureOrders.ALL, operator).isEmpty()
+        || SeenOperators.has(view, operator)
         || !removalIn(view, operator).isEmpty();
   }
 

@@ -14,6 +14,7 @@ import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.auth.SeenOperators;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
@@ -93,8 +94,10 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
 
   private void remove(Call call) {
     Change removal = new Change().delete(Sink.TABLE, call.pathParam("id"));
+    Optional<Sink> sink = lookUp(call);
+    sink.ifPresent(found -> SeenOperators.note(found.operator(), removal));
     if (!new RequestControl(control, call)
-        .commit(lookUp(call).isPresent() ? removal : removal.onlyAsRepeat())) {
+        .commit(sink.isPresent() ? removal : removal.onlyAsRepeat())) {
       throw noSuchSink(call);
     }
   }

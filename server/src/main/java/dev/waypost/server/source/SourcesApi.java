@@ -11,6 +11,7 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
+import dev.waypost.server.auth.SeenOperators;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
@@ -21,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
@@ -172,9 +174,11 @@ public record SourcesApi(Control control, KafkaSources readers) {
 
   private void remove(Call call) {
     String name = call.pathParam("name");
-    boolean exists = control.refresh().get(KafkaSource.TABLE, name).isPresent();
+    Optional<KafkaSource> source = control.refresh().get(KafkaSource.TABLE, name);
     Change removal = removal(name, new Change());
-    if (!new RequestControl(control, call).commit(exists ? removal : removal.onlyAsRepeat())) {
+    source.map(KafkaSource::operator).ifPresent(owner -> SeenOperators.note(owner, removal));
+    if (!new RequestControl(control, call)
+        .commit(source.isPresent() ? removal : removal.onlyAsRepeat())) {
       throw Problem.notFound("there is no source '" + name + "'");
     }
   }
