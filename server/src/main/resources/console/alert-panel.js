@@ -55,7 +55,7 @@ export async function showAlert(view, alert) {
       Id: element("small", {}, alert.id),
     }),
     properties ?? "",
-    actions(button("The whole visit", () => go(viewOf({ ...alert, entered_at: enteredAt })))),
+    actions(button("The whole visit", () => go(viewOf(alert)))),
   );
   view.highlight(
     signal,

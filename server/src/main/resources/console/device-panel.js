@@ -2,6 +2,7 @@
 
 import { devicePath, isRefusal, json, session, track, trackQuery } from "./api.js";
 import { button, facts, quiet, reasonFor, refill, table } from "./dom.js";
+import { showUnerased } from "./erased.js";
 import { keepCurrent, patiently } from "./live.js";
 import { latLng } from "./map.js";
 import { actions, link, openPanel } from "./panel.js";
@@ -23,8 +24,8 @@ export async function showDevice(view, id) {
       button("Visits", () => go({ page: "visits", device: id })),
       session.manages && button("Erase history", () => go({ erase: id })),
     );
-  /** Says so if there is none, which may yet change. @returns {Promise<Device | undefined>} */
-  const load = async () => {
+  /** Says so if there is none, which may yet change. @param {AbortSignal} signal @returns {Promise<Device | undefined>} */
+  const load = async (signal) => {
     try {
       return await json(devicePath(id), {}, { signal });
     } catch (error) {
@@ -32,13 +33,14 @@ export async function showDevice(view, id) {
       refill(body, quiet(reasonFor(error), ". If it was retired or imported, it still has its history."), controls());
     }
   };
-  const first = (await patiently(signal, load))?.position;
+  const first = (await patiently(signal, () => load(signal)))?.position;
   const layers = L.layerGroup();
   view.highlight(signal, layers);
   if (first) view.revealIfLost(latLng(first).toBounds(500));
 
-  void keepCurrent(body, PAUSE_MILLIS, signal, async () => {
-    const device = await load();
+  /** @param {AbortSignal} signal */
+  const update = async (signal) => {
+    const device = await load(signal);
     if (!device) return layers.clearLayers();
     const { position, waits, zones } = device;
     const rows = zones.map((stay) => [
@@ -58,11 +60,16 @@ export async function showDevice(view, id) {
       controls(),
       rows.length > 0 && table(["Zone", "Since"], rows),
     );
-    if (position?.time) {
+    if (!position?.time) layers.clearLayers();
+    else {
       const now = Date.parse(position.time);
       const { places } = await track(trackQuery(id, now - TRACK_MILLIS, now + 1000), signal);
       const ring = L.circleMarker(latLng(position), { color: COLORS.track, radius: 9, interactive: false });
       layers.clearLayers().addLayer(view.trackLayer(places)).addLayer(ring);
     }
+  };
+  void showUnerased(body, signal, (showing) => {
+    layers.clearLayers();
+    return keepCurrent(body, PAUSE_MILLIS, showing, () => update(showing));
   });
 }

@@ -4,6 +4,7 @@ import { json } from "./api.js";
 import { element, onSubmit, quiet, refill, table } from "./dom.js";
 import { keepCurrent } from "./live.js";
 import { actions, openPanel } from "./panel.js";
+import { go } from "./route.js";
 import { randomId } from "./tab.js";
 import { clock, moment } from "./words.js";
 
@@ -38,7 +39,7 @@ export function showErasureForm(device, route) {
       {},
       { method: "POST", headers: { "Idempotency-Key": attempt }, body: wanted },
     );
-    follow(device, id);
+    go({ erase: device, erasure: id });
   });
   body.append(
     quiet("Its positions of this period go for good, with every visit that overlaps it and their alerts."),
@@ -52,11 +53,11 @@ function timeOf(input) {
 }
 
 /** @param {string} device @param {string} id */
-function follow(device, id) {
+export function followErasure(device, id) {
   const { body, signal } = openPanel("Erasure of ", device);
   void keepCurrent(body, PAUSE_MILLIS, signal, async () => {
     /** @type {Erasure} */
-    const { state, awaiting = [] } = await json(`erasures/${id}`, {}, { signal });
+    const { state, awaiting = [] } = await json(`erasures/${encodeURIComponent(id)}`, {}, { signal });
     const rows = awaiting.map((node) => [node.address, node.reason]);
     refill(
       body,

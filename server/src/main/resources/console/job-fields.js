@@ -22,6 +22,17 @@ export function endOf(zone) {
   return Number.isNaN(end.getTime()) ? undefined : end;
 }
 
+/**
+ * A mistyped year would delete the zone as of then, so a new end that has passed needs its user's word.
+ * @param {string} id @param {Zone} stored @param {ZoneProperties} properties
+ */
+export function mayEnd(id, stored, { effective_until: end }) {
+  if (!end || end === stored.properties.effective_until || Date.parse(end) > Date.now()) return true;
+  return confirm(
+    `The end, ${moment(end)}, is in the past. Delete ${id} as of then? Every device inside gets an exit, and recomputing would remove its visits since then.`,
+  );
+}
+
 /** The fields write to the properties as they are edited. @param {Zone} stored @param {ZoneProperties} properties */
 export function jobFields(stored, properties) {
   const before = stored.properties.only_devices;

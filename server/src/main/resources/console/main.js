@@ -5,8 +5,8 @@ import { json, Refusal, session } from "./api.js";
 import { followCluster } from "./cluster.js";
 import { showDevice } from "./device-panel.js";
 import { attempt, byId, element, inputById, isAbort, notify, onSubmit, reasonFor } from "./dom.js";
-import { noticeErasures } from "./erased.js";
-import { showErasureForm } from "./erasure-panel.js";
+import { announceErasure, noticeErasures } from "./erased.js";
+import { followErasure, showErasureForm } from "./erasure-panel.js";
 import { followAlerts } from "./feed.js";
 import { keepCurrent, patiently } from "./live.js";
 import { followMalformed } from "./malformed.js";
@@ -130,6 +130,7 @@ function showClock() {
 /** @param {MapView} view @param {Route} route @param {Alert} [alert] */
 function fillPanel(view, route, alert) {
   if (alert) return showAlert(view, alert);
+  if (route.erasure && session.manages) return followErasure(route.erase ?? "", route.erasure);
   if (route.erase && session.manages) return showErasureForm(route.erase, route);
   if (route.episode) return showVisit(view, route);
   if (route.zone) return showZone(view, route.zone, route.revision);
@@ -155,7 +156,10 @@ async function choose(view, route, signal) {
   void attempt(() => view.follow(operatorWork.signal));
 }
 
-/** The list starts anew after an erasure, and an open alert closes. @param {MapView} view @param {AbortSignal} signal */
+/**
+ * After an erasure, the list and any view of history start anew, and an open alert closes.
+ * @param {MapView} view @param {AbortSignal} signal
+ */
 function followUnerased(view, signal) {
   let listWork = new AbortController();
   const restart = () => {
@@ -172,7 +176,10 @@ function followUnerased(view, signal) {
       go({});
     }
     // An erasure is counted a moment before the last shard obeys it.
-    if (changed || hadChanged) restart();
+    if (changed || hadChanged) {
+      restart();
+      announceErasure();
+    }
     hadChanged = changed;
   });
 }

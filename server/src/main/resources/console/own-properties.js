@@ -10,6 +10,8 @@ const KNOWN = [
   "radius_m",
   "linger_s",
   "exit_margin_m",
+  "silent_after_s",
+  "speeding_above_mps",
   "effective_at",
   "effective_until",
   "only_devices",

@@ -5,6 +5,7 @@ import { button, element, quiet, table } from "./dom.js";
 import { patiently, pause } from "./live.js";
 import { actions } from "./panel.js";
 import { go } from "./route.js";
+import { remarks } from "./visit-panel.js";
 import { count, duration, moment, number } from "./words.js";
 
 const PAUSE_MILLIS = 500;
@@ -97,6 +98,32 @@ function tableOf(differences) {
       moment(visit.exited_at) ?? "still inside",
       duration(visit.change === "removed" ? visit.dwell_s : visit.before?.dwell_s),
       visit.change !== "removed" && duration(visit.dwell_s),
+      visit.before && element("div", { className: "was" }, changesFrom(visit.before, visit)),
     ]);
-  return table(["Change", "Entered", "Device", "Zone", "Exited", "Dwell before", "Dwell after"], rows);
+  return table(["Change", "Entered", "Device", "Zone", "Exited", "Dwell before", "Dwell after", "It was"], rows);
+}
+
+/** The earlier value of each field that differs. @param {Visit} before @param {Visit} after */
+function changesFrom(before, after) {
+  /** @param {Visit} visit @returns {Record<string, string>} */
+  const described = (visit) => ({
+    entered_at: `entered ${exactly(visit.entered_at)}`,
+    exited_at: visit.exited_at ? `exited ${exactly(visit.exited_at)}` : "still inside",
+    last_inside_at: `last inside ${exactly(visit.last_inside_at)}`,
+    unobserved_s: `unobserved for ${duration(visit.unobserved_s)}`,
+    doubtful_s: `in doubt for ${duration(visit.doubtful_s ?? 0)}`,
+    revision: `by revision ${visit.revision}`,
+    remarks: remarks({ ...visit, amended: false, version: 1, doubtful_s: 0 }) || "with no remark",
+  });
+  const now = described(after);
+  return Object.entries(described(before))
+    .filter(([field, text]) => text !== now[field])
+    .map(([, text]) => text)
+    .join("; ");
+}
+
+/** @param {string} time */
+function exactly(time) {
+  const millis = new Date(time).getUTCMilliseconds();
+  return `${moment(time)}${millis ? ` and ${millis} ms` : ""}`;
 }

@@ -2,6 +2,7 @@
 
 import { devicePath, fitsInPath, hasHistory, isRefusal, json, revisionsOf, someZones } from "./api.js";
 import { button, element, quiet, refill, table } from "./dom.js";
+import { showUnerased } from "./erased.js";
 import { patiently } from "./live.js";
 import { actions, link, openPanel } from "./panel.js";
 import { COLORS, SHOWN, zoneLayer } from "./shapes.js";
@@ -11,9 +12,13 @@ const MAX_MATCHES = 100;
 const SEARCHED_DEVICES = 10_000;
 
 /** @param {string} text */
-export async function showMatches(text) {
+export function showMatches(text) {
   const { body, signal } = openPanel("Search: ", text);
-  body.append(quiet("Searching…"));
+  return showUnerased(body, signal, (showing) => listMatches(body, text, showing));
+}
+
+/** @param {HTMLElement} body @param {string} text @param {AbortSignal} signal */
+async function listMatches(body, text, signal) {
   const [zones, devices] = await patiently(signal, () =>
     Promise.all([findZones(text, signal), findDevices(text, signal)]),
   );
@@ -53,8 +58,13 @@ export async function showZonesAt(view, point) {
 }
 
 /** @param {string} point longitude and latitude, with a comma */
-async function showNearest(point) {
+function showNearest(point) {
   const { body, signal } = openPanel(`Devices near ${point.split(",").reverse().join(", ")}`);
+  return showUnerased(body, signal, (showing) => listNearest(body, point, showing));
+}
+
+/** @param {HTMLElement} body @param {string} point @param {AbortSignal} signal */
+async function listNearest(body, point, signal) {
   /** @type {{devices: (Place & {distance_m: number})[]}} */
   const { devices } = await patiently(signal, () => json("devices", { near: point }, { signal }));
   const rows = devices.map(({ device, distance_m: meters, time }) => [

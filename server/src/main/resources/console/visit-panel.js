@@ -1,23 +1,26 @@
 // One stay: its exact times, the whole track, and the zone as it was then.
 
-import { download, pages, Refusal, revisionsOf, track, trackQuery, zoneAt } from "./api.js";
-import { button, facts, quiet, refill } from "./dom.js";
+import { download, pages, revisionsOf, track, trackQuery, zoneAt } from "./api.js";
+import { button, element, facts, quiet, refill } from "./dom.js";
+import { showUnerased } from "./erased.js";
 import { patiently } from "./live.js";
 import { latLng } from "./map.js";
 import { ownProperties } from "./own-properties.js";
 import { actions, link, openPanel } from "./panel.js";
 import { lineage } from "./revisions.js";
+import { go } from "./route.js";
 import { boundsOf, EARLIER, marginLayer, SHOWN, zoneLayer } from "./shapes.js";
 import { count, duration, moment } from "./words.js";
 
 /** The track begins this long before a stay, and ends this long after. */
 export const AROUND_MILLIS = 10 * 60_000;
 const MAX_SHAPES = 10;
-const MAX_CANDIDATES = 1000;
+const GONE =
+  "That visit is no longer kept. A correction removed it or joined it to another, or it was erased or expired.";
 
-/** @param {{zone: string, device: string, episode: string, entered_at: string}} stay @returns {Route} */
-export function viewOf({ zone, device, episode, entered_at: at }) {
-  return { zone, device, episode, at };
+/** @param {{zone: string, device: string, episode: string}} stay @returns {Route} */
+export function viewOf({ zone, device, episode }) {
+  return { zone, device, episode };
 }
 
 /** What a device's clock has left in doubt. @param {Visit | Alert} stay */
@@ -50,11 +53,27 @@ export function remarks(visit) {
 }
 
 /** @param {import("./map.js").MapView} view @param {Route} route */
-export async function showVisit(view, { zone = "", device = "", episode, at = "" }) {
-  const { body, signal } = openPanel("Visit ", device, " · ", zone);
-  const [visit, revisions] = await patiently(signal, () =>
-    Promise.all([find({ zone, device }, episode, Date.parse(at), signal), revisionsOf(zone, signal)]),
+export function showVisit(view, route) {
+  const { body, signal } = openPanel("Visit ", route.device, " · ", route.zone);
+  return showUnerased(body, signal, (showing, isFirst) => fill(view, body, route, showing, isFirst));
+}
+
+/**
+ * @param {import("./map.js").MapView} view @param {HTMLElement} body @param {Route} route
+ * @param {AbortSignal} signal @param {boolean} movesMap
+ */
+async function fill(view, body, { zone = "", device = "", episode }, signal, movesMap) {
+  const [{ items }, revisions] = await patiently(signal, () =>
+    Promise.all([pages("visits", "visits", { zone, device, episode }, 1, signal), revisionsOf(zone, signal)]),
   );
+  const visit = /** @type {Visit | undefined} */ (items[0]);
+  if (!visit) {
+    return refill(
+      body,
+      element("p", { className: "bad" }, GONE),
+      actions(button("The device's visits to this zone", () => go({ page: "visits", zone, device }))),
+    );
+  }
   const [start, end] = [visit.entered_at, visit.exited_at ?? visit.last_inside_at].map(Date.parse);
   const query = trackQuery(device, start - AROUND_MILLIS, end + AROUND_MILLIS);
   const { places, more, completeFrom } = await patiently(signal, () => track(query, signal));
@@ -90,18 +109,7 @@ export async function showVisit(view, { zone = "", device = "", episode, at = ""
     view.trackLayer(places),
   );
   const inside = places.filter(({ time = "" }) => Date.parse(time) >= start && Date.parse(time) <= end);
-  if (shape) view.reveal(inside.reduce((box, place) => box.extend(latLng(place)), boundsOf(shape)));
-}
-
-/** @param {import("./api.js").Query} pair @param {string | undefined} episode @param {number} atMillis @param {AbortSignal} signal */
-async function find(pair, episode, atMillis, signal) {
-  // A late backlog may have moved its start since the link was made.
-  const period = trackQuery("", (atMillis || 0) - AROUND_MILLIS, (atMillis || 0) + AROUND_MILLIS);
-  /** @type {{items: Visit[]}} */
-  const { items } = await pages("visits", "visits", { ...period, ...pair }, MAX_CANDIDATES, signal);
-  const visit = items.find((each) => each.episode === episode);
-  if (!visit) throw new Refusal(404, "That visit is no longer kept.");
-  return visit;
+  if (shape && movesMap) view.reveal(inside.reduce((box, place) => box.extend(latLng(place)), boundsOf(shape)));
 }
 
 /**

@@ -1,7 +1,8 @@
 // The page of visits: stays by zone or device and period, with their exact dwell.
 
 import { devicePath, download, hasHistory, isRefusal, json, pages, Refusal, revisionsOf, session } from "./api.js";
-import { button, byId, element, isAbort, onSubmit, quiet, reasonFor, table } from "./dom.js";
+import { button, byId, element, onSubmit, quiet, table } from "./dom.js";
+import { showUnerased } from "./erased.js";
 import { patiently } from "./live.js";
 import { actions, link } from "./panel.js";
 import { recompute, showRecomputation } from "./recomputing.js";
@@ -35,16 +36,15 @@ export async function showVisits(route, signal) {
     element("button", { className: "primary" }, "Show"),
   );
   onSubmit(form, () => go({ page: "visits", ...typedInto(form) }));
-  const results = element("div", { id: "visits" }, quiet("Loading…"));
+  const results = element("div", { id: "visits" });
   const canRecompute = session.manages && route.first && route.last && !route.recomputation;
   const again = button("Recompute these days", () => recomputeAs({ page: "visits", ...typedInto(form) }, signal));
   byId("visits-page").replaceChildren(form, canRecompute ? actions(again) : "", results);
-  try {
-    if (route.recomputation) await showRecomputation(results, route, signal);
-    else await list(results, queryOf(await asMeant(route, signal)), FIRST_VISITS, signal);
-  } catch (error) {
-    if (!isAbort(error)) results.replaceChildren(element("p", { className: "bad" }, reasonFor(error)));
-  }
+  await showUnerased(results, signal, async (showing) =>
+    route.recomputation
+      ? showRecomputation(results, route, showing)
+      : list(results, queryOf(await asMeant(route, showing)), FIRST_VISITS, showing),
+  );
 }
 
 /** It must change no visit that the form leaves out. @param {Route} typed @param {AbortSignal} signal */

@@ -2,7 +2,7 @@
 
 import { isRefusal, json, Refusal, session, verbatimZoneAt, zonePath } from "./api.js";
 import { button, element, notify, onSubmit, quiet, reasonFor } from "./dom.js";
-import { jobFields } from "./job-fields.js";
+import { jobFields, mayEnd } from "./job-fields.js";
 import { actions, openPanel } from "./panel.js";
 import { isToCome } from "./revisions.js";
 import { draft, go } from "./route.js";
@@ -81,6 +81,7 @@ export function editZone(view, stored) {
     if (!sketch.isComplete()) throw new Refusal(0, "Finish the shape first, by clicking the map.");
     if (id.value.trim() === "") throw new Refusal(0, "Give the zone an id.");
     if (hasRadius && !zone.properties.radius_m) throw new Refusal(0, "Give the zone a radius of more than 0 m.");
+    if (!mayEnd(id.value.trim(), stored, zone.properties)) return;
     const edited = isNew ? { ...zone, id: id.value.trim() } : await amended(stored, zone);
     try {
       await save(view, edited, stored.revision, attempt);

@@ -72,6 +72,7 @@ async function presentZone(id, signal) {
 /** @param {Zone} zone @param {Zone | undefined} present */
 function describe(zone, present) {
   const { name, radius_m: radius, linger_s: linger, effective_at: start, only_devices: devices } = zone.properties;
+  const speed = zone.properties.speeding_above_mps;
   const pending = present?.pending?.map(
     (each) => `${each.geometry ? `revision ${each.revision}` : "deletion"} at ${moment(each.properties.effective_at)}`,
   );
@@ -84,6 +85,8 @@ function describe(zone, present) {
     "Only for": devices && (devicesText(devices) || "no device"),
     Radius: radius && `${radius} m`,
     "Lingers after": duration(linger) ?? "never",
+    "Silent after": duration(zone.properties.silent_after_s),
+    "Speeding above": speed === undefined ? undefined : `${speed} m/s`,
     "Exit margin": session.strict ? "none: the operator is strict" : `${ownMarginMeters(zone)} m`,
     Pending: pending?.join("; ") || undefined,
   });

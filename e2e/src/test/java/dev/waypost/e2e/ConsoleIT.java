@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
@@ -25,8 +26,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
@@ -176,6 +180,8 @@ class ConsoleIT {
     tab.photograph("erasure");
     tab.press("panel", "Erase for good");
     tab.browser.switchTo().alert().accept();
+    tab.see("panel", "Its id is");
+    tab.browser.navigate().refresh();
     tab.see("panel", "It has left every node's files");
     assertThat(get("visits").findValuesAsText("device")).containsExactly("truck-8");
   }
@@ -195,6 +201,121 @@ class ConsoleIT {
         .until(
             () -> tab.text("alerts"),
             list -> list.contains("truck-8") && !list.contains("truck-7"));
+  }
+
+  @Test
+  void anErasedVisitLeavesAListThatIsOpenAndWhatWasTypedStays() throws Exception {
+    twoTrucksVisit();
+    open(cluster.adminKey(), "&page=visits");
+    tab.see("visits", "2 visits");
+    tab.find(By.name("tag")).sendKeys("bil");
+
+    post("erasures", "{\"device\": \"truck-7\"}");
+
+    tab.see("visits", "1 visit,");
+    assertThat(tab.text("visits")).doesNotContain("truck-7");
+    assertThat(tab.find(By.name("tag")).getDomProperty("value")).isEqualTo("bil");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, no longer kept", "false, Erase history"})
+  void anErasedTrackLeavesThePanelAndTheMap(boolean asVisit, String shownAfter) throws Exception {
+    twoTrucksVisit();
+    String episode = get("visits?device=truck-7").at("/visits/0/episode").asText();
+    open(cluster.adminKey(), "&device=truck-7" + (asVisit ? "&zone=z-17&episode=" + episode : ""));
+    tab.see("panel", "2026-03-02");
+    await().until(this::trackPixels, pixels -> pixels > 0);
+
+    post("erasures", "{\"device\": \"truck-7\", \"from\": \"2026-03-01\", \"to\": \"2026-03-03\"}");
+
+    await()
+        .until(
+            () -> tab.text("panel"),
+            text -> text.contains(shownAfter) && !text.contains("2026-03-02"));
+    await().during(Duration.ofSeconds(4)).until(this::trackPixels, pixels -> pixels == 0);
+  }
+
+  @Test
+  void aPreviewLosesAnErasedDeviceFromItsCountsToo() throws Exception {
+    post("zones", ZONES);
+    importStay("truck-7");
+    importStay("truck-8");
+    open(cluster.adminKey(), "&page=visits&first=2026-03-01&last=2026-03-31");
+    tab.press("visits-page", "Recompute these days");
+    tab.see("visits", "Applying would add 2 visits,");
+
+    post("erasures", "{\"device\": \"truck-7\"}");
+
+    tab.see("visits", "Applying would add 1 visit,");
+    assertThat(tab.text("visits")).doesNotContain("truck-7");
+    tab.press("visits", "Apply these changes");
+    tab.see("visits", "Added 1 visit,");
+  }
+
+  @Test
+  void aLinkFindsItsVisitAfterACorrectionHasMovedItsStart() throws Exception {
+    post("zones", ZONES);
+    String whole = stay("truck-7", "2026-03-02T08:00:00Z", 7200);
+    post("positions", whole);
+    await().until(() -> get("visits?exited_from=2026-03-01").get("visits").size() == 1);
+    open(cluster.adminKey(), "&page=visits");
+    tab.press("visits", "2026-03-02 08:00:00 UTC");
+    tab.see("panel", "7200 s");
+    String link = tab.address();
+
+    // The depot turns out to have been elsewhere for the first hour.
+    String revision =
+        "{\"type\":\"Feature\",\"id\":\"z-17\",\"properties\":{\"radius_m\":200,\"effective_at\":\"2026-03-02T%s:00:00Z\"},\"geometry\":{\"type\":\"Point\",\"coordinates\":[%s,52]}}";
+    post("zones", revision.formatted("07", 22));
+    post("zones", revision.formatted("09", 21));
+    open(cluster.adminKey(), "&page=visits&first=2026-03-01&last=2026-03-31");
+    tab.press("visits-page", "Recompute these days");
+    tab.see("visits", "entered 2026-03-02 08:00:00 UTC");
+    tab.photograph("changed-visit");
+    tab.press("visits", "Apply these changes");
+    tab.see("visits", "changed 1");
+
+    tab.browser.get(link);
+    tab.see("panel", "3600 s");
+  }
+
+  @Test
+  void anEndInThePastIsSavedOnlyOnItsUsersWord() throws Exception {
+    post("zones", "id,lat,lon,radius_m,silent_after_s,speeding_above_mps\nyard,52,21,200,600,8");
+    open(cluster.adminKey(), "&zone=yard");
+    tab.see("panel", "8 m/s");
+    assertThat(tab.text("panel")).doesNotContain("silent_after_s", "speeding_above_mps");
+    tab.press("panel", "Edit");
+    WebElement end = tab.find(By.name("effective_until"));
+    tab.browser.executeScript(
+        "arguments[0].value = '2020-01-01T12:00:05'; arguments[0].dispatchEvent(new Event('input'))",
+        end);
+    assertThat(end.getSize().getWidth()).as("room for AM and PM").isGreaterThan(250);
+
+    tab.press("panel", "Save");
+    var question = tab.browser.switchTo().alert();
+    assertThat(question.getText())
+        .contains("2020-01-01 12:00:05 UTC, is in the past", "Delete yard");
+    question.dismiss();
+    assertThat(get("zones/yard/revisions").get("revisions")).hasSize(1);
+
+    tab.press("panel", "Save");
+    tab.browser.switchTo().alert().accept();
+    tab.see("panel", "deleted");
+  }
+
+  @Test
+  void theAdminKeySeesItsOwnMalformedMessages() throws Exception {
+    String key = strictKey();
+    admin.http().post("/v1/positions", "device,seq,lat,lon\nvan,1,52,21\nvan,2,northward,21");
+    open(cluster.adminKey(), "&page=malformed");
+    tab.see("malformed", "northward");
+    assertThat(tab.text("malformed")).contains("Sent with the admin key").doesNotContain("none");
+
+    tab.click(By.id("sign-out"));
+    signIn(key);
+    tab.click(By.id("show-malformed"));
+    tab.see("malformed", "none lately");
   }
 
   @Test
@@ -907,6 +1028,26 @@ class ConsoleIT {
         stay("truck-7", "2026-03-02T08:00:00Z", 600)
             + stay("truck-8", "2026-03-02T08:00:00Z", 600));
     await().until(() -> get("visits?exited_from=2026-03-01").get("visits").size() == 2);
+  }
+
+  /// How much of the map has the colour of a track.
+  private long trackPixels() {
+    String script =
+        """
+        const {COLORS} = await import('./shapes.js');
+        let found = 0;
+        for (const canvas of document.querySelectorAll('#map canvas')) {
+          const copy = new OffscreenCanvas(canvas.width, canvas.height).getContext('2d');
+          copy.drawImage(canvas, 0, 0);
+          const {data} = copy.getImageData(0, 0, canvas.width, canvas.height);
+          const wanted = parseInt(COLORS.track.slice(1), 16);
+          for (let i = 0; i < data.length; i += 4) {
+            found += (data[i] << 16 | data[i + 1] << 8 | data[i + 2]) === wanted && data[i + 3] > 200;
+          }
+        }
+        return found;
+        """;
+    return (Long) Objects.requireNonNull(tab.browser.executeScript(script));
   }
 
   private void importStay(String device) {

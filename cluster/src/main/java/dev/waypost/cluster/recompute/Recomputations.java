@@ -5,6 +5,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
+import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
@@ -31,6 +32,10 @@ public final class Recomputations implements AutoCloseable {
 
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration KEPT = Duration.ofDays(7);
+
+  /// An erasure that was ordered this long before a job may still have reached a shard after it.
+  private static final Duration ERASURE_SPREAD = Duration.ofMinutes(1);
+
   private static final int MOST_UNDER_WAY = 2;
   private static final int MOST_KEPT = 20;
 
@@ -195,6 +200,24 @@ public final class Recomputations implements AutoCloseable {
           }
           return new Change().ifUnchanged(view, Job.TABLE, id).delete(Job.TABLE, id);
         });
+  }
+
+  /// An erasure takes its device out of a preview, so one that is done is counted again. It shows
+  /// as running for as long as that takes.
+  public Job recounted(Job job) {
+    if (job.state() != Job.State.DONE || !mayPrecedeAnErasure(job.order())) {
+      return job;
+    }
+    Job next = job.in(Job.State.RUNNING).after(scatter.all(ShardReport.METHOD, job.id()));
+    if (next.state() == Job.State.DONE && !next.equals(job)) {
+      control.update(Job.TABLE, job.id(), row -> row.map(now -> now.equals(job) ? next : now));
+    }
+    return next;
+  }
+
+  private boolean mayPrecedeAnErasure(Recomputation order) {
+    return control.view().ofOperator(ErasureOrders.ALL, order.operator()).stream()
+        .anyMatch(each -> each.orderedMillis() > order.throughMillis() - ERASURE_SPREAD.toMillis());
   }
 
   public Progress progress(Job job) {

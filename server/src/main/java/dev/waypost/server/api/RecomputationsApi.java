@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 public record RecomputationsApi(
     Recomputations recomputations, Control control, CatalogAccess edits, KnownNames names) {
   private static final int MOST_ORDER_BYTES = 32 << 10;
-  private static final Duration APPLY_POLL = Duration.ofMillis(100);
-  private static final int APPLY_POLLS = 50;
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final int MOST_POLLS = 50;
 
   record Wanted(
       @Nullable String from,
@@ -46,7 +46,8 @@ public record RecomputationsApi(
   public void addTo(Routes routes) {
     routes.add(POST, "/v1/recomputations", Scope.MANAGE, this::begin);
     routes.add(GET, "/v1/recomputations", Scope.READ, this::list);
-    routes.add(GET, "/v1/recomputations/:id", Scope.READ, call -> call.json(shown(inPath(call))));
+    routes.add(
+        GET, "/v1/recomputations/:id", Scope.READ, call -> call.json(shown(counted(inPath(call)))));
     routes.add(POST, "/v1/recomputations/:id/apply", Scope.MANAGE, this::apply);
     routes.add(
         DELETE,
@@ -116,16 +117,17 @@ public record RecomputationsApi(
     call.json(
         new Listing(
             Recomputations.of(control.refresh(), call.operator()).stream()
+                .map(recomputations::recounted)
                 .map(this::shown)
                 .toList()));
   }
 
   private void apply(Call call) throws InterruptedException {
-    String id = inPath(call).id();
+    String id = counted(inPath(call)).id();
     recomputations.apply(new RequestControl(control, call), id);
     Job job = find(call, control.view(), id);
-    for (int polls = 0; polls < APPLY_POLLS && job.isUnderWay(); polls++) {
-      Thread.sleep(APPLY_POLL);
+    for (int polls = 0; polls < MOST_POLLS && job.isUnderWay(); polls++) {
+      Thread.sleep(POLL);
       job = find(call, control.view(), id);
     }
     call.json(job.isUnderWay() ? 202 : 200, shown(job));
@@ -152,6 +154,16 @@ public record RecomputationsApi(
               .toList(),
           page.cursor());
     };
+  }
+
+  /// Waits a moment for a preview that an erasure has changed.
+  private Job counted(Job job) throws InterruptedException {
+    Job counted = recomputations.recounted(job);
+    for (int polls = 0; polls < MOST_POLLS && counted.isUnderWay() && !job.isUnderWay(); polls++) {
+      Thread.sleep(POLL);
+      counted = recomputations.recounted(job);
+    }
+    return counted;
   }
 
   private Job inPath(Call call) {
