@@ -148,6 +148,9 @@ public enum Provision {
   /// A piece of a large command is dropped if the one before it was.
   STRANDED_PIECES_ARE_DROPPED(Rules.V6),
 
+  /// A dossier keeps states of the track filter, from which a review can go on.
+  DOSSIERS_KEEP_FILTER_STATES(Rules.V6),
+
   // Backups and the archive.
 
   /// Before a sweep, the shards are asked which objects hold entries that they never had.
