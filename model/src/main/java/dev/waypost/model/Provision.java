@@ -97,6 +97,33 @@ public enum Provision {
   /// The engine names each stretch that it guessed at or failed to judge, and a shard notes it.
   GUESSES_ARE_NAMED(Rules.V6),
 
+  /// Where a counter restarts and a clock steps at once, our clock says how long the silence was.
+  OUR_CLOCK_SHOWS_AN_OUTAGE_BEFORE_A_RESTART(Rules.V6),
+
+  /// A run that goes on from a held one, by number and place, is not put before all that was heard.
+  A_COUNT_THAT_GOES_ON_IS_NO_EARLIER_TRIP(Rules.V6),
+
+  /// A position is not taken for wild if a run that is ahead goes on from it.
+  A_STEP_BEFORE_A_RUN_IS_NOT_WILD(Rules.V6),
+
+  /// A counter that wraps beside a wild time is not taken for two counters.
+  A_WRAP_IS_NO_SECOND_COUNTER(Rules.V6),
+
+  /// A position with a held run's number, and a time after its end, is not put within it.
+  A_LATER_TIME_IS_NO_PART_OF_A_RUN(Rules.V6),
+
+  /// A leap is no outage if live positions go on from it at once, even at another beat.
+  A_LIVE_LEAP_NEED_ONLY_BEGIN_IN_TURN(Rules.V6),
+
+  /// A silence presumes nothing for the sake of an alert that a late visit has already given.
+  REHEARSALS_HEED_LATE_VISITS(Rules.V6),
+
+  /// A counter that wraps on its beat leaves no hole in a late backlog, whatever the places.
+  LATE_BACKLOG_IS_WHOLE_ACROSS_A_WRAP(Rules.V6),
+
+  /// Hundreds of held runs whose order nothing bears out are not judged.
+  GARBLED_RUNS_ARE_LEFT_OUT(Rules.V6),
+
   // The track filter, speeds, and edits during a silence.
 
   /// A device that stood, and reports with no position missing, meets the edits of its silence
