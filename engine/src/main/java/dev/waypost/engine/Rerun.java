@@ -13,10 +13,12 @@ import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
+import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.EditedOperator;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.FilterState;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
@@ -184,6 +186,25 @@ public final class Rerun {
     row.add(position);
     tick(millis, catalogVersion);
     return engine.takeDoubtedClocks().isEmpty() && engine.count(Counter.LATE) == late;
+  }
+
+  /// Has the filter know the receiver as well as it did in another state, but none of its places.
+  public void teach(FilterState state) {
+    Device known = find();
+    if (known != null) {
+      state.copyTo(known.row(), known.filterAt());
+      TrackFilter.forgetPlaces(known.row(), known.filterAt());
+    }
+  }
+
+  /// Has the filter go on from a state that belongs to the position which has just been added.
+  public void resume(FilterState state) {
+    judgeHeld();
+    Device known = find();
+    if (known != null) {
+      known.dropSuspects();
+      state.copyTo(known.row(), known.filterAt());
+    }
   }
 
   /// Lets time pass with no position. Neither the time nor the version ever goes back.

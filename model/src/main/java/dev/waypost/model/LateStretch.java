@@ -2,6 +2,7 @@ package dev.waypost.model;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Positions of one device that were saved but not judged in their place.
 ///
@@ -11,8 +12,14 @@ import java.util.stream.Stream;
 /// @param cameMillis when the first of them came, by our clock. The engine may have held it since
 /// @param stragglers their places, if they are only a few and nothing else is amiss. Otherwise
 ///   empty
+/// @param filter the live one's state before the gap of the earliest, if it is known
 public record LateStretch(
-    byte[] key, long fromMillis, long toMillis, long cameMillis, List<Spot> stragglers) {
+    byte[] key,
+    long fromMillis,
+    long toMillis,
+    long cameMillis,
+    List<Spot> stragglers,
+    @Nullable FilterState filter) {
   private static final int MOST_STRAGGLERS = 4;
 
   public record Spot(int latE7, int lonE7) {}
@@ -29,11 +36,13 @@ public record LateStretch(
         Math.min(fromMillis, other.fromMillis),
         Math.max(toMillis, other.toMillis),
         Math.min(cameMillis, other.cameMillis),
-        join(stragglers, other.stragglers));
+        join(stragglers, other.stragglers),
+        other.fromMillis < fromMillis ? other.filter : filter);
   }
 
   public LateStretch cameBy(long millis) {
-    return new LateStretch(key, fromMillis, toMillis, Math.min(cameMillis, millis), stragglers);
+    return new LateStretch(
+        key, fromMillis, toMillis, Math.min(cameMillis, millis), stragglers, filter);
   }
 
   /// The stragglers of two stretches together.

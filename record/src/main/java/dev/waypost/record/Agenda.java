@@ -33,6 +33,9 @@ final class Agenda {
     /// When it must be reviewed even if it goes on changing.
     long latestMillis = Long.MAX_VALUE;
 
+    /// Since when it has waited for the rest of a backlog.
+    long heldMillis = Long.MAX_VALUE;
+
     int deferrals;
     long pauseMillis = QUIET_MILLIS;
 
@@ -137,6 +140,19 @@ final class Agenda {
     }
     item.isSpared = defer(dossier, nowMillis);
     return item.isSpared;
+  }
+
+  /// Whether a dossier is to wait for the rest of a backlog. One such wait may follow another for
+  /// ever, so it is reviewed once a minute all the same.
+  boolean holds(Dossier dossier, boolean isAwaited, long nowMillis) {
+    Item item = itemOf(dossier);
+    if (item == null) {
+      return false;
+    }
+    long sinceMillis = Math.min(item.heldMillis, nowMillis);
+    boolean holds = isAwaited && nowMillis - sinceMillis < LONGEST_RUN_MILLIS;
+    item.heldMillis = holds ? sinceMillis : Long.MAX_VALUE;
+    return holds;
   }
 
   boolean mayShelve(Dossier dossier) {

@@ -45,9 +45,13 @@ record Dossier(
     long progress,
     List<OpenStay> stays,
     @Nullable Mending mending,
-    List<Mending> counted) {
+    List<Mending> counted,
+    FilterStates filter) {
   static final long NONE = Long.MAX_VALUE;
   private static final int MOST_COUNTED = 256;
+
+  /// A flag beside the [Need], which rules before version 6 never set.
+  private static final int HAS_FILTER = 0x80;
 
   /// From the least urgent. The order is part of the format.
   enum Need {
@@ -78,7 +82,8 @@ record Dossier(
         NONE,
         List.of(),
         null,
-        List.of());
+        List.of(),
+        FilterStates.NONE);
   }
 
   int slot() {
@@ -99,14 +104,15 @@ record Dossier(
     List<Spot> spots =
         need == Need.NOTHING ? late.stragglers() : LateStretch.join(stragglers, late.stragglers());
     return widened(
-        entry,
-        Need.REVIEW,
-        late.fromMillis(),
-        late.toMillis(),
-        latecomers.and(
-            Math.min(entry, late.cameMillis() * 1000), late.fromMillis(), late.toMillis()),
-        spots,
-        progress);
+            entry,
+            Need.REVIEW,
+            late.fromMillis(),
+            late.toMillis(),
+            latecomers.and(
+                Math.min(entry, late.cameMillis() * 1000), late.fromMillis(), late.toMillis()),
+            spots,
+            progress)
+        .withFilter(filter.after(late));
   }
 
   /// After an entry has mended a straggler. What that changes holds only if all was right before.
@@ -205,7 +211,8 @@ record Dossier(
         seq,
         stays,
         null,
-        counted);
+        counted,
+        filter);
   }
 
   /// After an erasure, which may take its stragglers and the stays that they mended. The new stamp
@@ -215,7 +222,7 @@ record Dossier(
         counted.stream()
             .filter(each -> !order.overlaps(earliestOf(each), each.timeMillis()))
             .toList();
-    return withoutMending().with(entry, stays, null, left);
+    return withoutMending().with(entry, stays, null, left).withFilter(FilterStates.NONE);
   }
 
   private static long earliestOf(Mending mended) {
@@ -247,14 +254,43 @@ record Dossier(
         progress,
         others,
         mended,
-        known);
+        known,
+        filter);
   }
 
   /// After a review, which has found the visits before `from` to be right.
   Dossier reviewed(Need left, long from, Latecomers late, long seq, List<OpenStay> others) {
     return new Dossier(
-        operator, device, stamp, left, from, toMillis, late, List.of(), seq, others, null,
-        List.of());
+        operator,
+        device,
+        stamp,
+        left,
+        from,
+        toMillis,
+        late,
+        List.of(),
+        seq,
+        others,
+        null,
+        List.of(),
+        left == Need.NOTHING ? FilterStates.NONE : filter);
+  }
+
+  Dossier withFilter(FilterStates states) {
+    return new Dossier(
+        operator,
+        device,
+        stamp,
+        need,
+        fromMillis,
+        toMillis,
+        latecomers,
+        stragglers,
+        progress,
+        stays,
+        mending,
+        counted,
+        need == Need.NOTHING ? FilterStates.NONE : states);
   }
 
   /// After a review of only the part before `from`.
@@ -271,7 +307,8 @@ record Dossier(
         progress,
         others,
         null,
-        counted);
+        counted,
+        filter);
   }
 
   /// With nothing left to review.
@@ -339,7 +376,12 @@ record Dossier(
   }
 
   byte[] toBytes() {
-    var out = new ByteWriter(64).text(operator).text(device).varint(stamp).u8(need.ordinal());
+    var out =
+        new ByteWriter(64)
+            .text(operator)
+            .text(device)
+            .varint(stamp)
+            .u8(need.ordinal() | (filter.all().isEmpty() ? 0 : HAS_FILTER));
     latecomers.writeTo(out.signed(fromMillis).signed(toMillis));
     out.varint(stragglers.size());
     stragglers.forEach(spot -> out.i32(spot.latE7()).i32(spot.lonE7()));
@@ -351,6 +393,9 @@ record Dossier(
     }
     out.varint(counted.size());
     counted.forEach(each -> each.writeTo(out));
+    if (!filter.all().isEmpty()) {
+      filter.writeTo(out);
+    }
     return out.toByteArray();
   }
 
@@ -361,11 +406,13 @@ record Dossier(
   static Dossier readFrom(ByteReader in) {
     String operator = in.text();
     String device = in.text();
+    long stamp = in.varint();
+    int need = in.u8();
     return new Dossier(
         operator,
         device,
-        in.varint(),
-        NEEDS.get(in.u8()),
+        stamp,
+        NEEDS.get(need & ~HAS_FILTER),
         in.signed(),
         in.signed(),
         Latecomers.readFrom(in),
@@ -373,6 +420,7 @@ record Dossier(
         in.signed(),
         Stream.generate(() -> OpenStay.readFrom(device, in)).limit(in.count()).toList(),
         in.bool() ? Mending.readFrom(in) : null,
-        Stream.generate(() -> Mending.readFrom(in)).limit(in.count()).toList());
+        Stream.generate(() -> Mending.readFrom(in)).limit(in.count()).toList(),
+        (need & HAS_FILTER) == 0 ? FilterStates.NONE : FilterStates.readFrom(in));
   }
 }

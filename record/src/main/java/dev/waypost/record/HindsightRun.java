@@ -101,6 +101,7 @@ final class HindsightRun {
         stretches,
         Math.min(job.toMillis() - 1, knownMillis),
         erased,
+        !hasFault && !knowsAll() && oldestRules.compareTo(Rules.V4) > 0,
         null,
         whole == null ? null : witness(whole, nowMillis));
   }
@@ -132,11 +133,12 @@ final class HindsightRun {
         isToEnd ? Ending.SILENCE : Ending.CUT, nowMillis, Math.max(version, job.catalogVersion()));
   }
 
-  /// The [Control] of a run that has judged. A track that older rules judged has none if all is
-  /// known of it, since today's rules are new to it.
+  /// The [Control] of a run that has judged. A track of release 0.4.0 has none if all is known of
+  /// it, as release 0.5.0 has promised to put right what that one misjudged.
   @Nullable HindsightRun control() {
-    boolean hasNewRules = oldestRules != Rules.CURRENT;
-    return hasNewRules && knowsAll() ? null : new HindsightRun(job, track, archive, present, true);
+    return oldestRules == Rules.V4 && hasAllInput()
+        ? null
+        : new HindsightRun(job, track, archive, present, true);
   }
 
   /// Cuts the track's period into parts of about `rows` positions.
@@ -267,6 +269,10 @@ final class HindsightRun {
 
   /// Whether it has had all that the live engine went by, so that its control should agree with it.
   boolean knowsAll() {
+    return hasAllInput() && oldestRules == Rules.CURRENT;
+  }
+
+  private boolean hasAllInput() {
     return !hasFault
         && !oldestRules.isBeforeV4()
         && erased.holes().isEmpty()

@@ -42,11 +42,12 @@ record Latecomers(long stamp, List<Span> spans) {
   }
 
   boolean mayHave(SavedRow row) {
+    return row.arrivalMillis() >= stamp / 1000 && (isVague() || spans(row));
+  }
+
+  boolean spans(SavedRow row) {
     long millis = row.timeMillis();
-    return row.arrivalMillis() >= stamp / 1000
-        && (isVague()
-            || spans.stream()
-                .anyMatch(span -> span.fromMillis <= millis && millis <= span.toMillis));
+    return spans.stream().anyMatch(span -> span.fromMillis <= millis && millis <= span.toMillis);
   }
 
   void writeTo(ByteWriter out) {

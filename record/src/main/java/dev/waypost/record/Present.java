@@ -2,18 +2,22 @@ package dev.waypost.record;
 
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceStatus;
+import dev.waypost.model.FilterState;
 import org.jspecify.annotations.Nullable;
 
 /// One device as of one entry.
 ///
 /// @param status null if it has been retired
+/// @param filter the live one's state
 /// @param isEnd whether the entry was the end of a file
 record Present(
     Dossier dossier,
     @Nullable DeviceStatus status,
+    @Nullable FilterState filter,
     long stamp,
     long catalogVersion,
     ClockDoubts.@Nullable Doubt doubt,
+    boolean hasRetention,
     boolean isEnd) {
   private static final long NO_PLACE = -1;
 
@@ -25,7 +29,7 @@ record Present(
   /// stretch.
   Present overruling(ClockDoubts.Doubt mistake) {
     Dossier wider = dossier.spanning(mistake.fromMillis(), mistake.toMillis());
-    return new Present(wider, status, stamp, catalogVersion, null, isEnd);
+    return new Present(wider, status, filter, stamp, catalogVersion, null, hasRetention, isEnd);
   }
 
   /// That of a track which goes on to the present.
@@ -42,13 +46,20 @@ record Present(
     return place() == null ? 0 : judgedMillis(status) - nowMillis();
   }
 
-  /// Whether the engine has yet to look at positions that are saved, or may yet log late alerts.
+  /// Whether the engine has yet to look at positions that are saved.
   boolean isBusy() {
+    return waitsFor("turn");
+  }
+
+  /// Whether the engine waits for the rest of a late backlog, and may then log late alerts.
+  boolean awaitsBacklog() {
+    return waitsFor("late_backlog");
+  }
+
+  private boolean waitsFor(String reason) {
     return status != null
         && !isEnd
-        && status.waits().stream()
-            .map(DeviceStatus.Wait::reason)
-            .anyMatch(reason -> reason.equals("turn") || reason.equals("late_backlog"));
+        && status.waits().stream().anyMatch(wait -> wait.reason().equals(reason));
   }
 
   /// Whether neither the engine nor a review is about to change its visits.

@@ -6,8 +6,12 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.FilterState;
 import dev.waypost.model.Mending;
+import dev.waypost.model.Provision;
 import dev.waypost.record.Dossier.Need;
+import dev.waypost.record.Merge.Side;
 import dev.waypost.record.TimelyRun.Ending;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
@@ -21,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// One attempt to judge a dossier's stretch again, within a [Window] round it.
@@ -44,6 +49,9 @@ final class Review {
   static final int REMEMBERED_POSITIONS = 512;
 
   static final int MOST_VISITS = 50_000;
+
+  /// So long after its last position, the engine has read a backlog that is not whole.
+  private static final long UNREAD_MILLIS = Limits.OUTAGE_WAIT_MILLIS + 10 * Limits.SECOND;
 
   private final Archive archive;
   private final Present present;
@@ -302,7 +310,14 @@ final class Review {
       long until = ending == Ending.CUT ? liveMillis : Splice.PRESENT;
       return conclude(new Findings(present, List.of()), since, until, until);
     }
-    TimelyRun run = runs.of(track);
+    boolean hasAllPast = isSound && window.isFromFirstPosition();
+    boolean lacksPast = !isWarm && !canGoBack && !hasAllPast;
+    FilterState state = lacksPast ? dossier.filter().firstIn(track).orElse(null) : null;
+    if (lacksPast) {
+      runs.know(state != null ? state : present.filter());
+    }
+    FilterCourse course = runs.course((state != null || !lacksPast) && mayNeedFilterStates());
+    TimelyRun run = runs.of(track, course);
     if (run.lastDoubtMillis() > after) {
       throw new UnreviewableException.InPart(
           Unjudged.Cause.CLOCK,
@@ -314,15 +329,30 @@ final class Review {
     List<Visit> standing = erased.without(published(archive, present, window.period(), versions));
     Map<String, List<Visit>> published = byZone(standing);
     List<Visit> found = erased.restOf(run.visits(), standing, archive, present);
-    if (((!isWarm && !canGoBack) || track.hasTies())
-        && !(isSound && window.isFromFirstPosition())) {
-      // The live engine knew more of the device's past than this run can.
-      List<Visit> control = erased.restOf(runs.controlOf(track), standing, archive, present);
-      found = new Control(found, control, standing, versions).sifted();
+    Merge merge = null;
+    boolean hasOtherRules = track.hasOlderRules() || (track.hasTies() && !hasAllPast);
+    if (lacksPast || hasOtherRules) {
+      List<Visit> earlier = runs.of(uncorrected(Set.of())).visits();
+      merge =
+          new Merge(
+              Map.of(
+                  Side.PUBLISHED,
+                  standing,
+                  Side.FOUND,
+                  found,
+                  Side.EARLIER,
+                  erased.restOf(earlier, standing, archive, present),
+                  Side.CONTROL,
+                  erased.restOf(runs.controlOf(track), standing, archive, present)),
+              rows.getFirst().timeMillis(),
+              state == null || hasOtherRules ? Long.MAX_VALUE : state.timeMillis(),
+              new UnobservedTime(archive, present));
+      found = merge.visits();
     }
-    boolean lacksPast = !isWarm && !canGoBack && !(isSound && window.isFromFirstPosition());
     long settled = lacksPast ? Math.max(after, lastSettled(runs, run)) : after;
-    Map<String, List<Visit>> truth = byZone(found);
+    List<Visit> awaited = awaited(found, published);
+    Map<String, List<Visit>> truth =
+        byZone(found.stream().filter(visit -> !awaited.contains(visit)).toList());
     var zones = new TreeSet<>(published.keySet());
     zones.addAll(truth.keySet());
     var findings = new Findings(present, versions).after(erased);
@@ -331,9 +361,12 @@ final class Review {
             archive,
             present,
             run,
-            knowsWhatIsPublished() && !runs.isRecomputed(),
+            knowsWhatIsPublished()
+                && !runs.isRecomputed()
+                && (merge == null || !merge.hasRecounted()),
             counted -> runs.of(uncorrected(counted)));
-    long rightUntil = until;
+    long rightUntil =
+        awaited.stream().mapToLong(visit -> visit.enteredAtMillis() - 1).reduce(until, Math::min);
     for (String zone : zones) {
       List<Visit> theirs = published.getOrDefault(zone, List.of());
       long earliest =
@@ -355,7 +388,53 @@ final class Review {
     if (canGoBack && (reachMillis < WARM_UP_MILLIS || !isWarm) && findings.movesAnyVisit()) {
       return null; // Few reviews get here, so these can afford to be surer of the filter's state.
     }
-    return conclude(findings, since, until, rightUntil);
+    ReviewVerdict verdict =
+        conclude(findings, since, until, rightUntil).withFilter(course.passed());
+    return lacksPast && merge != null && findings.movesAnyVisit()
+        ? naming(merge.guesses(), settled, until, verdict)
+        : verdict;
+  }
+
+  /// Whether the next review may lack this one's first positions. Older rules cannot log states.
+  private boolean mayNeedFilterStates() {
+    return present.hasRetention()
+        && track.rows().getLast().rules().has(Provision.DOSSIERS_KEEP_FILTER_STATES);
+  }
+
+  /// Names the guesses that lie in the period which has been compared.
+  private ReviewVerdict naming(
+      List<Merge.Guess> guesses, long after, long until, ReviewVerdict verdict) {
+    List<Merge.Guess> made =
+        guesses.stream()
+            .filter(guess -> guess.toMillis() > after && guess.fromMillis() <= until)
+            .toList();
+    return made.isEmpty() || verdict.leavesUnjudged()
+        ? verdict
+        : verdict.leaving(
+            made.stream().mapToLong(Merge.Guess::fromMillis).min().orElseThrow(),
+            Math.min(
+                made.stream().mapToLong(Merge.Guess::toMillis).max().orElseThrow(),
+                track.rows().getLast().timeMillis()),
+            track.beginsAtFault() ? Unjudged.Cause.CLOCK : Unjudged.Cause.NOT_KEPT);
+  }
+
+  /// The new visits that the engine may yet log as late, and that would then be there twice. They
+  /// are left to the next review.
+  private List<Visit> awaited(List<Visit> found, Map<String, List<Visit>> published) {
+    if (!present.awaitsBacklog()) {
+      return List.of();
+    }
+    LongPredicate isUnread = track.inGapsFilledSince(present.nowMillis() - UNREAD_MILLIS);
+    return found.stream()
+        .filter(visit -> visit.exitedAtMillis() != null && isUnread.test(visit.enteredAtMillis()))
+        .filter(
+            visit ->
+                published.getOrDefault(visit.zone(), List.of()).stream()
+                    .noneMatch(
+                        other ->
+                            other.enteredAtMillis() <= visit.endMillis()
+                                && other.endMillis() >= visit.enteredAtMillis()))
+        .toList();
   }
 
   /// Whether the stretch goes on beyond the window.
@@ -473,7 +552,10 @@ final class Review {
   /// The track without the positions that have just come late, but for those at `counted` times.
   private SavedTrack uncorrected(Set<Long> counted) {
     return track.withoutOvertaken(
-        row -> dossier.cameLate(row) && !counted.contains(row.timeMillis()));
+        row ->
+            dossier.cameLate(row)
+                && row.timeMillis() >= dossier.fromMillis()
+                && !counted.contains(row.timeMillis()));
   }
 
   /// What lies beyond the fault is for the next review.

@@ -33,7 +33,11 @@ final class ReviewAcrossFaults {
         Window window = Window.read(archive, period, present.leadMillis());
         var rows = new Redelivery(archive, window, present.nowMillis());
         List<SavedRow> late = rows.came().stream().filter(row -> isLate(row, dossier)).toList();
-        if (late.isEmpty() || !late.stream().allMatch(rows::hasPlaceFor)) {
+        // The engine may report positions again that a review has dealt with while it held them.
+        boolean isRepeat =
+            rows.came().stream()
+                .anyMatch(row -> rows.hasPlaceFor(row) && dossier.latecomers().spans(row));
+        if ((late.isEmpty() && !isRepeat) || !late.stream().allMatch(rows::hasPlaceFor)) {
           return null;
         }
         boolean isWarm =

@@ -44,6 +44,10 @@ public final class ReviewVerdict {
     return new ReviewVerdict(dossier, groups.toByteArray(), corrections.size(), null, false);
   }
 
+  ReviewVerdict withFilter(FilterStates states) {
+    return new ReviewVerdict(dossier.withFilter(states), groups, corrections, unjudged, overrules);
+  }
+
   ReviewVerdict overruling() {
     return new ReviewVerdict(dossier, groups, corrections, unjudged, true);
   }

@@ -38,6 +38,11 @@ public final class Reviewer {
 
     Dossiers dossiers();
 
+    /// Whether positions will be dropped in time.
+    default boolean hasRetention() {
+      return false;
+    }
+
     /// The shard waits meanwhile.
     <T> T betweenEntries(Function<Moment, T> question);
   }
@@ -139,12 +144,19 @@ public final class Reviewer {
     if (dossier.need() == Need.NOTHING || present.isBusy()) {
       return Optional.empty();
     }
+    boolean isBetterLater = present.awaitsBacklog() && (sparing || present.doubt() != null);
+    if (agenda.holds(dossier, isBetterLater, nowMillis)) {
+      return Optional.empty();
+    }
     if (sparing
         && agenda.mayShelve(dossier)
         && (agenda.isOnlyWatched(dossier) || triage().seemsHarmless(present))) {
       agenda.shelve(dossier, nowMillis, present.millisUntilForgotten());
       return Optional.empty();
-    } else if (sparing && present.isEarly() && agenda.spare(dossier, nowMillis)) {
+    } else if (sparing
+        && present.isEarly()
+        && !present.awaitsBacklog()
+        && agenda.spare(dossier, nowMillis)) {
       return Optional.empty();
     }
     if (!dossier.hasNews(present.status())) {
@@ -236,9 +248,11 @@ public final class Reviewer {
     return new Present(
         host.dossiers().get(device.operator, device.device),
         now.engine.device(device.operator, device.device).orElse(null),
+        now.engine.filter(device.operator, device.device).orElse(null),
         now.stamp,
         now.catalogVersion,
         host.dossiers().doubts.of(device.operator, device.device),
+        host.hasRetention(),
         now.isEnd);
   }
 }

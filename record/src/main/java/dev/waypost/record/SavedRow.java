@@ -10,11 +10,13 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.Rules;
 import dev.waypost.store.Selection;
+import java.util.Objects;
 
 /// A row of the archive, and when it came.
 ///
 /// @param number counts the rows in order of arrival
 /// @param version the catalog's. Exports and old releases tell only the time
+/// @param rules those that judged it
 /// @param timeMillis when it counts as taken. That is when it came, if it has no time
 record SavedRow(
     Position position,
@@ -23,6 +25,7 @@ record SavedRow(
     long arrivalMillis,
     long version,
     boolean isImported,
+    Rules rules,
     long timeMillis) {
   /// A counter that rises by no more than this goes on.
   static final int STEP = 3;
@@ -42,6 +45,7 @@ record SavedRow(
         millis,
         versionOf(row, catalog),
         row.isImported(),
+        row.isImported() ? Rules.CURRENT : Objects.requireNonNullElse(row.rules(), Rules.CURRENT),
         row.timeMillis() == ABSENT ? millis : row.timeMillis());
   }
 
@@ -63,12 +67,13 @@ record SavedRow(
 
   /// The same row, in another place of the track.
   SavedRow takenAt(long millis) {
-    return new SavedRow(position, event, number, arrivalMillis, version, isImported, millis);
+    return new SavedRow(position, event, number, arrivalMillis, version, isImported, rules, millis);
   }
 
   /// The same row, as if it had come at another moment.
   SavedRow cameAt(long millis, long catalogVersion) {
-    return new SavedRow(position, event, number, millis, catalogVersion, isImported, timeMillis);
+    return new SavedRow(
+        position, event, number, millis, catalogVersion, isImported, rules, timeMillis);
   }
 
   /// Its position with another counter, and, if it has a fix, the time at which it counts as taken.

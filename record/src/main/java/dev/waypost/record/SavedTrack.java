@@ -4,12 +4,14 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.Rules;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -107,6 +109,24 @@ record SavedTrack(
   /// Without the positions that the live engine may have lacked.
   SavedTrack asHeard() {
     return withoutOvertaken(_ -> true).only(row -> !row.isImported());
+  }
+
+  /// Whether rules that a run no longer has judged any of it.
+  boolean hasOlderRules() {
+    return rows.stream().anyMatch(row -> row.rules() != Rules.CURRENT);
+  }
+
+  /// Tells whether a time lies in a gap that a position has come into since a moment of ours.
+  LongPredicate inGapsFilledSince(long cameMillis) {
+    List<SavedRow> bounds = firstArrivals();
+    Set<SavedRow> ends =
+        IntStream.range(0, rows.size())
+            .filter(i -> rows.get(i).arrivalMillis() >= cameMillis)
+            .filter(i -> !rows.get(i).equals(bounds.get(i)))
+            .mapToObj(bounds::get)
+            .collect(toSet());
+    return millis ->
+        countBefore(millis) < rows.size() && ends.contains(bounds.get(countBefore(millis)));
   }
 
   /// In how many places a track that has only some of these rows lacks any.

@@ -44,6 +44,7 @@ final class TrackRun {
   private Seam seam = Seam.NONE;
   private @Nullable Timetable timetable;
   private @Nullable Turn last;
+  private FilterCourse course = new FilterCourse(null, false);
 
   /// The device's [Pace] as the live engine had it, while the track is a recording.
   private long pace = Pace.UNKNOWN;
@@ -65,6 +66,11 @@ final class TrackRun {
     operator = present.dossier().operator();
     device = present.dossier().device();
     run = newRun();
+  }
+
+  TrackRun along(FilterCourse filter) {
+    course = filter;
+    return this;
   }
 
   private Rerun newRun() {
@@ -276,6 +282,8 @@ final class TrackRun {
     if (!run.add(position, turn.millis(), turn.version())) {
       doubtMillis = turn.row().timeMillis();
     }
+    course.follow(
+        run, turn.row().timeMillis(), () -> run.engine().queries().filter(operator, device));
     if (doubtMillis == Long.MIN_VALUE) {
       undoubted.enqueue(turn.row().timeMillis());
       if (undoubted.size() > Review.DATED_BACK_POSITIONS) {

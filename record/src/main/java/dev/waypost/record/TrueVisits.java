@@ -3,6 +3,7 @@ package dev.waypost.record;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.record.Merge.Side;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param stretches in order, with a fault of the clock between each two
 /// @param untilMillis the last time of the job's period
+/// @param judgesOtherwise whether a run of this sound track lacks some of what the live engine had,
+///   or has newer rules
 /// @param control the visits of its [Control], if it has had one
 /// @param witness see [Control#hear]
 record TrueVisits(
@@ -28,6 +32,7 @@ record TrueVisits(
     List<Stretch> stretches,
     long untilMillis,
     ErasedStretches erased,
+    boolean judgesOtherwise,
     @Nullable List<Visit> control,
     @Nullable List<Visit> witness) {
   /// What lies beyond an end of a stretch.
@@ -131,7 +136,8 @@ record TrueVisits(
   }
 
   TrueVisits controlledBy(TrueVisits other) {
-    return new TrueVisits(device, stretches, untilMillis, erased, other.visits(), other.witness);
+    return new TrueVisits(
+        device, stretches, untilMillis, erased, judgesOtherwise, other.visits(), other.witness);
   }
 
   private List<Visit> visits() {
@@ -185,7 +191,19 @@ record TrueVisits(
             standing.stream().filter(visit -> job.hasZone(visit.zone())).toList(),
             versions,
             archive,
-            present);
+            present,
+            guess -> {
+              if (first.start == Edge.CUT
+                  && guess.toMillis() >= job.fromMillis()
+                  && guess.fromMillis() <= untilMillis) {
+                outcome.unjudged.add(
+                    job.unjudged(
+                        device,
+                        guess.fromMillis(),
+                        Math.min(guess.toMillis(), untilMillis),
+                        Unjudged.Cause.NOT_KEPT));
+              }
+            });
     for (Stretch stretch : stretches) {
       outcome.needsEarlier |= stretch.start == Edge.CUT && stretch.firstMillis >= job.fromMillis();
       outcome.needsLater |= stretch.end == Edge.CUT && stretch.decidedMillis < untilMillis;
@@ -220,17 +238,37 @@ record TrueVisits(
 
   /// Null if there has been no control run.
   private @Nullable List<Visit> sifted(
-      List<Visit> standing, List<Correction> versions, Archive archive, Present present)
+      List<Visit> standing,
+      List<Correction> versions,
+      Archive archive,
+      Present present,
+      Consumer<Merge.Guess> guessed)
       throws IOException, UnreviewableException {
     if (control == null) {
       return null;
     }
-    var both =
-        new Control(
-            erased.restOf(visits(), standing, archive, present),
-            erased.restOf(control, standing, archive, present),
-            standing,
-            versions);
+    List<Visit> found = erased.restOf(visits(), standing, archive, present);
+    List<Visit> without = erased.restOf(control, standing, archive, present);
+    if (judgesOtherwise) {
+      var merge =
+          new Merge(
+              Map.of(
+                  Side.PUBLISHED,
+                  standing,
+                  Side.FOUND,
+                  found,
+                  Side.EARLIER,
+                  found,
+                  Side.CONTROL,
+                  without),
+              stretches.getFirst().firstMillis,
+              Long.MAX_VALUE,
+              new UnobservedTime(archive, present));
+      List<Visit> merged = merge.visits();
+      merge.guesses().forEach(guessed);
+      return merged;
+    }
+    var both = new Control(found, without, standing, versions);
     if (witness != null) {
       both.hear(witness);
     }
@@ -326,6 +364,7 @@ record TrueVisits(
     stretches.forEach(stretch -> stretch.writeTo(out));
     out.i64(untilMillis);
     erased.writeTo(out);
+    out.bool(judgesOtherwise);
     writeAny(control, out);
     writeAny(witness, out);
   }
@@ -353,6 +392,7 @@ record TrueVisits(
         Stream.generate(() -> Stretch.readFrom(device, in)).limit(in.count()).toList(),
         in.i64(),
         ErasedStretches.readFrom(in),
+        in.bool(),
         in.bool() ? readVisits(device, in) : null,
         in.bool() ? readVisits(device, in) : null);
   }

@@ -5,6 +5,7 @@ import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.model.Alert;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
+import dev.waypost.model.Rules;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
@@ -42,7 +43,15 @@ final class UnsavedRows {
               place.lonE7() / 1e7);
       long version = archive.edits().catalog().versionAt(millis);
       rows.add(
-          new SavedRow(position, ClusterEvent.NONE, -1 - left, millis, version, false, millis));
+          new SavedRow(
+              position,
+              ClusterEvent.NONE,
+              -1 - left,
+              millis,
+              version,
+              false,
+              Rules.CURRENT,
+              millis));
     }
     return rows;
   }
@@ -78,6 +87,7 @@ final class UnsavedRows {
                 row.arrivalMillis(),
                 row.version(),
                 false,
+                row.rules(),
                 row.timeMillis()));
       }
     }

@@ -48,6 +48,7 @@ final class LoneShard implements Reviewer.Host {
   Reviewer reviewer;
   boolean reviewing = true;
   boolean sparing;
+  private boolean hasRetention;
   long keptFromMillis = Long.MIN_VALUE;
 
   private final Engine engine;
@@ -142,6 +143,7 @@ final class LoneShard implements Reviewer.Host {
 
   /// Has retention drop the positions that were saved by a moment, as far as it can.
   void dropPositions(long millis) throws IOException {
+    hasRetention = true;
     var order = new Retention(millis * 1000, 0, 0, Map.of());
     history()
         .expiring()
@@ -157,6 +159,11 @@ final class LoneShard implements Reviewer.Host {
     Archive all = record.archive();
     return new Archive(
         all.history(), all.visits(), all.edits(), all.recomputed(), _ -> keptFromMillis, true);
+  }
+
+  @Override
+  public boolean hasRetention() {
+    return hasRetention;
   }
 
   @Override

@@ -7,11 +7,23 @@ import dev.waypost.record.Dossiers;
 import dev.waypost.record.Recomputed;
 import dev.waypost.record.Reviewer;
 import dev.waypost.store.SegmentId;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /// A shard as the `record` module sees it, for as long as it stays in one generation of the
 /// catalog.
-public record ShardHost(Shard shard, EditIndex edits) implements Reviewer.Host {
+public record ShardHost(Shard shard, EditIndex edits, BooleanSupplier expires)
+    implements Reviewer.Host {
+  /// For work that no later review goes on from.
+  public ShardHost(Shard shard, EditIndex edits) {
+    this(shard, edits, () -> false);
+  }
+
+  @Override
+  public boolean hasRetention() {
+    return expires.getAsBoolean();
+  }
+
   @Override
   public Archive archive() {
     return new Archive(

@@ -2,6 +2,7 @@ package dev.waypost.engine.query;
 
 import dev.waypost.engine.state.Usage;
 import dev.waypost.geo.shape.Bounds;
+import dev.waypost.model.FilterState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,12 @@ public interface EngineQuestions {
   /// releases before 0.4.0 does not tell.
   default long unobservedMillis(String operator, String name) {
     return 0;
+  }
+
+  /// The state of a device's track filter, if it has a place. The engine of releases before 0.4.0
+  /// does not tell.
+  default Optional<FilterState> filter(String operator, String name) {
+    return Optional.empty();
   }
 
   /// Where a device was last believed to be.

@@ -14,9 +14,11 @@ import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.FilterState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -167,6 +169,15 @@ public final class Queries implements EngineQuestions {
   @Override
   public long unobservedMillis(String operator, String name) {
     return find(operator, name) ? 100L * device.believedUnobservedDs() : 0;
+  }
+
+  @Override
+  public Optional<FilterState> filter(String operator, String name) {
+    return find(operator, name) && device.has(Device.PLACED)
+        ? Optional.of(
+            FilterState.of(
+                device.believedTimeMillis(), device.row(), device.filterAt(), TrackFilter.LONGS))
+        : Optional.empty();
   }
 
   private boolean find(String operator, String name) {

@@ -3,9 +3,12 @@ package dev.waypost.engine.sequence;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.FilterState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// An outage that was given up, and what has come of its backlog since.
@@ -110,6 +113,17 @@ public final class Outage {
         ? Math.min(
             lastUnreadAt + Limits.OUTAGE_WAIT_MILLIS, firstUnreadAt + Limits.LONGEST_WAIT_MILLIS)
         : expiresAt + (deferred == null ? 0 : Limits.LATE_BACKLOG_MILLIS);
+  }
+
+  /// The track filter's part of the [#outset].
+  @Nullable FilterState filter() {
+    if (outset == null || previous == null) {
+      return null;
+    }
+    var in = new ByteReader(outset);
+    in.varint();
+    return new FilterState(
+        previous.timeMillis, Stream.generate(in::signed).limit(TrackFilter.LONGS).toList());
   }
 
   /// Starts the wait for the rest of its backlog again, if we have held that up since the last of

@@ -6,6 +6,7 @@ import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.storage.ZoneNotes;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.FilterState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -163,6 +164,17 @@ public final class Outages {
       }
       dormant.add(Dormant.of(outage));
     }
+  }
+
+  /// The filter's state at the start of the last outage that began before a time.
+  public @Nullable FilterState filterBefore(long millis) {
+    Predicate<Outage> isBefore = each -> each.previous != null && each.previous.timeMillis < millis;
+    return Stream.concat(
+            Stream.concat(active.stream(), fresh.stream()).filter(isBefore),
+            dormant.reversed().stream().map(Dormant::wake).filter(isBefore).limit(1))
+        .max(Comparator.comparingInt(each -> each.serial))
+        .map(Outage::filter)
+        .orElse(null);
   }
 
   /// Whether an outage is remembered.

@@ -5,6 +5,7 @@ import dev.waypost.engine.sequence.Retrace;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.CloseCall;
+import dev.waypost.model.FilterState;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Position;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// The positions that were not judged in their place and may be no copies, for whoever corrects
 /// visits. They are a result, like alerts, and no part of the engine's state.
@@ -154,10 +156,30 @@ public final class LatePositions {
 
   private void add(Device device, long millis, List<LateStretch.Spot> spots) {
     byte[] key = device.key();
-    byDevice.merge(
+    byDevice.compute(
         ByteBuffer.wrap(key),
-        new LateStretch(key, millis, millis, device.wallMillis(), spots),
-        LateStretch::join);
+        (_, others) -> {
+          var late =
+              new LateStretch(
+                  key,
+                  millis,
+                  millis,
+                  device.wallMillis(),
+                  spots,
+                  filterBefore(device, millis, others));
+          return others == null ? late : others.join(late);
+        });
+  }
+
+  private @Nullable FilterState filterBefore(
+      Device device, long millis, @Nullable LateStretch others) {
+    FilterState known = others == null ? null : others.filter();
+    if (others != null && (known == null || known.timeMillis() < millis)) {
+      return known;
+    }
+    return device.has(Device.OUTAGES) && world.has(Provision.DOSSIERS_KEEP_FILTER_STATES)
+        ? device.outages().filterBefore(millis)
+        : null;
   }
 
   /// One stretch for each device that has had any since the last call.

@@ -1,0 +1,277 @@
+package dev.waypost.record;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Alert;
+import dev.waypost.store.Visit;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Carries what new input changes over into the published visits, where a run judges otherwise than
+/// the live engine did: it lacks some of the device's past, or has newer rules.
+///
+/// It works as a three-way merge of texts does. Each enter and exit stays as it was published,
+/// unless the runs with and without the new input differ there.
+final class Merge {
+  enum Side {
+    PUBLISHED,
+    /// The run with all input.
+    FOUND,
+    /// The run with the input of the last correction.
+    EARLIER,
+    /// The run with what the live engine had.
+    CONTROL
+  }
+
+  /// A period in which the new input changes an enter or exit that the runs misjudge without it.
+  record Guess(long fromMillis, long toMillis) {}
+
+  /// An enter or an exit. A visit that goes on has its exit at the end of time.
+  private record Edge(Side side, Visit visit, boolean enters) {
+    long millis() {
+      return enters ? visit.enteredAtMillis() : visit.endMillis();
+    }
+
+    boolean isLike(Edge other) {
+      return enters == other.enters
+          && millis() == other.millis()
+          && (enters
+              || visit.exitedAtMillis() == null
+              || (visit.lastInsideAtMillis() == other.visit.lastInsideAtMillis()
+                  && visit.revision() == other.visit.revision()));
+    }
+
+    boolean isCorrected() {
+      return visit.amended() || (visit.flags() & Alert.LATE) != 0;
+    }
+  }
+
+  /// One zone's edges between two times at which all sides agree on whether the device is in it.
+  private record Hunk(List<Edge> edges) {
+    List<Edge> of(Side side) {
+      return edges.stream().filter(edge -> edge.side == side).toList();
+    }
+
+    long fromMillis() {
+      return edges.getFirst().millis();
+    }
+
+    long toMillis() {
+      return edges.getLast().millis();
+    }
+
+    boolean areAlike(Side one, Side other) {
+      List<Edge> ones = of(one);
+      List<Edge> others = of(other);
+      return ones.size() == others.size()
+          && IntStream.range(0, ones.size()).allMatch(i -> ones.get(i).isLike(others.get(i)));
+    }
+
+    /// For how long two sides disagree on where the device is.
+    long apartMillis(Side one, Side other) {
+      long sum = 0;
+      int lead = 0;
+      for (int i = 0; i + 1 < edges.size(); i++) {
+        Edge edge = edges.get(i);
+        lead += (edge.enters ? 1 : -1) * (edge.side == one ? 1 : edge.side == other ? -1 : 0);
+        long next = edges.get(i + 1).millis();
+        if (lead != 0 && next == Long.MAX_VALUE && edge.millis() < next) {
+          return next;
+        }
+        sum += lead == 0 ? 0 : next - edge.millis();
+      }
+      return sum;
+    }
+
+    /// Whether the record already has what late positions have changed here.
+    boolean isCorrected() {
+      List<Edge> published = of(Side.PUBLISHED);
+      return (published.isEmpty() || published.stream().anyMatch(Edge::isCorrected))
+          && lastRevision(Side.FOUND)
+              <= Math.max(lastRevision(Side.PUBLISHED), lastRevision(Side.CONTROL))
+          && apartMillis(Side.PUBLISHED, Side.FOUND) < apartMillis(Side.PUBLISHED, Side.CONTROL);
+    }
+
+    int lastRevision(Side side) {
+      return of(side).stream().mapToInt(edge -> edge.visit.revision()).max().orElse(0);
+    }
+  }
+
+  private final Map<Side, Map<String, List<Visit>>> sides = new EnumMap<>(Side.class);
+  private final long firstMillis;
+  private final long sureMillis;
+  private final UnobservedTime unobserved;
+  private final List<Guess> guesses = new ArrayList<>();
+  private boolean hasRecounted;
+
+  /// @param firstMillis the time of the runs' first position
+  /// @param sureMillis after this the runs judge as the live engine would have
+  Merge(
+      Map<Side, List<Visit>> visits, long firstMillis, long sureMillis, UnobservedTime unobserved) {
+    this.firstMillis = firstMillis;
+    this.sureMillis = sureMillis;
+    this.unobserved = unobserved;
+    visits.forEach((side, all) -> sides.put(side, Review.byZone(all)));
+  }
+
+  private Collection<List<Edge>> edgesByZone() {
+    Map<String, List<Edge>> byZone = new TreeMap<>();
+    sides.forEach(
+        (side, zones) ->
+            zones.values().stream()
+                .flatMap(List::stream)
+                .forEach(
+                    visit ->
+                        Collections.addAll(
+                            byZone.computeIfAbsent(visit.zone(), _ -> new ArrayList<>()),
+                            new Edge(side, visit, true),
+                            new Edge(side, visit, false))));
+    return byZone.values();
+  }
+
+  /// The visits as they are to be. One that began before the runs did may be given from then on.
+  List<Visit> visits() throws IOException, UnreviewableException {
+    List<Visit> visits = new ArrayList<>();
+    for (List<Edge> edges : edgesByZone()) {
+      List<Visit> begun = new ArrayList<>();
+      for (Hunk hunk : hunks(edges)) {
+        for (Edge edge : hunk.of(rightSide(hunk))) {
+          if (edge.enters) {
+            begun.add(edge.visit);
+          } else {
+            // A clock that was set back can make published visits overlap.
+            visits.add(joined(begun.remove(Math.max(0, begun.indexOf(edge.visit))), edge.visit));
+          }
+        }
+      }
+    }
+    return visits;
+  }
+
+  /// Those that [#visits] has had to make.
+  List<Guess> guesses() {
+    return guesses;
+  }
+
+  /// Whether one of the [#visits] has other ends than the run gave it, and new unobserved time.
+  boolean hasRecounted() {
+    return hasRecounted;
+  }
+
+  private static List<Hunk> hunks(List<Edge> edges) {
+    edges.sort(Comparator.comparingLong(Edge::millis));
+    List<Hunk> hunks = new ArrayList<>();
+    int[] inside = new int[Side.values().length];
+    int[] passed = new int[inside.length];
+    for (int first = 0, end = 1; end <= edges.size(); end++) {
+      Edge edge = edges.get(end - 1);
+      inside[edge.side.ordinal()] += edge.enters ? 1 : -1;
+      passed[edge.side.ordinal()]++;
+      // A crossing is dated between two positions, so two sides' may miss each other.
+      boolean mayBeNear = inside[0] == 0 && !areEqual(passed);
+      long reachMillis = mayBeNear ? Limits.CROSSING_SPAN_MILLIS : 0;
+      if (end == edges.size()
+          || (areEqual(inside) && edges.get(end).millis() - reachMillis > edge.millis())) {
+        hunks.add(new Hunk(edges.subList(first, end)));
+        passed = new int[inside.length];
+        first = end;
+      }
+    }
+    return hunks;
+  }
+
+  private static boolean areEqual(int[] counts) {
+    return IntStream.of(counts).allMatch(count -> count == counts[0]);
+  }
+
+  private Side rightSide(Hunk hunk) {
+    if (hunk.areAlike(Side.FOUND, Side.PUBLISHED)) {
+      return Side.PUBLISHED;
+    }
+    if (hunk.fromMillis() > sureMillis) {
+      return Side.FOUND;
+    }
+    boolean hasNews = !hunk.areAlike(Side.FOUND, Side.EARLIER);
+    if (!hasNews && (hunk.areAlike(Side.FOUND, Side.CONTROL) || hunk.isCorrected())) {
+      return Side.PUBLISHED;
+    }
+    if (hunk.areAlike(Side.PUBLISHED, Side.EARLIER)
+        || hunk.areAlike(Side.PUBLISHED, Side.CONTROL)) {
+      return Side.FOUND;
+    }
+    // The runs misjudge this. A change that is smaller than their error says nothing.
+    Side before = hasNews ? Side.EARLIER : Side.CONTROL;
+    if (hunk.apartMillis(Side.FOUND, before) < hunk.apartMillis(Side.PUBLISHED, before)
+        && hunk.lastRevision(Side.FOUND) <= hunk.lastRevision(before)) {
+      return Side.PUBLISHED;
+    }
+    guesses.add(new Guess(hunk.fromMillis(), hunk.toMillis()));
+    return Side.FOUND;
+  }
+
+  /// The visit that begins as one does, and ends as another.
+  private Visit joined(Visit start, Visit end) throws IOException, UnreviewableException {
+    Visit span =
+        Splice.begunAt(
+            Math.min(Math.max(start.enteredAtMillis(), firstMillis), end.endMillis()), end, 0);
+    Visit run =
+        overlapping(Side.FOUND, span)
+            .max(Comparator.comparingLong(visit -> overlapMillis(visit, span)))
+            .orElse(null);
+    if (start.equals(end) && keepsItsUnobservedTime(start, run)) {
+      return start;
+    }
+    boolean goesOn = run != null && run.exitedAtMillis() == null && end.exitedAtMillis() == null;
+    Visit visit = Splice.joined(span, goesOn ? requireNonNull(run) : end, 0);
+    return Splice.joined(visit, visit, unobservedIn(visit, run));
+  }
+
+  private boolean keepsItsUnobservedTime(Visit visit, @Nullable Visit run) {
+    ToLongFunction<Side> sum =
+        side -> overlapping(side, visit).mapToLong(Visit::unobservedMillis).sum();
+    return run == null
+        ? visit.unobservedMillis() == 0
+        : run.equals(visit)
+            || Stream.of(Side.EARLIER, Side.CONTROL)
+                .allMatch(
+                    side ->
+                        Math.abs(sum.applyAsLong(side) - sum.applyAsLong(Side.FOUND))
+                            <= Findings.ROUNDING_MILLIS);
+  }
+
+  /// @param run the run's own visit there
+  private long unobservedIn(Visit visit, @Nullable Visit run)
+      throws IOException, UnreviewableException {
+    if (run != null
+        && run.enteredAtMillis() == visit.enteredAtMillis()
+        && run.endMillis() == visit.endMillis()) {
+      return run.unobservedMillis();
+    }
+    hasRecounted = true;
+    return run == null
+        ? unobserved.between(visit.enteredAtMillis(), Joinery.lastMillis(visit)).millis()
+        : unobserved.of(new Splice.Graft(run, visit, visit, false)).orElse(run.unobservedMillis());
+  }
+
+  private Stream<Visit> overlapping(Side side, Visit visit) {
+    return requireNonNull(sides.get(side)).getOrDefault(visit.zone(), List.of()).stream()
+        .filter(other -> overlapMillis(other, visit) >= 0);
+  }
+
+  private static long overlapMillis(Visit one, Visit other) {
+    return Math.min(one.endMillis(), other.endMillis())
+        - Math.max(one.enteredAtMillis(), other.enteredAtMillis());
+  }
+}
