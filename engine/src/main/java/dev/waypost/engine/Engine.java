@@ -1,6 +1,5 @@
 package dev.waypost.engine;
 
-import dev.waypost.engine.order.Sequencer;
 import dev.waypost.engine.pipeline.Arrivals;
 import dev.waypost.engine.pipeline.CatalogChange;
 import dev.waypost.engine.pipeline.CatchUp;
@@ -222,17 +221,23 @@ public final class Engine implements ShardEngine {
     }
   }
 
-  /// Ends a device's wait for a gap, if a clock that is so far ahead of its operator's would have.
-  void hasten(String operator, String name, long aheadMillis, AlertWriter out) {
-    var device = new Device(world);
-    if (pipeline.table.find(DeviceKey.of(operator, name), device)
-        && Sequencer.deadline(device) <= device.now() + aheadMillis) {
-      int alerts = out.alerts();
-      world.alerts = out;
-      pipeline.waits.endWaits(device, device.now() + aheadMillis);
-      world.meter.charge(device, 0);
-      world.count(Counter.ALERTS, out.alerts() - alerts);
-    }
+  /// Moves one device's waits on, ahead of its operator's clock.
+  void hasten(byte[] key, long millis, AlertWriter out) {
+    int alerts = out.alerts();
+    world.alerts = out;
+    schedule.hasten(key, millis);
+    world.count(Counter.ALERTS, out.alerts() - alerts);
+  }
+
+  /// How far [#hasten] has moved them in all.
+  long aheadMillis(long keyHash) {
+    return world.ownClocks.aheadMillis(keyHash);
+  }
+
+  /// Sets an operator's clock ahead for a tick that takes no time, and whose rows are all of
+  /// devices that are so far ahead.
+  void setAhead(String operator, long millis) {
+    world.operators.select(operator).forEach(each -> each.setAhead(millis));
   }
 
   @Override

@@ -6,9 +6,12 @@ import dev.waypost.engine.tick.Delay;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,27 +24,33 @@ import org.jspecify.annotations.Nullable;
 /// The delays of a cluster, as the [Hindrance]s of its exported rows show them. A [Replay] has one
 /// clock for all of an operator's devices, which stands for as long as any of their shards' did. So
 /// it never gives up a wait before the cluster did. Each device catches up with its own shard's
-/// clock at its next row.
+/// clock at its next row, and stays that far ahead of its operator's.
 public final class ExportedWaits {
-  /// Each wait starts this much later, for what the rows do not show.
+  /// Each wait starts this much later, for what rows from before rules 6 do not show.
   private static final long SLACK_MILLIS = 2 * Hindrance.PRECISION_MILLIS;
 
   /// A device's last row so far.
   private static final class Last {
     long millis;
-    long stoodMillis;
+    Hindrance hindrance;
     @Nullable Bout bout;
     long stoodInBoutMillis;
 
-    /// How long its waits stood from then until a later row.
+    Last(PositionCursor row) {
+      millis = row.loggedAtMillis();
+      hindrance = row.hindrance();
+    }
+
+    /// How much less its waits ran, from then until a later row, than the export's clock did. It is
+    /// below 0 if that row was dated back.
     long stoodUntil(PositionCursor row) {
-      long sum = row.hindrance().stoodMillis();
-      return Math.min(sum >= stoodMillis ? sum - stoodMillis : sum, row.loggedAtMillis() - millis);
+      Hindrance next = row.hindrance();
+      long sum = next.stoodMillis();
+      long stood = sum >= hindrance.stoodMillis() ? sum - hindrance.stoodMillis() : sum;
+      return Math.min(
+          stood + hindrance.movedMillis() - next.movedMillis(), row.loggedAtMillis() - millis);
     }
   }
-
-  /// How much longer a device's waits have stood in the replay than in its shard.
-  record Excess(String operator, String device, long millis) {}
 
   /// An operator's spells with less than an edit's grace between them.
   private static final class Bout {
@@ -78,16 +87,13 @@ public final class ExportedWaits {
     }
     long millis = row.loggedAtMillis();
     Hindrance hindrance = row.hindrance();
-    long stoodMillis = hindrance.stoodMillis();
-    Last last = lasts.get(row.keyHash());
-    if (last == null) {
-      last = new Last();
-      lasts.put(row.keyHash(), last);
-    } else if (stoodMillis != last.stoodMillis) {
-      noteStood(row.operator(), last, millis, last.stoodUntil(row));
+    Last last = lasts.computeIfAbsent(row.keyHash(), _ -> new Last(row));
+    long stoodMillis = last.stoodUntil(row);
+    if (stoodMillis > 0) {
+      noteStood(row.operator(), last, millis, stoodMillis);
     }
     last.millis = millis;
-    last.stoodMillis = stoodMillis;
+    last.hindrance = hindrance;
     if (hindrance.terms() != 0) {
       terms
           .computeIfAbsent(millis, _ -> new HashMap<>())
@@ -95,26 +101,35 @@ public final class ExportedWaits {
     }
   }
 
-  /// Takes the rows that are about to be replayed, and returns the excess since each one's last.
-  List<Excess> excessBefore(PositionCursor rows) {
-    List<Excess> found = new ArrayList<>(0);
-    while (!spells.isEmpty() && rows.next()) {
-      var own = spells.get(rows.operator());
-      var rules = rows.rules();
-      if (own == null || rules == null || rules.isBeforeV4()) {
-        continue;
-      }
-      Last now = new Last();
-      now.millis = rows.loggedAtMillis();
-      now.stoodMillis = rows.hindrance().stoodMillis();
-      Last last = replayed.put(rows.keyHash(), now);
-      long millis =
-          last == null ? 0 : stoodWithin(own, last.millis, now.millis) - last.stoodUntil(rows);
-      if (millis > 0) {
-        found.add(new Excess(rows.operator(), rows.device(), millis));
-      }
+  /// Whether any row was held up.
+  boolean wereHindered() {
+    return !spells.isEmpty() || !terms.isEmpty();
+  }
+
+  /// A tick that takes no time, for rows with this lead.
+  static Tick tickFor(long leadMillis, long wallMillis, long catalogVersion, Rules rules) {
+    Map<String, Delay> delays = Map.of(Tick.EVERYONE, delay(0, leadMillis, rules));
+    return new Tick(wallMillis, 0, catalogVersion, delays, Set.of(), Tick.Portion.UNMETERED);
+  }
+
+  private static Delay delay(long stoodMillis, long leadMillis, Rules rules) {
+    long lead = Math.max(leadMillis, Delay.LEAST.leadMillis());
+    return new Delay(
+        stoodMillis, lead, lead + (rules.has(Provision.WAITS_FOLLOW_STAMPS) ? 0 : SLACK_MILLIS));
+  }
+
+  /// Takes a row that is about to be replayed. Returns how much longer its device's waits have
+  /// stood in the replay than in its shard, since its last row.
+  long excessBefore(PositionCursor row) {
+    var rules = row.rules();
+    if (rules == null || rules.isBeforeV4()) {
+      return 0;
     }
-    return found;
+    Last last = replayed.put(row.keyHash(), new Last(row));
+    var own = spells.getOrDefault(row.operator(), Collections.emptyNavigableMap());
+    return last == null
+        ? 0
+        : Math.max(0, stoodWithin(own, last.millis, row.loggedAtMillis()) - last.stoodUntil(row));
   }
 
   private void noteStood(String operator, Last last, long untilMillis, long millis) {
@@ -168,7 +183,7 @@ public final class ExportedWaits {
   }
 
   /// The next tick, with its delays.
-  Tick tick(long wallMillis, long elapsedMillis, long catalogVersion) {
+  Tick tick(long wallMillis, long elapsedMillis, long catalogVersion, Rules rules) {
     while (!starts.isEmpty() && starts.firstKey() < wallMillis) {
       standing.addAll(starts.pollFirstEntry().getValue());
     }
@@ -177,9 +192,7 @@ public final class ExportedWaits {
       return Tick.of(wallMillis, elapsedMillis, catalogVersion);
     }
     Map<String, Delay> delays = new HashMap<>();
-    delays.put(
-        Tick.EVERYONE,
-        new Delay(0, Delay.LEAST.lagMillis(), Delay.LEAST.leadMillis() + SLACK_MILLIS));
+    delays.put(Tick.EVERYONE, delay(0, 0, rules));
     Set<String> refused = new HashSet<>();
     Set<String> concerned = new HashSet<>(standing);
     concerned.addAll(now.keySet());
@@ -187,9 +200,7 @@ public final class ExportedWaits {
       NavigableMap<Long, Long> own = spells.getOrDefault(operator, new TreeMap<>());
       Hindrance hindrance = now.getOrDefault(operator, Hindrance.NONE);
       long stoodMillis = stoodWithin(own, wallMillis - elapsedMillis, wallMillis);
-      delays.put(
-          operator,
-          new Delay(stoodMillis, hindrance.leadMillis(), hindrance.leadMillis() + SLACK_MILLIS));
+      delays.put(operator, delay(stoodMillis, hindrance.leadMillis(), rules));
       if (hindrance.refusing()) {
         refused.add(operator);
       }

@@ -155,14 +155,50 @@ public final class Replay {
     if (length == 0) {
       return;
     }
-    var excess = waits.excessBefore(upcoming.wrap(rows, offset, length));
-    if (!excess.isEmpty() && engine instanceof Engine current) {
+    if (waits.wereHindered() && engine instanceof Engine current) {
       tick(clockMillis, rows, offset, 0, out);
-      int from = out.size();
-      excess.forEach(each -> current.hasten(each.operator(), each.device(), each.millis(), out));
-      tellOfAlerts(out, from);
+      applyByOwnClocks(current, upcoming.wrap(rows, offset, length), out);
+    } else {
+      tick(clockMillis, rows, offset, length, out);
     }
-    tick(clockMillis, rows, offset, length, out);
+  }
+
+  /// What rows must share to be judged together. With no clock ahead, they may be any operator's.
+  private record Terms(String operator, long aheadMillis, long leadMillis) {}
+
+  /// Judges an export's rows of one moment, each when its own shard's waits had got that far.
+  private void applyByOwnClocks(Engine current, PositionCursor row, AlertWriter out) {
+    Terms terms = new Terms("", 0, 0);
+    int from = 0;
+    int to = 0;
+    while (row.next()) {
+      long excess = waits.excessBefore(row);
+      long ahead = current.aheadMillis(row.keyHash()) + excess;
+      var own = new Terms(ahead == 0 ? "" : row.operator(), ahead, row.hindrance().leadMillis());
+      if (from == to || excess > 0 || !own.equals(terms)) {
+        applyOn(terms, current, row.array(), from, to, out);
+        terms = own;
+        from = row.offset();
+      }
+      to = row.offset() + row.length();
+      if (excess > 0) {
+        int size = out.size();
+        current.hasten(DeviceKey.of(row.operator(), row.device()), excess, out);
+        tellOfAlerts(out, size);
+      }
+    }
+    applyOn(terms, current, row.array(), from, to, out);
+  }
+
+  private void applyOn(
+      Terms terms, Engine current, byte[] rows, int from, int to, AlertWriter out) {
+    if (from < to) {
+      current.setAhead(terms.operator, terms.aheadMillis);
+      Tick tick =
+          ExportedWaits.tickFor(terms.leadMillis, tickedMillis, catalog.version(), engine.rules());
+      judge(tick, rows, from, to - from, out);
+      current.setAhead(terms.operator, 0);
+    }
   }
 
   /// Lets the clock run on to a time with no row, and takes up the catalog's version. Before the
@@ -180,7 +216,15 @@ public final class Replay {
     long elapsed = runs ? clockMillis - tickedMillis : 0;
     tickedMillis = clockMillis;
     long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
-    Tick tick = waits.tick(wallMillis, elapsed, catalog.version());
+    judge(
+        waits.tick(wallMillis, elapsed, catalog.version(), engine.rules()),
+        rows,
+        offset,
+        length,
+        out);
+  }
+
+  private void judge(Tick tick, byte[] rows, int offset, int length, AlertWriter out) {
     int from = out.size();
     if (engine instanceof Engine current) {
       current.recalls().answerFrom(kept);

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// The same positions should give the same alerts, and in these cases they do not.
 class OpenOrderBugsTest {
@@ -57,7 +59,6 @@ class OpenOrderBugsTest {
   }
 
   @Test
-  @KnownBug("known-replay-differs-after-failover")
   void aPositionThatJustMissedItsWaitMissesItInAReplayToo() {
     Trip trip = Trip.nearA().strict();
     trip.delays = Map.of(Tick.EVERYONE, Delay.LEAST);
@@ -68,11 +69,7 @@ class OpenOrderBugsTest {
     trip.pass(Duration.ofMillis(Limits.SMALL_GAP_WAIT_MILLIS + Delay.LEAST.leadMillis() + 1));
     send(trip, List.of(straggler), export);
 
-    Replay replay = new Replay(trip.zones.catalog());
-    AlertWriter out = new AlertWriter();
-    add(replay, export, out);
-    replay.finish(out);
-    assertThat(out.cursor().drain()).isEqualTo(trip.alerts());
+    assertIsReplayedAlike(trip, export);
   }
 
   /// Another shard's waits stand for 2 s meanwhile, as it changes owner.
@@ -91,6 +88,48 @@ class OpenOrderBugsTest {
     }
     send(trip.seconds(4), List.of(straggler), export);
 
+    assertIsReplayedAlike(trip, export);
+  }
+
+  /// The other shard stands for 2 s early in the wait, and the device goes on reporting.
+  @Test
+  void alsoIfItsDeviceSentOthersMeanwhile() {
+    Trip trip = Trip.nearA().strict();
+    trip.delays = Map.of(Tick.EVERYONE, Delay.LEAST);
+    PositionWriter export = new PositionWriter();
+    List<Position> taken = Trip.join(trip.record(OUT, 2), trip.record(IN, 4));
+    Position straggler = taken.remove(2);
+    send(trip, taken.subList(0, 3), export);
+    for (int seq = 1; seq <= 2; seq++) {
+      long millis = trip.wallMillis + 2_000L * (seq - 1);
+      export.add(Position.of(Trip.OPERATOR, "far", seq, millis, 40, 10).withReceivedAt(millis));
+      export.markLogged(millis, 0, Rules.CURRENT, new Hindrance(2_000L * (seq - 1), 0, false));
+    }
+    send(trip.seconds(2), taken.subList(3, 4), export);
+    send(trip.seconds(1), taken.subList(4, 5), export);
+    send(trip.seconds(1), List.of(straggler), export);
+
+    assertIsReplayedAlike(trip, export);
+  }
+
+  /// An edit was on its way to the shard as the wait began, or as the straggler came.
+  @ParameterizedTest
+  @CsvSource({"500, 0, -1", "500, 0, 1", "0, 500, -1", "0, 500, 1"})
+  void aRowThatAnExportDatesBackKeepsItsPlaceInAWait(int firstMoved, int lastMoved, int missedBy) {
+    Trip trip = Trip.nearA().strict();
+    trip.delays = Map.of(Tick.EVERYONE, Delay.LEAST);
+    PositionWriter export = new PositionWriter();
+    List<Position> taken = Trip.join(trip.record(OUT, 2), trip.record(IN, 2));
+    send(trip, taken.subList(0, 2), export);
+    send(trip.seconds(1), taken.subList(3, 4), firstMoved, export);
+    trip.pass(
+        Duration.ofMillis(Limits.SMALL_GAP_WAIT_MILLIS + Delay.LEAST.leadMillis() + missedBy));
+    send(trip, taken.subList(2, 3), lastMoved, export);
+
+    assertIsReplayedAlike(trip, export);
+  }
+
+  private static void assertIsReplayedAlike(Trip trip, PositionWriter export) {
     Replay replay = new Replay(trip.zones.catalog());
     AlertWriter out = new AlertWriter();
     add(replay, export, out);
@@ -120,10 +159,16 @@ class OpenOrderBugsTest {
   }
 
   private static void send(Trip trip, List<Position> positions, PositionWriter export) {
+    send(trip, positions, 0, export);
+  }
+
+  private static void send(
+      Trip trip, List<Position> positions, long movedMillis, PositionWriter export) {
     trip.send(positions);
+    long millis = trip.wallMillis - movedMillis;
     for (Position position : positions) {
-      export.add(position.withReceivedAt(trip.wallMillis));
-      export.markLogged(trip.wallMillis, 0, Rules.CURRENT, Hindrance.NONE);
+      export.add(position.withReceivedAt(millis));
+      export.markLogged(millis, 0, Rules.CURRENT, new Hindrance(0, 0, false, movedMillis));
     }
   }
 

@@ -7,14 +7,21 @@ package dev.waypost.model;
 ///   after a calm spell that no wait outlasts
 /// @param leadMillis how much later a wait that the position began was to start
 /// @param refusing whether that operator's backlog was being refused
-public record Hindrance(long stoodMillis, long leadMillis, boolean refusing) {
+/// @param movedMillis how far an export has dated it back, to before an edit that it did not meet
+public record Hindrance(long stoodMillis, long leadMillis, boolean refusing, long movedMillis) {
   public static final Hindrance NONE = new Hindrance(0, 0, false);
 
-  /// The sum of the time that waits stood is true to within this, either way.
+  /// A shard's two clocks may drift so far apart, either way, before its waits count as standing.
   public static final long PRECISION_MILLIS = 25;
 
   /// Stands for every operator, where hindrances are listed by name.
   public static final String EVERYONE = "";
+
+  private static final int MOVED_SHIFT = 40;
+
+  public Hindrance(long stoodMillis, long leadMillis, boolean refusing) {
+    this(stoodMillis, leadMillis, refusing, 0);
+  }
 
   /// What an operator has of this one, which everyone had, and of its own.
   public Hindrance and(Hindrance own) {
@@ -24,14 +31,18 @@ public record Hindrance(long stoodMillis, long leadMillis, boolean refusing) {
         refusing || own.refusing);
   }
 
-  /// The lead and the refusal as one number.
+  /// All but the time that waits stood, as one number.
   public long terms() {
-    return leadMillis << 1 | (refusing ? 1 : 0);
+    return movedMillis << MOVED_SHIFT | leadMillis << 1 | (refusing ? 1 : 0);
   }
 
   public static Hindrance of(long stoodMillis, long terms) {
     return stoodMillis == 0 && terms == 0
         ? NONE
-        : new Hindrance(stoodMillis, terms >>> 1, (terms & 1) != 0);
+        : new Hindrance(
+            stoodMillis,
+            (terms & ((1L << MOVED_SHIFT) - 1)) >>> 1,
+            (terms & 1) != 0,
+            terms >>> MOVED_SHIFT);
   }
 }

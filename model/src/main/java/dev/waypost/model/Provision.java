@@ -169,6 +169,9 @@ public enum Provision {
   /// silent meanwhile.
   REFUSAL_IS_NO_SILENCE(Rules.V5),
 
+  /// Waits run by the entries' stamps, less the time that saved rows say they stood.
+  WAITS_FOLLOW_STAMPS(Rules.V6),
+
   /// A shard notes what a recomputation left unjudged when it was applied.
   OMISSIONS_ARE_NOTED(Rules.V6),
 

@@ -241,12 +241,16 @@ public final class AlertLog {
 
   /// Every alert of an operator after this stamp is kept, and no restore has left a hole after it.
   public long wholeAfterStamp(String operator) {
-    SegmentSeries.View<AlertHead> view = series.view();
-    return view.segments().stream()
+    return Math.max(oldest(series.view(), operator).stamp() - 1, lastLostStamp());
+  }
+
+  /// Where the last hole ends, or else before all stamps.
+  long lastLostStamp() {
+    return series.view().segments().stream()
         .map(Segment::id)
         .filter(SegmentId::isHole)
         .mapToLong(SegmentId::lastStamp)
-        .reduce(oldest(view, operator).stamp() - 1, Math::max);
+        .reduce(-1, Math::max);
   }
 
   /// The operators with alerts after a stamp, unless that stamp is 0 or too long ago to tell

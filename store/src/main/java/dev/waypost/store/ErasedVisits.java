@@ -6,6 +6,7 @@ import dev.waypost.model.Erasure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,14 +61,24 @@ public final class ErasedVisits {
   private record Found(
       AlertPlace place, Removal removal, boolean needsEpisode, List<Long> sparedMillis) {}
 
+  /// A version that is later than any that a lost object may have held.
+  private static final int AFTER_LOST_VERSIONS = 1_000_000;
+
   private ErasedVisits() {}
 
   /// One or more pages of the visits of which any version overlaps the period.
   ///
   /// The first call names every visit's episode, since a clock that was set during a stay can leave
   /// its enter anywhere. Later ones spare those of plain visits within the period.
+  ///
+  /// @param open the episodes of the device's stays that are going on
   public static List<Page> of(
-      Erased.Logged erasure, VisitLog log, AlertPlace from, int pageSize, int mostPages)
+      Erased.Logged erasure,
+      VisitLog log,
+      Set<String> open,
+      AlertPlace from,
+      int pageSize,
+      int mostPages)
       throws IOException {
     Erasure order = erasure.order();
     int most = pageSize * mostPages;
@@ -94,7 +105,12 @@ public final class ErasedVisits {
         at != null && pages.size() < mostPages;
         at = pages.getLast().next()) {
       int end = Math.min((pages.size() + 1) * pageSize, found.size());
-      List<Found> some = found.subList(pages.size() * pageSize, end);
+      List<Found> some = new ArrayList<>(found.subList(pages.size() * pageSize, end));
+      if (at.equals(AlertPlace.START)) {
+        for (String episode : LostExits.before(order, open, log)) {
+          some.add(new Found(at, new Removal(episode, AFTER_LOST_VERSIONS), true, List.of()));
+        }
+      }
       pages.add(
           new Page(
               at,

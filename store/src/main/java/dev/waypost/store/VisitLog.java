@@ -35,7 +35,7 @@ public final class VisitLog {
   /// `next` is null once there are no more. Its `alert` counts a group's alerts in stored order.
   public record Page(List<Visit> visits, @Nullable AlertPlace next) {}
 
-  private final AlertLog log;
+  final AlertLog log;
   private final Function<Selection, List<Amendment>> keptAside;
 
   VisitLog(AlertLog log) {

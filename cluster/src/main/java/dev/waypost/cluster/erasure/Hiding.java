@@ -170,7 +170,12 @@ final class Hiding {
         order.device() == null || !order.hasDeviceIn(shard.slots())
             ? List.of(new ErasedVisits.Page(from, null, List.of(), List.of(), List.of()))
             : ErasedVisits.of(
-                erasure, KeptAmendments.visitsOf(shard), from, VISITS_PER_ENTRY, ENTRIES_PER_TURN);
+                erasure,
+                KeptAmendments.visitsOf(shard),
+                shard.withEngine(engine -> ErasureNotes.openEpisodes(engine, order)),
+                from,
+                VISITS_PER_ENTRY,
+                ENTRIES_PER_TURN);
     return Level.rules(control.view()).has(Provision.EXACT_ERASURE)
         ? pages.stream().<Command>map(page -> new Command.RemoveVisits(order.id(), page)).toList()
         : inOrderOfEpisode(order.id(), pages);

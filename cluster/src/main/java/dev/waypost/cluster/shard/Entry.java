@@ -63,6 +63,11 @@ public record Entry(
         session, number, slots, wallMicros, catalogVersion, waits, other, commands, rules);
   }
 
+  Entry with(WaitTime other) {
+    return new Entry(
+        session, number, slots, wallMicros, catalogVersion, other, backlog, commands, rules);
+  }
+
   Entry with(List<Command> others) {
     return new Entry(
         session, number, slots, wallMicros, catalogVersion, waits, backlog, others, rules);

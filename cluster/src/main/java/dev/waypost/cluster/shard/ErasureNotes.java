@@ -1,12 +1,14 @@
 package dev.waypost.cluster.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.cluster.shard.ErasureBook.Step;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.pipeline.ErasedCrossings;
 import dev.waypost.engine.pipeline.Erasing;
+import dev.waypost.engine.query.OpenEpisode;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -55,6 +57,14 @@ public final class ErasureNotes {
   /// From where the visits of an erasure that has been logged are yet to be announced.
   public static AlertPlace unannounced(Map<String, byte[]> notes, String id) {
     return requireNonNull(Step.in(notes, id)).place();
+  }
+
+  /// Those of the device that an erasure names.
+  public static Set<String> openEpisodes(ShardEngine engine, Erasure order) {
+    return engine.queries().device(order.operator(), requireNonNull(order.device())).stream()
+        .flatMap(status -> status.episodes().stream())
+        .map(OpenEpisode::episode)
+        .collect(toSet());
   }
 
   /// For any thread.

@@ -7,6 +7,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Hindrance;
+import dev.waypost.model.Provision;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,10 +48,14 @@ final class Hindrances {
   ///
   /// @param behind the operators whose work the engine had put off, which stops their waits too
   Map<String, Hindrance> follow(
-      long lastStamp, long stamp, WaitTime waits, Collection<String> behind) {
+      long lastStamp, long stamp, Entry entry, Collection<String> behind) {
+    WaitTime waits = entry.waits();
     long nowMillis = stamp / 1000;
+    long shortMillis = lastStamp == 0 ? 0 : nowMillis - lastStamp / 1000 - waits.elapsedMillis();
     long lostMillis =
-        lastStamp == 0 ? 0 : beyondDrift(nowMillis - lastStamp / 1000 - waits.elapsedMillis());
+        entry.rules().has(Provision.WAITS_FOLLOW_STAMPS)
+            ? Math.max(0, shortMillis)
+            : beyondDrift(shortMillis);
     if (lostMillis == 0
         && waits.delays().isEmpty()
         && waits.backlogPaused().isEmpty()
@@ -88,8 +93,8 @@ final class Hindrances {
     return all;
   }
 
-  /// An entry's stamp and its time for waits are read a moment apart, so the two clocks drift to
-  /// and fro. Returns what waits have lost beyond that, and keeps the rest in a note.
+  /// For entries whose waits are no [StampedWaits]. Returns what those have lost beyond the drift
+  /// of the two clocks, and keeps the rest in a note.
   private long beyondDrift(long lostMillis) {
     long drift =
         new ByteReader(notes.getOrDefault(DRIFT_NOTE, new byte[] {0})).signed() + lostMillis;

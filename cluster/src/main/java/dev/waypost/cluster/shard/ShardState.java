@@ -16,6 +16,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
@@ -163,8 +164,8 @@ public final class ShardState {
 
   /// Judges and stores the rows left in `rows`, then carries out every command but a split.
   Effects apply(Entry logged, ByteReader rows) throws IOException {
-    Entry entry = new Pieces(notes).join(logged, ledger.session());
-    long stamp = stampOf(entry);
+    long stamp = stampOf(logged);
+    Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
     boolean canBeCopied = canBeCopied(logged);
     int generation = ledger.isEmpty() ? 0 : zones.horizon().generation();
     if (ledger.isEmpty()) {
@@ -197,7 +198,7 @@ public final class ShardState {
     Map<String, Hindrance> hindered =
         entry.rules().isBeforeV4()
             ? null
-            : hindrances.follow(ledger.stamp(), stamp, entry.waits(), engine.operatorsBehind());
+            : hindrances.follow(ledger.stamp(), stamp, entry, engine.operatorsBehind());
     if (engine instanceof Engine current) {
       giveAnswers(entry, current);
     }
@@ -220,6 +221,12 @@ public final class ShardState {
             : null;
     boolean needsCheckpoint = finish(stamp, entry) || zones.horizon().generation() != generation;
     return new Effects(positions.size() + imported, needsCheckpoint, finding);
+  }
+
+  private Entry stamped(Entry entry, long stamp) {
+    return ledger.stamp() == 0 || !entry.rules().has(Provision.WAITS_FOLLOW_STAMPS)
+        ? entry
+        : entry.with(StampedWaits.of(entry.waits(), stamp / 1000 - ledger.stamp() / 1000, notes));
   }
 
   private long stampOf(Entry next) {

@@ -10,6 +10,20 @@ import java.util.stream.Stream;
 
 /// What one entry tells the engine about waits. See [dev.waypost.engine.tick.Tick].
 public record WaitTime(long elapsedMillis, Map<String, Delay> delays, Set<String> backlogPaused) {
+  /// With another length. An operator that stood for some of it runs no longer than it did.
+  WaitTime lasting(long millis) {
+    Map<String, Delay> all = new HashMap<>(delays);
+    all.replaceAll(
+        (_, delay) ->
+            delay.stoodMillis() == 0
+                ? delay
+                : new Delay(
+                    Math.clamp(delay.stoodMillis() + millis - elapsedMillis, 0, millis),
+                    delay.lagMillis(),
+                    delay.leadMillis()));
+    return new WaitTime(millis, all, backlogPaused);
+  }
+
   void writeTo(ByteWriter out) {
     out.varint(elapsedMillis).varint(delays.size());
     delays.forEach((operator, delay) -> delay.writeTo(out.text(operator)));

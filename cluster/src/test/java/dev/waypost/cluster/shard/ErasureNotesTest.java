@@ -78,14 +78,34 @@ class ErasureNotesTest {
   }
 
   @Test
-  @KnownBug("lost-object-holds-up-erasures")
   void soDoesThatOfAVisitWhoseExitWasInALostObject() throws IOException {
     shard.log(List.of(), IntStream.rangeClosed(1, 16));
     shard.history().cut();
     shard.log(List.of(), IntStream.rangeClosed(17, 22));
     shard.loseNewestAlerts();
-    erase(order(17, 18));
+    Erasure order = order(17, 18);
+    shard.log(List.of(new Command.Erase(order)), IntStream.empty());
+    assertThat(shard.nextRemovals(order, 9).page().visits())
+        .singleElement()
+        .matches(removal -> removal.version() > 1, "announced as removed");
+
+    erase(order);
     assertThat(alertSeqs()).containsExactly(5L, 10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17, 22})
+  void aLostObjectTakesNoStayThatIsKnownToGoOnOrToHaveEnded(int lastSeq) throws IOException {
+    shard.log(List.of(), IntStream.rangeClosed(1, 16));
+    shard.history().cut();
+    shard.send(
+        IntStream.of(1, 2)
+            .mapToObj(seq -> Position.of(OPERATOR, "bus", seq, timeOf(seq), 52, 21))
+            .toList());
+    shard.loseNewestAlerts();
+    shard.log(List.of(), IntStream.rangeClosed(17, lastSeq));
+    erase(order(23, 24));
+    assertThat(alertSeqs()).startsWith(5L, 10L, 15L);
   }
 
   @Test

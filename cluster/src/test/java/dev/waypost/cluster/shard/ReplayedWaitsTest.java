@@ -32,13 +32,13 @@ import dev.waypost.store.PositionArchive;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
-import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,9 +106,39 @@ class ReplayedWaitsTest {
   }
 
   @Test
-  @KnownBug("replay-takes-a-near-miss-as-in-time")
   void andOneThatMissesItsWaitByTenMilliseconds() throws IOException {
     assertOneThatMissesItsWaitIsReplayedAlike(10);
+  }
+
+  /// The owner is starved now and then, so that an entry is stamped late and the next has the time.
+  @ParameterizedTest
+  @ValueSource(ints = {15, 40, 300})
+  void andEveryOneNearTheEndOfItsWaitWhileTheClocksDrift(int mostDriftMillis) throws IOException {
+    var random = new Random(mostDriftMillis);
+    for (int round = 0, late = 0; round < 60; round++) {
+      List<Position> overtaken = overtake(1);
+      for (int step = 0; step < 8; step++) {
+        int before = late;
+        late = random.nextInt(4) == 0 ? random.nextInt(mostDriftMillis) : 0;
+        int millis = step < 7 ? 400 : 370 + round;
+        log(millis + late - before, calm(millis), step < 7 ? List.of() : overtaken);
+      }
+      IntStream.range(0, 3).forEach(_ -> arrive(take(OUT, 1)));
+    }
+    pass(100_000);
+
+    assertThat(logged()).map(alert -> alert.has(Alert.LATE)).contains(true, false);
+    assertThat(replayed()).isEqualTo(logged());
+  }
+
+  @Test
+  void waitsStillEndWhileTheWallClockIsSetBack() throws IOException {
+    List<Position> inside = take(IN, 2);
+    arrive(inside.subList(1, 2));
+    nowMillis -= 60_000;
+    IntStream.range(0, 25).forEach(_ -> pass(200));
+
+    assertThat(logged()).hasSize(1);
   }
 
   private void assertOneThatMissesItsWaitIsReplayedAlike(long byMillis) throws IOException {
@@ -390,7 +420,7 @@ class ReplayedWaitsTest {
             shard
                 .history()
                 .alerts()
-                .read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100)
+                .read(OPERATOR, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 1_000)
                 .groups())
         .drain();
   }

@@ -170,8 +170,11 @@ final class VanShard {
 
   Command.RemoveVisits nextRemovals(Erasure order, int most) throws IOException {
     AlertPlace from = ErasureNotes.unannounced(shard.notes(), order.id());
+    Set<String> open =
+        order.device() == null ? Set.of() : ErasureNotes.openEpisodes(engine(), order);
     return new Command.RemoveVisits(
-        order.id(), ErasedVisits.of(logged(order), history().visits(), from, most, 1).getFirst());
+        order.id(),
+        ErasedVisits.of(logged(order), history().visits(), open, from, most, 1).getFirst());
   }
 
   Erased.Logged logged(Erasure order) {

@@ -148,9 +148,33 @@ public final class Schedule {
       world.meter.putOff(device);
       return 0;
     }
-    guarded(wake);
-    world.meter.chargePriced(device, Meter.WAKE_WORK);
+    wake();
     return 1 + held - world.counts[Counter.HELD.ordinal()];
+  }
+
+  private void wake() {
+    long before = device.operator().setAhead(world.ownClocks.aheadMillis(device));
+    guarded(wake);
+    device.operator().setAhead(before);
+    world.meter.chargePriced(device, Meter.WAKE_WORK);
+  }
+
+  /// Moves one device's own clock on, stopping at each of its timers.
+  public void hasten(byte[] key, long millis) {
+    long left = table.find(key, device) ? millis : 0;
+    world.ownClocks.advance(key, millis - left);
+    while (left > 0) {
+      long wakeAt = device.wakeAt();
+      long step = wakeAt == NEVER ? left : Math.clamp(wakeAt - world.clock, 1, left);
+      world.ownClocks.advance(key, step);
+      left -= step;
+      if (wakeAt != NEVER && wakeAt - step > world.clock) {
+        timers.wakeBy(device, wakeAt - step);
+      } else if (wakeAt != NEVER) {
+        device.setWakeAt(NEVER);
+        wake();
+      }
+    }
   }
 
   private long sweep(long rows, long tickEnd) {

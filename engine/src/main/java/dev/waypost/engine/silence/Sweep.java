@@ -84,6 +84,12 @@ public final class Sweep {
       return new Order(operator, newDueAt, firstAt, lastAt, version, wallMillis, newReach);
     }
 
+    /// By a clock that is so far ahead of its operator's.
+    Order ahead(long millis) {
+      long first = isRemainder() ? NEVER : firstAt + millis;
+      return new Order(operator, dueAt, first, lastAt + millis, version, wallMillis, reach);
+    }
+
     /// What is left to do after a shallow pass.
     Order remainder(long newDueAt) {
       return new Order(operator, newDueAt, NEVER, Limits.LONG_AGO, version, wallMillis, Reach.DEEP);
@@ -347,6 +353,13 @@ public final class Sweep {
   }
 
   private void visit(Device device, Order order) {
+    long aheadMillis = world.ownClocks.aheadMillis(device);
+    long before = device.operator().setAhead(aheadMillis);
+    visitByItsClock(device, aheadMillis == 0 ? order : order.ahead(aheadMillis));
+    device.operator().setAhead(before);
+  }
+
+  private void visitByItsClock(Device device, Order order) {
     if (!isFor(device, order)) {
       return;
     }
@@ -421,6 +434,7 @@ public final class Sweep {
   public void repeat(Device device, long version, Reclassification event) {
     long wallMillis = event.untilMillis();
     Order order = new Order(device.operatorIndex(), 0, 0, 0, version, wallMillis, Reach.FORCED);
+    long before = device.operator().setAhead(world.ownClocks.aheadMillis(device));
     if (isFor(device, order)) {
       if (event.silentMillis() != Position.ABSENT) {
         device.setHeardAt(device.now() - event.silentMillis());
@@ -428,6 +442,7 @@ public final class Sweep {
       silence.reclassify(device, version, wallMillis);
       waits.attend(device);
     }
+    device.operator().setAhead(before);
   }
 
   private static boolean isBehind(Device device, Order order) {

@@ -49,6 +49,9 @@ public final class Operator {
   long lagMillis;
   long delaysNumber;
 
+  /// See [#setAhead]. It is 0 between ticks, and so is no state.
+  private long aheadMillis;
+
   /// When we last refused its backlog, by its clock.
   public long backlogRefusedAt = Limits.LONG_AGO;
 
@@ -113,6 +116,17 @@ public final class Operator {
     return device.viewUndatedVersion() < lastUndatedVersion
         || device.viewVersion() < lastDatedVersion
         || device.viewTimeMillis() < latestEffectiveMillis;
+  }
+
+  /// Has its clock show that of a device which is so far ahead: see [OwnClocks]. Returns how far
+  /// ahead it was.
+  public long setAhead(long millis) {
+    long before = aheadMillis;
+    aheadMillis = millis;
+    pausedMillis -= millis - before;
+    backlogRefusedAt += millis - before;
+    refusedAt += millis - before;
+    return before;
   }
 
   public void endGrace(long version, long wallMillis) {

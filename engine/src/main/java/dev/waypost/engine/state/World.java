@@ -35,6 +35,7 @@ public final class World {
   public final LastDates lastDates;
   public final JobZones jobs;
   public final Watches watches = new Watches();
+  public final OwnClocks ownClocks = new OwnClocks();
 
   /// Whether what happens here is only tried out, on copies of devices.
   public final boolean aside;

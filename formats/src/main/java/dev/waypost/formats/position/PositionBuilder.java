@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /// Turns the text of one position's fields into a row. Every format goes through here, so a value
 /// means the same in all of them. Reused from row to row; an ordinary row allocates nothing.
 public final class PositionBuilder {
+  /// No edit takes longer to reach a shard that saves rows. A later `received_at` is the sender's.
+  private static final long MOST_MOVED_MILLIS = 60_000;
+
   private static final int FIELDS = PositionField.values().length;
   private static final int UNSET = Integer.MAX_VALUE;
   private static final int MOST_RESPELLED = 20;
@@ -241,7 +244,7 @@ public final class PositionBuilder {
       throw new MalformedException("history needs a time in every row");
     }
     Rules rules = loggedMillis == ABSENT ? Rules.V3 : rules();
-    Hindrance hindrance = loggedMillis == ABSENT ? Hindrance.NONE : hindrance();
+    Hindrance hindrance = loggedMillis == ABSENT ? Hindrance.NONE : hindrance(loggedMillis);
     boolean invalid = isInvalid();
     // A receiver with no fix may leave its place out. The row still fills its place in the
     // sequence.
@@ -270,11 +273,13 @@ public final class PositionBuilder {
     return number == ABSENT ? Rules.V3 : Rules.of(number);
   }
 
-  private Hindrance hindrance() {
+  private Hindrance hindrance(long loggedMillis) {
+    long receivedMillis = Math.max(loggedMillis, millis(PositionField.RECEIVED_AT));
     return new Hindrance(
         Math.max(0, count(PositionField.CLUSTER_STOOD_MS)),
         Math.max(0, count(PositionField.CLUSTER_LEAD_MS)),
-        hasValue(PositionField.CLUSTER_REFUSING));
+        hasValue(PositionField.CLUSTER_REFUSING),
+        receivedMillis - loggedMillis > MOST_MOVED_MILLIS ? 0 : receivedMillis - loggedMillis);
   }
 
   private boolean isInvalid() {

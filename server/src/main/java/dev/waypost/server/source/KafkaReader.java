@@ -1,11 +1,13 @@
 package dev.waypost.server.source;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.message.WayIn;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
@@ -52,8 +54,7 @@ final class KafkaReader {
     this.ledgers = ledgers;
     gaps = new KafkaGaps(source, control, way);
     records = new KafkaRecords(source, way, control::view);
-    saver =
-        new KafkaSaver(rows -> intake.submit(rows.array(), rows.size()), trials.of(source), way);
+    saver = new KafkaSaver(this::submit, trials.of(source), way);
     thread =
         Thread.ofPlatform().daemon().name("kafka-source-" + source.name()).unstarted(this::run);
   }
@@ -70,6 +71,13 @@ final class KafkaReader {
     var reader = new KafkaReader(source, control, ingest, trials, ledgers, way, isRead);
     reader.thread.start();
     return reader;
+  }
+
+  private CompletableFuture<Void> submit(PositionWriter rows) {
+    PositionWriter left = records.erasures().sift(rows);
+    return left.rows() == 0
+        ? CompletableFuture.completedFuture(null)
+        : intake.submit(left.array(), left.size());
   }
 
   Status status() {

@@ -41,6 +41,10 @@ final class KafkaRecords {
     options = PositionOptions.actingFor(source.operator(), source.ignoresOperator());
   }
 
+  KafkaErasures erasures() {
+    return erasures;
+  }
+
   /// Gives the record's rows to `taker` for as long as it returns true. Never throws for what a
   /// record holds.
   ///

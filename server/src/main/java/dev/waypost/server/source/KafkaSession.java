@@ -271,6 +271,9 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     boolean inDebt = places.values().stream().anyMatch(KafkaPlace::hasDebts);
     batch.owe(save(rows, inDebt), saver.strandings()::at, MAX_DEBTS / Math.max(1, places.size()));
     batch.clear();
+    records
+        .erasures()
+        .keepOnly(places.values().stream().flatMap(KafkaPlace::refusals).map(Refusal::row));
     places.forEach(
         (partition, place) -> {
           if (place.settle()) {

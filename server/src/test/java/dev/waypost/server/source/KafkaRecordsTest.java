@@ -7,6 +7,9 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.server.malformed.ListedCauses;
 import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.message.WayIn;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -121,6 +125,25 @@ class KafkaRecordsTest {
 
     assertThat(devices(null, rows, ordered - 9)).isEmpty();
     assertThat(devices(null, rows, ordered - 5)).containsExactly("bus");
+  }
+
+  @Test
+  void norIsItTriedAgainFromMemoryAfterARefusal() {
+    long ordered = 1_800_000_000_000L;
+    assertThat(devices(null, "device,seq,lat,lon\nvan,1,52,21\nbus,1,52,21", ordered - 1))
+        .hasSize(2);
+    var refused = new PositionWriter();
+    for (String device : List.of("van", "bus")) {
+      refused.add(Position.of("acme", device, 1, Position.ABSENT, 52, 21));
+    }
+    records.erasures().keepOnly(Stream.of(refused));
+    assertThat(records.erasures().sift(refused).rows()).isEqualTo(2);
+
+    erase(new Erasure("1", "acme", "van", Long.MIN_VALUE, Long.MAX_VALUE, ordered));
+
+    PositionCursor left = records.erasures().sift(refused).cursor();
+    assertThat(Stream.generate(left::next).takeWhile(more -> more).map(_ -> left.device()))
+        .containsExactly("bus");
   }
 
   private void erase(Erasure order) {
