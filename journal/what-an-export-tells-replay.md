@@ -37,6 +37,31 @@ added 1% of all time, and the sum was never constant. Now 25 ms of drift is let 
 On three nodes, with one killed under 15,500 positions of the workload `rough`, the replay had all 1,053 alerts of the cluster, field for field. It had two more, from a
 restart that was still in doubt and that the end of the file decided.
 
+## To the millisecond
+
+With 0.5.0, a replay differed from the cluster in five of five recorded runs with faults, and each such device matched when it was replayed alone. There were four causes.
+
+| Cause | Size | Now |
+|---|---|---|
+| The slack of 50 ms | A miss by under 75 ms was in time | A shard's waits run by its stamps (`StampedWaits`), so there is no slack |
+| A device caught up with its shard only for the wait that ended at that row | Seconds, if it sent more rows during the wait | It keeps what it has caught up (`OwnClocks`) |
+| Rows of one millisecond shared the longest lead of any shard | Up to that lead, seldom | Each row has its own |
+| An export dates a row back to before an edit that it had not met | As long as the edit took to arrive | `received_at` says by how much, and waits go by that |
+
+The slack had also hidden a fault on the other side. A starved owner stamps one entry late, and counts that time for waits in the next. The first was saved as a stand, and the second
+was not saved at all, so the shard could give up earlier than its rows said. Now that time is withheld, up to 1 s. Beyond that the wall clock has been set back, and waits must run.
+
+These ways lost, and none was built.
+
+| Way | Why not |
+|---|---|
+| A mark on each row that came too late | It settles gaps, but not the waits for late backlogs and glitches, and needs a new column and format |
+| An engine for each shard | An export would have to name shards, and would change at a split |
+| A clock in `Device` | The copies on which the engine tries things out would lack it, and every position would pay for it. Setting the operator's clock ahead round one device's work needs neither |
+| Moving the device's saved times back | They lie in ledgers, outages and encoded positions |
+
+Between two of its rows, a device still waits by its operator's slowest shard. So a wait can end later by the wall than it did, though never after the next row.
+
 ## The end of an export
 
 The first build put the export's own time in its first row. Then no two exports were alike, and a user could no longer compare one with that of a restored
