@@ -108,8 +108,8 @@ final class Inbox implements AutoCloseable {
       case CATCH_UP -> catchUp(replica);
       case APPEND -> append(replica, in);
       case HEARTBEAT -> completedFuture(heartbeat(replica, in));
-      case VOTE -> inOrder(() -> vote(replica, in));
-      case START_ELECTION -> inOrder(() -> startElection(replica, in));
+      case VOTE -> inOrder(replica, () -> vote(replica, in));
+      case START_ELECTION -> inOrder(replica, () -> startElection(replica, in));
       case CHECKPOINT, CHECKPOINT_HEAD ->
           on(checkpointThread, () -> receiveCheckpoint(replica, kind, in));
     };
@@ -121,17 +121,33 @@ final class Inbox implements AutoCloseable {
     checkpointThread.shutdown();
   }
 
+  /// Lets a call into Ratis end that began while the replica was running, since closing it under
+  /// that call would log an error. One that hangs is not waited for.
+  void awaitTurn() {
+    try {
+      if (turn.tryLock(1, TimeUnit.SECONDS)) {
+        turn.unlock();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean isServing(Replica replica) {
+    return replica.equals(group.running()) && replica.isOpen();
+  }
+
   private Executor ownThread(String suffix) {
     return task -> Thread.ofPlatform().daemon().name(group.name() + suffix).start(task);
   }
 
-  private CompletableFuture<byte[]> inOrder(Step step) {
+  private CompletableFuture<byte[]> inOrder(Replica replica, Step step) {
     return on(
         thread,
         () -> {
           turn.lock();
           try {
-            return step.run();
+            return isServing(replica) ? step.run() : status(Status.ABSENT);
           } finally {
             turn.unlock();
           }
@@ -180,7 +196,7 @@ final class Inbox implements AutoCloseable {
       replica.wire().requireUnbarred(Voter.of(request.getServerRequest().getRequestorId()));
       if (turn.tryLock()) {
         try {
-          if (replica.followsOn(request)) {
+          if (isServing(replica) && replica.followsOn(request)) {
             return append(replica, request, leaderCommit);
           }
         } finally {
@@ -188,10 +204,8 @@ final class Inbox implements AutoCloseable {
         }
       }
       return inOrder(
+          replica,
           () -> {
-            if (!replica.isOpen()) {
-              return status(Status.ABSENT);
-            }
             Overruled.beforeAppend(replica, request);
             return append(replica, request, leaderCommit);
           });

@@ -458,6 +458,7 @@ public final class RaftGroup {
     Replica replica = running;
     if (replica != null) {
       running = null;
+      inbox.awaitTurn();
       replica.stop();
       machine.release();
     }
