@@ -20,6 +20,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.rescue.Unrescued;
+import dev.waypost.cluster.shard.BlankCheckpoint;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
@@ -115,6 +116,8 @@ final class ToyCluster implements AutoCloseable {
   void restoreFrom(String id) throws IOException {
     restore = Files.createDirectories(root.resolve(id));
     Backup.Checked none = new Backup.Checked("none", 0);
+    Files.createDirectories(restore.resolve(Backup.path(none.name())).getParent());
+    new FolderStore(restore).write(Backup.path(none.name()), BlankCheckpoint::writeTo);
     List<Backup.ShardFiles> shards =
         SlotRange.ALL.split(SHARDS).stream()
             .map(slots -> new Backup.ShardFiles(slots, none, List.of()))
