@@ -53,3 +53,23 @@ The first row was a surprise: the file's order tied with the times', since both 
 
 What is left has another history that gives the very same rows, such as two rounds from one depot that each count from 1. The test shows two such pairs. A sound clock is believed if one
 explains the file as well. Where trips do not join up, the choice is only the likelier by these costs. The sender's `epoch` or `received_at` would decide it.
+
+## Naming the guesses
+
+Such a choice was silent. `replay` now cuts the chosen order into stretches, and names the device if swapping some would cost less than one unseen move. These are the same shuffled files.
+
+| Of 1,000: wrong and named, wrong and silent, right and named | Anywhere | To and fro | A third of the trips begin elsewhere |
+|---|---|---|---|
+| A sound clock, and a count for each trip | 0, 0, 0 | 0, 0, 0 | 1, 0, 0 |
+| Both go back amid a trip | 0, 0, 0 | 8, 0, 0 | 5, 1, 10 |
+| Each goes back at its own time | 0, 0, 0 | 4, 0, 2 | 20, 0, 0 |
+| Both go back at a rest | 9, 6, 2 | 236, 15, 231 | 145, 13, 476 |
+
+In the first two columns, every silent miss was put in the order of a clock that never goes back. It is the file of a sound device whose counter restarted, so the clock is taken at its word.
+The shuttle's 231 are exact ties that happened to fall rightly.
+
+| Try | Result |
+|---|---|
+| A margin of one whole unseen move for every file | It names 150 of 1,000 sound clocks, and 462 right files in the first column |
+| The narrow margin also where trips do not join up | 46 silent misses in the last cell in place of 13, and 99 right files named in place of 476 |
+| Keep the sorted order at a near tie | More files were wrong: 8, 19 and 14 amid a trip, for 0, 8 and 6 |

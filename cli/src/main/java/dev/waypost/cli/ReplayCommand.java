@@ -209,7 +209,9 @@ final class ReplayCommand implements Callable<Integer> {
       if (amongEdits) {
         history.play(held, replay, alerts, drain);
       } else {
-        new FileOrder(held).play(judge);
+        var order = new FileOrder(held);
+        order.play(judge);
+        unjudged.addAll(order.guesses());
       }
       if (reader.lastPresumedMillis() != Position.ABSENT) {
         replay.advanceTo(reader.lastPresumedMillis() + CLOCK_SLACK_MILLIS, alerts);

@@ -8,6 +8,7 @@ import dev.waypost.model.PositionCursor;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -94,12 +95,21 @@ final class DeviceOrder {
     return rises.length == 0 ? 0 : rises[(rises.length - 1) / 2];
   }
 
-  /// The rows' numbers, in the order in which they were taken.
-  static int[] of(List<Row> rows) {
-    return new DeviceOrder(rows).best();
+  /// @param order the rows' numbers, in the order in which they were taken
+  /// @param guessedMillis the times of those for which that is only a guess
+  record Found(int[] order, LongSummaryStatistics guessedMillis) {}
+
+  static Found of(List<Row> rows) {
+    var device = new DeviceOrder(rows);
+    if (!device.counted) {
+      return new Found(device.bestSort(), new LongSummaryStatistics());
+    }
+    var trips = new TripChain(rows);
+    int[] order = trips.improve(device.bestSort());
+    return new Found(order, trips.guessedMillis(order));
   }
 
-  private int[] best() {
+  private int[] bestSort() {
     int[] best = IntStream.range(0, rows.size()).toArray();
     long least = faults(best, false);
     long[] times = placingTimes();
@@ -115,7 +125,7 @@ final class DeviceOrder {
         least = faults;
       }
     }
-    return counted ? new TripChain(rows).improve(best) : best;
+    return best;
   }
 
   /// A row with no time, or with a lone wild one, goes with the row before it.

@@ -5,6 +5,7 @@ import static dev.waypost.model.Position.ABSENT;
 import dev.waypost.cli.replay.DeviceOrder.Row;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.record.Unjudged;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -28,6 +29,7 @@ public final class FileOrder {
   /// The numbers of the rows of each device whose counter or clock ever goes back.
   private final Long2ObjectMap<IntArrayList> doubted = new Long2ObjectOpenHashMap<>();
 
+  private final List<Unjudged> guesses = new ArrayList<>();
   private boolean hasArrivalTimes;
 
   public FileOrder(HeldRows held) {
@@ -54,6 +56,11 @@ public final class FileOrder {
       }
     }
     held.play(batches);
+  }
+
+  /// The stretches that were played in an order which the file does not settle.
+  public List<Unjudged> guesses() {
+    return guesses;
   }
 
   private void survey(byte[] batch) {
@@ -84,7 +91,18 @@ public final class FileOrder {
       for (long place : before) {
         rows.add(Row.of(held.read(place)));
       }
-      int[] order = DeviceOrder.of(rows);
+      DeviceOrder.Found found = DeviceOrder.of(rows);
+      if (found.guessedMillis().getCount() > 0) {
+        PositionCursor any = held.read(before[0]);
+        guesses.add(
+            new Unjudged(
+                any.operator(),
+                any.device(),
+                found.guessedMillis().getMin(),
+                found.guessedMillis().getMax(),
+                Unjudged.Cause.ORDER));
+      }
+      int[] order = found.order();
       for (int i = 0; i < order.length; i++) {
         places[own.getInt(i)] = before[order[i]];
         moved |= order[i] != i;

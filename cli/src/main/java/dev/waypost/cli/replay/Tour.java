@@ -1,6 +1,7 @@
 package dev.waypost.cli.replay;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
@@ -31,13 +32,29 @@ final class Tour {
     return tour.order.subList(1, count + 1);
   }
 
+  /// The numbers that some swap moves while adding less than `margin` to the cost of their own
+  /// order.
+  static BitSet inDoubt(int count, IntBinaryOperator stepCost, int margin) {
+    var tour = new Tour(count, stepCost);
+    var moved = new BitSet();
+    for (int from = 1; from < count; from++) {
+      for (int middle = from + 1; middle <= count; middle++) {
+        for (int to = middle + 1; to <= count + 1; to++) {
+          if (tour.rise(from, middle, to) < margin) {
+            moved.set(from - 1, to - 1);
+          }
+        }
+      }
+    }
+    return moved;
+  }
+
   private boolean swapAll() {
     boolean swapped = false;
     for (int from = 1; from < order.size(); from++) {
       for (int middle = from + 1; middle < order.size(); middle++) {
         for (int to = middle + 1; to < order.size(); to++) {
-          if (cost(from, middle) + cost(to, from) + cost(middle, to)
-              < cost(from, from) + cost(middle, middle) + cost(to, to)) {
+          if (rise(from, middle, to) < 0) {
             Collections.rotate(order.subList(from, to), to - middle);
             swapped = true;
           }
@@ -45,6 +62,13 @@ final class Tour {
       }
     }
     return swapped;
+  }
+
+  private int rise(int from, int middle, int to) {
+    return cost(from, middle)
+        + cost(to, from)
+        + cost(middle, to)
+        - (cost(from, from) + cost(middle, middle) + cost(to, to));
   }
 
   /// From the item before one cut to the item after another.

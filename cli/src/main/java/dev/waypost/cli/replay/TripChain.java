@@ -9,9 +9,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.BiPredicate;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,6 +35,9 @@ final class TripChain {
 
   /// What it counts, once, that a file is not in order.
   private static final int OUT_OF_ORDER = 8;
+
+  /// A counter that restarts more often does so by habit, and casts no doubt on a sound clock.
+  private static final int RARE_RESTARTS = 2;
 
   /// A counter may skip so many positions more than there was time for.
   private static final int MOST_SKIPPED = 100;
@@ -83,10 +90,63 @@ final class TripChain {
         Tour.of(chains.size(), (before, after) -> joint(before, after).cost).stream()
             .flatMapToInt(chain -> chains.get(chain).intStream())
             .toArray();
-    boolean asFiled = IntStream.range(0, order.length).allMatch(i -> order[i] == i);
-    return cost(chained) + (asFiled ? OUT_OF_ORDER : 0) < cost(timed)
+    return cost(chained) + (isAsFiled(order) ? OUT_OF_ORDER : 0) < cost(timed)
         ? IntStream.of(chained).flatMap(this::withUntimed).toArray()
         : order;
+  }
+
+  /// The times of the rows whose place in an order is a guess: those of the stretches that could
+  /// change places, and be less than one unseen move the worse for it.
+  LongSummaryStatistics guessedMillis(int[] order) {
+    int[] timed = IntStream.of(order).filter(this::isTimed).toArray();
+    long setBacks = count(timed, (last, next) -> millis(last, next) < 0);
+    long restarts = count(timed, (last, next) -> counterCost(last, next) >= RESTART);
+    if (restarts == 0 || (setBacks == 0 && restarts > RARE_RESTARTS)) {
+      return new LongSummaryStatistics();
+    }
+    List<IntList> stretches = stretchesOf(timed);
+    var doubted = new BitSet();
+    if (stretches.size() <= FEW_CHAINS) {
+      IntBinaryOperator step =
+          (before, after) -> cost(stretches.get(before).getLast(), stretches.get(after).getInt(0));
+      // If shuffled trips do not join up anyway, one more unseen move settles nothing.
+      boolean isLoose = setBacks > 0 && !isAsFiled(order) && count(timed, this::movesUnseen) > 0;
+      doubted = Tour.inDoubt(stretches.size(), step, UNSEEN_MOVE + (isLoose ? 1 : 0));
+    } else if (setBacks > 0 && !isAsFiled(order)) {
+      doubted.set(0, stretches.size());
+    }
+    return doubted.stream()
+        .flatMap(stretch -> stretches.get(stretch).intStream())
+        .mapToLong(row -> rows.get(row).timeMillis())
+        .summaryStatistics();
+  }
+
+  /// Cuts an order wherever it does not plainly go on. A stretch in which the device only stands
+  /// goes with the one before it.
+  private List<IntList> stretchesOf(int[] order) {
+    List<IntList> stretches = new ArrayList<>();
+    for (int from = 0, to = 1; from < order.length; to++) {
+      if (to == order.length
+          || (cost(order[to - 1], order[to]) > 0 && !isAmidDrive(order[to - 1], order[to]))) {
+        var stretch = new IntArrayList(order, from, to - from);
+        if (from > 0
+            && stretch.intStream().allMatch(row -> meters(stretch.getInt(0), row) < NEAR_METERS)) {
+          stretches.getLast().addAll(stretch);
+        } else {
+          stretches.add(stretch);
+        }
+        from = to;
+      }
+    }
+    return stretches;
+  }
+
+  private static long count(int[] order, BiPredicate<Integer, Integer> step) {
+    return IntStream.range(1, order.length).filter(i -> step.test(order[i - 1], order[i])).count();
+  }
+
+  private static boolean isAsFiled(int[] order) {
+    return IntStream.range(0, order.length).allMatch(i -> order[i] == i);
   }
 
   private boolean isTimed(int row) {
@@ -198,9 +258,13 @@ final class TripChain {
     if (millis >= 0 && meters > FASTEST_MPS * millis / Limits.SECOND) {
       return faults + OUT_OF_REACH;
     }
-    boolean rested = millis > Limits.QUIET_INTERVALS * stepMillis;
+    return faults + (movesUnseen(last, next) ? UNSEEN_MOVE : 0);
+  }
+
+  private boolean movesUnseen(int last, int next) {
+    boolean rested = millis(last, next) > Limits.QUIET_INTERVALS * stepMillis;
     double stepMeters = rested ? 0 : ORDINARY_MPS * stepMillis / Limits.SECOND;
-    return faults + (meters > stepMeters ? UNSEEN_MOVE : 0);
+    return meters(last, next) - NEAR_METERS > stepMeters;
   }
 
   private boolean goesBack(int last, int next) {

@@ -104,6 +104,6 @@ class DeviceOrderTest {
   }
 
   private static List<Row> ordered(List<Row> file) {
-    return IntStream.of(DeviceOrder.of(file)).mapToObj(file::get).toList();
+    return IntStream.of(DeviceOrder.of(file).order()).mapToObj(file::get).toList();
   }
 }

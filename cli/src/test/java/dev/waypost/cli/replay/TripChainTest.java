@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.cli.replay.DeviceOrder.Row;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,17 +63,54 @@ class TripChainTest {
     List<Row> file = rowsOf(sound);
     assertThat(rowsOf(setBack.reversed())).isEqualTo(file);
     assertThat(ordered(file)).isEqualTo(rowsOf(sound)).isNotEqualTo(rowsOf(setBack));
+    assertThat(isNamed(file)).as("a sound clock is no guess").isFalse();
   }
 
   /// Here the times overlap, so one clock was set back. Either round can have been the first.
   @Test
-  void norCanTheyIfTheirTimesOverlapSoEachIsKeptWhole() {
+  void norCanTheyIfTheirTimesOverlapSoEachIsKeptWholeAndNamed() {
     List<List<Row>> eastFirst = List.of(round(0, 1, 480, 0), round(1, 0, 510, -25));
     List<List<Row>> northFirst = List.of(round(1, 0, 485, 0), round(0, 1, 515, -35));
 
     List<Row> file = rowsOf(eastFirst);
     assertThat(rowsOf(northFirst.reversed())).isEqualTo(file);
     assertThat(ordered(file)).isEqualTo(file);
+    assertThat(DeviceOrder.of(file).guessedMillis())
+        .extracting(LongSummaryStatistics::getMin, LongSummaryStatistics::getMax)
+        .containsExactly(480 * MINUTE, 505 * MINUTE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noSoundClockIsNamed(Route route) {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(seed);
+      List<List<Row>> trips = trips(route, Fault.RESTARTS_AT_EACH_TRIP, random);
+      Collections.shuffle(trips, random);
+      assertThat(isNamed(rowsOf(trips))).as("seed %d", seed).isFalse();
+    }
+  }
+
+  /// Any other miss has a clock that never goes back, and so is the file of a sound device too.
+  @ParameterizedTest
+  @EnumSource(names = {"ANYWHERE", "TO_AND_FRO"})
+  void aWrongOrderThatNeedsAStepOfTheClockIsNamed(Route route) {
+    for (Fault fault : Fault.values()) {
+      for (int seed : wrongSeeds(route, fault, 500)) {
+        var random = new Random(seed);
+        List<List<Row>> trips = trips(route, fault, random);
+        Collections.shuffle(trips, random);
+        if (!isNamed(rowsOf(trips))) {
+          assertThat(ordered(rowsOf(trips)))
+              .as("%s, seed %d", fault, seed)
+              .isSortedAccordingTo(Comparator.comparingLong(Row::timeMillis));
+        }
+      }
+    }
+  }
+
+  private static boolean isNamed(List<Row> file) {
+    return DeviceOrder.of(file).guessedMillis().getCount() > 0;
   }
 
   private static List<Row> round(int north, int east, int startMinute, int errorMinutes) {
@@ -136,6 +175,6 @@ class TripChainTest {
   }
 
   private static List<Row> ordered(List<Row> file) {
-    return IntStream.of(DeviceOrder.of(file)).mapToObj(file::get).toList();
+    return IntStream.of(DeviceOrder.of(file).order()).mapToObj(file::get).toList();
   }
 }
