@@ -49,7 +49,7 @@ The third reader found `JourneyTest`, `SimulationTest`, `ReferenceModel`, `Hidde
 | `ArchivingTest` gives a lost object up before its erasure ends | That test had been expected to fail. The wait for an administrator is still a known issue |
 | The audit's standbys no longer rest by default | That is the nodes' own default now. `CompactionIT`, `TogetherIT` and the stages `audit`, `faults` and `slowness` ask for rest |
 | In `WorkdayTest`, a differing copy ends no pause | The contract says that a repeat is no sign of life, and the limits fell afterwards |
-| `RepeatedImportTest` lost its case of a postponed `effective_at` that 0.4.0 had passed over | That case does fail now, but the same input is an unchanged file after an edit between its dates, which [must undo nothing](bugs/import-again-undoes-later-edits.md). The plain postponement has a test again |
+| `RepeatedImportTest` lost its case of a postponed `effective_at` that 0.4.0 had passed over | The case was taken for undecidable, wrongly. It is back, and [passes](bugs/postponed-shape-stays-early.md) |
 | `TogetherIT` [allows for senders that faults hold up](bugs/together-races-its-own-work.md) | It had asserted what is not promised. It does get more time, for recomputations during faults and for its compaction, but it compares more alerts, and its visits as exactly |
 | `StoredDataIT` [opens each archive twice](bugs/stored-data-test-races-an-edit.md) | It makes the same three comparisons. Its race is narrower, and not gone |
 | The audit's `never_stale` [accepts positions that await a look-up](bugs/look-up-is-an-unnamed-wait.md) | Only after a differing copy, and only if the answer names that wait and counts them |

@@ -108,6 +108,7 @@ final class RecordApplier {
   private EditOutcome edit(byte kind, long address, MemorySegment record) {
     return switch (kind) {
       case CatalogRecords.COMMIT -> commit(address, record, EditRules.SCHEDULE);
+      case CatalogRecords.UNMENDED_COMMIT -> commit(address, record, EditRules.UNMENDED_SCHEDULE);
       case CatalogRecords.LOOSE_COMMIT -> commit(address, record, EditRules.LOOSE_SCHEDULE);
       case CatalogRecords.KEEPING_COMMIT -> commit(address, record, EditRules.KEEP_PENDING);
       case CatalogRecords.OVERRIDING_COMMIT -> commit(address, record, EditRules.OVERRIDE_PENDING);

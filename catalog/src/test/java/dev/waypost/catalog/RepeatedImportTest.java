@@ -88,6 +88,35 @@ class RepeatedImportTest extends OpenStore {
   }
 
   @Test
+  void soDoesALaterDateOfAShape() throws IOException {
+    rules = EditRules.LOOSE_SCHEDULE;
+    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(300));
+    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE));
+    assertThat(shapeAt("dock", 300)).isEqualTo(B.shape());
+
+    rules = EditRules.UNMENDED_SCHEDULE;
+    assertThat(save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE)).changed()).isZero();
+
+    rules = EditRules.SCHEDULE;
+    save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE));
+    assertThat(shapeAt("dock", 300)).isEqualTo(A.shape());
+    assertThat(shapeAt("dock", JUNE)).isEqualTo(B.shape());
+    assertThat(save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE)).changed()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {JUNE, DECEMBER})
+  void butAFileUndoesNoEditThatBroughtItsShapeForward(long date) throws IOException {
+    List<Zone> file = List.of(A.withEffectiveAt(JANUARY), B.withEffectiveAt(date));
+    save(file);
+    save(B.withEffectiveAt(300));
+    save(B.withEffectiveAt(date));
+
+    assertThat(save(file).changed()).isZero();
+    assertThat(shapeAt("dock", 300)).isEqualTo(B.shape());
+  }
+
+  @Test
   void aPastDateInATableOfShapesCanBeMovedLater() throws IOException {
     save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(300));
     save(A.withEffectiveAt(JANUARY), B.withEffectiveAt(JUNE));

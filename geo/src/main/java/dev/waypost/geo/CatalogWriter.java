@@ -220,6 +220,7 @@ public final class CatalogWriter {
   private void reviseOld(IntArrayList zones, LongList states, EditRules rules, long timeMillis) {
     var old = new OldZones(zones, states);
     if (rules == EditRules.SCHEDULE
+        || rules == EditRules.UNMENDED_SCHEDULE
         || rules == EditRules.LOOSE_SCHEDULE
         || (rules == EditRules.KEEP_PENDING && multiplies(old, timeMillis))) {
       for (int i = 0; i < zones.size(); i++) {

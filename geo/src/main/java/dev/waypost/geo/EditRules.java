@@ -5,8 +5,11 @@ public enum EditRules {
   /// The zone gets the schedule that the states give, and keeps its other pending revisions. What
   /// it has already is passed over.
   SCHEDULE,
-  /// As release 0.4.0 logs its edits: the same, but a state is passed over even if the zone's next
-  /// one cuts it short, and history that a compaction has dropped is taken for news.
+  /// As release 0.5.0 logs its edits: the same, but it takes for old history a later date of a
+  /// shape that [#LOOSE_SCHEDULE] has passed over.
+  UNMENDED_SCHEDULE,
+  /// As release 0.4.0 logs its edits: also, a state is passed over even if the zone's next one cuts
+  /// it short, and history that a compaction has dropped is taken for news.
   LOOSE_SCHEDULE,
   /// As release 0.2.0 logs its edits: each state is compared with the history by itself, and the
   /// pending revisions that it overrides are made again.

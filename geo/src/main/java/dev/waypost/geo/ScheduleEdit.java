@@ -5,6 +5,8 @@ import static dev.waypost.geo.zone.Revisions.NONE;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Timetable;
 import dev.waypost.geo.zone.Traces;
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.geo.zone.ZoneCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
@@ -13,9 +15,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
-/// What one edit does to one zone that existed before it, under [EditRules#SCHEDULE] or
-/// [EditRules#LOOSE_SCHEDULE].
+/// What one edit does to one zone that existed before it, under [EditRules#SCHEDULE] or one of its
+/// earlier forms.
 ///
 /// A state overrides those before it that are dated no earlier, and what is left is a schedule. The
 /// schedule of the given states is compared with the zone's, and only the difference makes
@@ -28,6 +31,7 @@ final class ScheduleEdit {
   private final MemorySegment records;
   private final int zone;
   private final boolean isLoose;
+  private final boolean mendsShapes;
   private final Traces traces;
   private final long timeMillis;
   private final long inForce;
@@ -52,7 +56,8 @@ final class ScheduleEdit {
     this.records = revisions.records();
     this.zone = zone;
     this.timeMillis = timeMillis;
-    isLoose = rules != EditRules.SCHEDULE;
+    mendsShapes = rules == EditRules.SCHEDULE;
+    isLoose = !mendsShapes && rules != EditRules.UNMENDED_SCHEDULE;
     traces = isLoose ? Traces.none(revisions) : Traces.of(revisions, zone);
     Timetable timetable = Timetable.of(revisions, zone, Long.MAX_VALUE, timeMillis);
     inForce = timetable.inForce() == NONE ? NO_RECORD : revisions.record(timetable.inForce());
@@ -133,7 +138,7 @@ final class ScheduleEdit {
     if (!schedule.isEmpty()) {
       var known = scheduleFrom(date(schedule.getLong(0)), false);
       if (!schedule.longStream().allMatch(record -> isIn(known, record))
-          || (endsWithSecondDeletion() && firstCutShort(known, schedule) != NO_RECORD)) {
+          || (firstCutShort(known, schedule) != NO_RECORD && endsPostponed())) {
         return false;
       }
     }
@@ -144,6 +149,30 @@ final class ScheduleEdit {
   private boolean onlyAddsWhatIsPending() {
     var known = byDate(pending);
     return !isLoose && !due.isEmpty() && coming.longStream().allMatch(state -> isIn(known, state));
+  }
+
+  private boolean endsPostponed() {
+    return endsWithSecondDeletion() || (mendsShapes && endsWithSecondShape());
+  }
+
+  /// Whether the last state is the zone's last revision, and only repeated the one before at a
+  /// later date. If the zone had that state earlier too, the one before is an edit that brought it
+  /// forward.
+  private boolean endsWithSecondShape() {
+    int latest = revisions.latest(zone);
+    int previous = revisions.previous(latest);
+    long state = last(states);
+    if (previous == NONE
+        || revisions.deleted(previous)
+        || !revisions.dated(previous)
+        || revisions.effectiveMillis(previous) >= date(state)
+        || !same(state, revisions.record(latest))) {
+      return false;
+    }
+    Zone postponed = revisions.read(previous).zone().withEffectiveAt(date(state));
+    return revisions.isEncodedAs(latest, ZoneCodec.encode(postponed))
+        && IntStream.iterate(previous, r -> r != NONE, revisions::previous)
+            .noneMatch(r -> same(state, revisions.record(r)));
   }
 
   /// Whether the last state is the zone's last revision, and deleted nothing. That is what
@@ -198,7 +227,7 @@ final class ScheduleEdit {
       return due.size();
     }
     int cutShort = due.lastIndexOf(firstCutShort(known, schedule));
-    if (cutShort >= 0 && cutShort < hold && (hold < due.size() || endsWithSecondDeletion())) {
+    if (cutShort >= 0 && cutShort < hold && (hold < due.size() || endsPostponed())) {
       return cutShort;
     }
     return hold < due.size() || same(last, inForce) || (gone(last) && gone(inForce))

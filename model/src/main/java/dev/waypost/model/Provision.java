@@ -15,6 +15,12 @@ public enum Provision {
   /// An edit saves a state again if the zone's schedule cuts it short, and reads those traces.
   WHOLE_SCHEDULES(Rules.V5),
 
+  /// Saving a schedule again mends a later date of a shape that release 0.4.0 passed over.
+  POSTPONED_SHAPES_ARE_MENDED(Rules.V6),
+
+  /// A Kafka sink may name its compression, which earlier releases would drop from its row.
+  SINKS_CHOOSE_COMPRESSION(Rules.V6),
+
   /// Batches between nodes say when they were sent.
   DATED_DELIVERIES(Rules.V5),
 
