@@ -8,6 +8,7 @@ import dev.waypost.cluster.catalog.ZoneErasure;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.doubt.Doubt;
 import dev.waypost.cluster.erasure.Erasures;
 import dev.waypost.cluster.erasure.Leftovers;
 import dev.waypost.cluster.feed.Feed;
@@ -33,6 +34,7 @@ import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.cluster.upkeep.Recaller;
+import dev.waypost.cluster.upkeep.UnconfirmedHistory;
 import dev.waypost.cluster.usage.UsageWatch;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -116,6 +118,12 @@ public final class Node implements AutoCloseable {
             peers(),
             new Leftovers(stateFolder(), raft(), shards, exports, control(), archive, erasedZones));
     shards.start();
+    var unconfirmed = foothold.doubts().add(Doubt.HISTORY, new UnconfirmedHistory(stateFolder()));
+    parts.add(
+        new Chore(
+            "look for unconfirmed history",
+            Duration.ofSeconds(5),
+            () -> unconfirmed.look(shards.local(), control().view())));
     parts.add(new Chore("erase history", Duration.ofSeconds(1), erasures::round));
     parts.add(
         new Chore(

@@ -12,6 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +95,20 @@ public final class SegmentFolder {
       }
     }
     return lengths.get(name);
+  }
+
+  /// The names of those that may have been cut after their first part, as far as this folder knows.
+  public List<String> unconfirmed(Collection<SegmentId> segments) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (SegmentId segment : segments) {
+      if (segment.isRepacked()
+          && !lengths.containsKey(segment.fileName())
+          && sizeBytes(segment) > 0
+          && !isWholePack(segment)) {
+        names.add(segment.fileName());
+      }
+    }
+    return names;
   }
 
   /// False if no other copy could be compared with it.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,10 +83,24 @@ class CutPackTest {
   }
 
   @Test
-  @KnownBug("old-releases-cut-pack-passes-for-whole")
-  void norDoesItPassForWholeWhereThereIsNoOtherCopy() throws IOException {
+  void withNoOtherCopyItIsTheSameAsAnUnpackedPartAndSoIsNamed() throws IOException {
     Cut cut = cutAfterFirstPart();
-    assertDamaged(() -> cut.owner().verify(cut.pack()));
+    var unpacked = new SegmentFolder(root.resolve("unpacked"));
+    try (PageReader whole = cut.sound().open(cut.pack())) {
+      Pack.forEach(
+          whole,
+          part -> {
+            unpacked.write(cut.pack(), part.pages()::copyTo);
+            return false;
+          });
+    }
+    assertThat(cut.owner().file(cut.pack())).hasSameBinaryContentAs(unpacked.file(cut.pack()));
+
+    cut.owner().verify(cut.pack());
+    List<SegmentId> listed = cut.saved().segments();
+    assertThat(cut.owner().unconfirmed(listed)).containsExactly(cut.pack().fileName());
+    assertThat(unpacked.unconfirmed(listed)).as("one whose length is known").isEmpty();
+    assertThat(new SegmentFolder(root.resolve("sound")).unconfirmed(listed)).as("packs").isEmpty();
   }
 
   private record Cut(SegmentFolder sound, SegmentFolder owner, Manifest saved, SegmentId pack) {}

@@ -6,6 +6,8 @@ import java.util.Optional;
 
 /// What an administrator can confirm with `waypost cluster confirm`.
 public enum Doubt {
+  /// No file of history that has no other copy to be compared with was cut short.
+  HISTORY,
   /// No disk has gone back in time, though a node that could tell is down.
   DISKS;
 

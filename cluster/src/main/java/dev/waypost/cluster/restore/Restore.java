@@ -18,6 +18,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.ShardCopy;
 import dev.waypost.cluster.upkeep.DroppedPeriods;
+import dev.waypost.cluster.upkeep.UnconfirmedHistory;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.store.LostSegments;
 import dev.waypost.store.Manifest;
@@ -107,6 +108,7 @@ public final class Restore {
     String url = node.config().restoreArchive();
     ObjectStore archive =
         url == null ? null : new BucketStore(BucketArchive.placeOf(url, founding.clusterId()));
+    List<String> unconfirmed = new ArrayList<>();
     for (Backup.ShardFiles shard : backup.shards()) {
       GroupPlacement placement =
           founding.placements().stream()
@@ -114,10 +116,14 @@ public final class Restore {
               .findAny()
               .orElseThrow();
       if (placement.replicas().contains(self)) {
-        copy(shard, backup.stats(), store, passing, archive)
-            .found(node.raft(), shard.slots(), founders(placement), Voter.founder(self));
+        ShardCopy copy = copy(shard, backup.stats(), store, passing, archive);
+        copy.found(node.raft(), shard.slots(), founders(placement), Voter.founder(self));
+        SegmentFolder files = copy.segments();
+        files.expect(copy.manifest());
+        unconfirmed.addAll(files.unconfirmed(copy.manifest().local()));
       }
     }
+    UnconfirmedHistory.noteRestored(node.stateFolder(), unconfirmed);
     DurableFiles.deleteTree(passing);
   }
 
