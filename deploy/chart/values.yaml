@@ -11,6 +11,9 @@ tlsSecret: ""
 # A Secret whose keys are the AWS_* settings, for history in a bucket. See docs/archive.md.
 bucketSecret: ""
 
+# A ServiceAccount of yours, such as one that has a role for the bucket. Empty for the namespace's default.
+serviceAccount: ""
+
 # Drain the pods with the highest numbers before you lower this. See docs/kubernetes.md.
 replicas: 3
 
@@ -35,7 +38,7 @@ storage:
   className: ""
 
 # The heap takes up to 40% of the memory limit. There is no CPU limit, since a throttled node
-# answers late and sets off elections.
+# answers late and sets off elections. A node goes by the cores that are requested, rounded up.
 resources:
   requests:
     cpu: 2

@@ -13,3 +13,11 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 - {name: binary, port: {{ add .Values.port 1 }}}
 - {name: mqtt, port: {{ add .Values.port 3 }}}
 {{- end }}
+
+{{/* Java does not see a request of CPU, and would measure a node's load against the whole machine. */}}
+{{- define "waypost.coresOption" -}}
+{{- with dig "requests" "cpu" "" (.Values.resources | default dict) | toString -}}
+{{- $cores := divf (trimSuffix "m" . | float64) (hasSuffix "m" . | ternary 1000 1) -}}
+-XX:ActiveProcessorCount={{ ceil $cores | int }}
+{{- end -}}
+{{- end }}

@@ -22,6 +22,9 @@ spec:
       labels: {{- include "waypost.labels" . | nindent 8 }}
       annotations: {{- toYaml .Values.podAnnotations | nindent 8 }}
     spec:
+      {{- with .Values.serviceAccount }}
+      serviceAccountName: {{ quote . }}
+      {{- end }}
       automountServiceAccountToken: false
       enableServiceLinks: false
       # The sleep below, and up to 20 s in which the node hands over its shards.
@@ -87,7 +90,7 @@ spec:
                 configMapKeyRef: {name: {{ .Release.Name }}-join, key: join}
             # A pod comes back at a new IP address, and Java would keep the old one for 30 s.
             - name: WAYPOST_JAVA_OPTS
-              value: {{ print "-Dsun.net.inetaddr.ttl=2 " .Values.javaOptions | trim | quote }}
+              value: {{ print "-Dsun.net.inetaddr.ttl=2 " (include "waypost.coresOption" .) " " .Values.javaOptions | trim | quote }}
           {{- with .Values.bucketSecret }}
           envFrom:
             - secretRef: {name: {{ quote . }}}

@@ -1641,6 +1641,7 @@ components:
         sasl: { type: string, enum: [PLAIN, SCRAM-SHA-256, SCRAM-SHA-512] }
         username: { type: string }
         password: { type: string }
+        compression: { type: string, enum: [lz4, gzip, none], description: "Of a Kafka sink's records. LZ4 by default." }
         types: { type: array, items: { type: string, enum: [enter, exit, linger, speeding, silent, resumed] }, description: "With none, the first three." }
         causes: { type: array, items: { type: string, enum: [movement, zone_edit, retired] } }
         zones: { type: array, items: { type: string } }

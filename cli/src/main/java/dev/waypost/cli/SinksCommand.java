@@ -142,6 +142,11 @@ final class SinksCommand {
             @Nullable String sasl,
         @Option(names = "--username", paramLabel = "NAME", description = "For --sasl.")
             @Nullable String username,
+        @Option(
+                names = "--compression",
+                paramLabel = "KIND",
+                description = "lz4, gzip or none. Default: lz4.")
+            @Nullable String compression,
         @Mixin Common common)
         throws IOException {
       Map<String, @Nullable Object> settings =
@@ -149,6 +154,7 @@ final class SinksCommand {
       settings.put("ca", authority == null ? null : Files.readString(authority));
       settings.put("sasl", sasl);
       settings.put("username", username);
+      settings.put("compression", compression);
       settings.put("password", sasl == null ? null : System.getenv("WAYPOST_KAFKA_PASSWORD"));
       System.out.println(common.add(settings).required("id").asText());
     }

@@ -220,6 +220,9 @@ class BucketTest {
       assertThatThrownBy(() -> BackupWriter.beginIn(newPlace()))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("signature");
+      assertThatThrownBy(() -> newPlace().write("large", out -> out.write(new byte[2 << 20])))
+          .as("a refusal that comes before the body")
+          .hasMessageContaining("signature");
     }
   }
 

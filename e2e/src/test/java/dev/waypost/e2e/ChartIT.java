@@ -65,6 +65,18 @@ class ChartIT {
   }
 
   @Test
+  void aPodHasItsOwnAccountAndGoesByTheCoresThatItRequests() throws Exception {
+    assertThat(render("").pod().has("serviceAccountName")).isFalse();
+    assertThat(render("--set serviceAccount=s3").pod().path("serviceAccountName").asText())
+        .isEqualTo("s3");
+    assertThat(render("").container().toString()).contains("-XX:ActiveProcessorCount=2 ");
+    assertThat(render("--set resources.requests.cpu=2500m").container().toString())
+        .contains("-XX:ActiveProcessorCount=3 ");
+    assertThat(render("--set resources.requests.cpu=null").container().toString())
+        .doesNotContain("ActiveProcessorCount");
+  }
+
+  @Test
   void foundsRollsOutGrowsAndShrinksWithNothingLost() throws Exception {
     try (HttpClient http = HttpClient.newHttpClient()) {
       found(render(""), http);

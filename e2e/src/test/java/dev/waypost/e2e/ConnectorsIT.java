@@ -16,6 +16,7 @@ import dev.waypost.model.Alert;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.awaitility.core.ConditionFactory;
@@ -35,6 +37,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Other people's clients, brokers and proxies, with their default settings, through failures. Each
 /// case has an operator of its own.
@@ -153,6 +157,30 @@ class ConnectorsIT {
       kafka.consumeAlerts(log.size()).assertComeTo(log);
       assertThat(refuser.hasRefused()).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip"})
+  void aKafkaSinkCompressesAsItIsTold(String compression) throws Exception {
+    String topic = "packed-" + compression;
+    kafka.createTopic(topic, 1);
+    send(rows(1, 10));
+    shell.lines(
+        "waypost sinks add kafka %s %s --compression %s --from start --key $ADMIN_KEY --operator %s"
+            .formatted(kafka.address(), topic, compression, operator));
+
+    Path log;
+    try (Stream<Path> files = Files.walk(folder.resolve("kafka"))) {
+      log =
+          files
+              .filter(file -> file.endsWith(topic + "-0/" + "0".repeat(20) + ".log"))
+              .findAny()
+              .orElseThrow();
+    }
+    int attributes = 22; // Of the first batch. Their lowest bits name its compression.
+    SOON.until(() -> Files.size(log) > attributes);
+    assertThat(Files.readAllBytes(log)[attributes] & 7)
+        .isEqualTo(compression.equals("gzip") ? 1 : 0);
   }
 
   @Test

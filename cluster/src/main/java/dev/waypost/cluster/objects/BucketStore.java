@@ -225,9 +225,10 @@ public final class BucketStore implements ObjectStore {
   }
 
   /// Many stores lack the SDK's chunks with trailing checksums, so [ObjectUpload] sends its own.
+  /// The JDK's client loses the reason of a refusal that answers `Expect: 100-continue`.
   private static S3ClientBuilder builder() {
     return S3Client.builder()
-        .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+        .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
   }

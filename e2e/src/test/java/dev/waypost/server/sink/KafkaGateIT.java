@@ -25,7 +25,7 @@ class KafkaGateIT implements Destination.Listener {
     try (var broker = KafkaBroker.start(folder);
         var sink =
             new KafkaDestination(
-                new Sink.Kafka(broker.address(), "alerts", false, null, null, null, null),
+                new Sink.Kafka(broker.address(), "alerts", false, null, null, null, null, null),
                 ZoneDetails.NONE,
                 new KafkaWindow(new Semaphore(8)))) {
       broker.createTopic("alerts", 1);

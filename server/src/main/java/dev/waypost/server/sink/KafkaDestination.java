@@ -269,7 +269,9 @@ final class KafkaDestination implements Destination {
     config.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
     config.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 10_000);
     config.put(ProducerConfig.BATCH_SIZE_CONFIG, KafkaWindow.BATCH_BYTES);
-    config.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
+    config.put(
+        ProducerConfig.COMPRESSION_TYPE_CONFIG,
+        Objects.requireNonNullElse(settings.compression(), "lz4"));
     config.put(ProducerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
     config.put(
         CommonClientConfigs.SECURITY_PROTOCOL_CONFIG,

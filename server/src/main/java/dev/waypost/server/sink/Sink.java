@@ -24,6 +24,7 @@ record Sink(
 
   /// @param ca PEM certificates to trust, in place of the JVM's
   /// @param sasl `PLAIN`, `SCRAM-SHA-256` or `SCRAM-SHA-512`, with `username` and `password`
+  /// @param compression `gzip` or `none`, and else LZ4
   record Kafka(
       String brokers,
       String topic,
@@ -31,7 +32,8 @@ record Sink(
       @Nullable String ca,
       @Nullable String sasl,
       @Nullable String username,
-      @Nullable String password) {}
+      @Nullable String password,
+      @Nullable String compression) {}
 
   Sink paused(@Nullable String because) {
     return new Sink(id, operator, webhook, kafka, filter, includesZone, from, generation, because);

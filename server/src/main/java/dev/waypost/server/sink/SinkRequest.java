@@ -33,6 +33,7 @@ record SinkRequest(
     @Nullable String sasl,
     @Nullable String username,
     @Nullable String password,
+    @Nullable String compression,
     @Nullable List<@Nullable String> types,
     @Nullable List<@Nullable String> causes,
     @Nullable List<@Nullable String> zones,
@@ -79,9 +80,10 @@ record SinkRequest(
   }
 
   private Webhook webhook(SinkNetworks networks) {
-    if (Stream.of(brokers, topic, tls, ca, sasl, username, password).anyMatch(Objects::nonNull)) {
+    if (Stream.of(brokers, topic, tls, ca, sasl, username, password, compression)
+        .anyMatch(Objects::nonNull)) {
       throw Problem.badRequest(
-          "brokers, topic, tls, ca, sasl, username and password are for Kafka sinks");
+          "brokers, topic, tls, ca, sasl, username, password and compression are for Kafka sinks");
     }
     if (batch != null && (batch < 1 || batch > MAX_BATCH)) {
       throw Problem.badRequest(
@@ -153,8 +155,11 @@ record SinkRequest(
     if (ca != null && !(Boolean.TRUE.equals(tls) && isCertificates(ca))) {
       throw Problem.badRequest("ca must be certificates in PEM, and needs tls");
     }
+    if (compression != null && !compression.matches("lz4|gzip|none")) {
+      throw Problem.badRequest("compression must be lz4, gzip or none");
+    }
     return new Sink.Kafka(
-        brokers, topic, requireNonNullElse(tls, false), ca, sasl, username, password);
+        brokers, topic, requireNonNullElse(tls, false), ca, sasl, username, password, compression);
   }
 
   private static boolean isCertificates(String pem) {

@@ -10,8 +10,10 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
+import dev.waypost.model.Provision;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.auth.SeenOperators;
@@ -64,6 +66,10 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
     if (request.isKafka()) {
       // A broker tells its clients where else to connect, so no check of its address would hold.
       call.caller().require(Scope.ADMIN);
+    }
+    if (request.compression() != null
+        && !Level.rules(control.view()).has(Provision.SINKS_CHOOSE_COMPRESSION)) {
+      throw new Problem(409, "compression can be chosen once every node has been upgraded");
     }
     String operator = call.operator();
     Sink sink =

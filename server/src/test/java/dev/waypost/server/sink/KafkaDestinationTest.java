@@ -28,7 +28,7 @@ class KafkaDestinationTest {
       broker.setSoTimeout(120_000);
       var settings =
           new Sink.Kafka(
-              "127.0.0.1:" + broker.getLocalPort(), "alerts", false, null, null, null, null);
+              "127.0.0.1:" + broker.getLocalPort(), "alerts", false, null, null, null, null, null);
       var sink =
           new KafkaDestination(settings, ZoneDetails.NONE, new KafkaWindow(new Semaphore(8)));
       Thread.startVirtualThread(
