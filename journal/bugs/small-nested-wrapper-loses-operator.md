@@ -6,4 +6,4 @@
 - **Wrong guesses:** None.
 - **Cost:** After a cut wrapper, a live pipe waits for the end of the next one, and for the line after that.
 - **Test:** `MisreadTest.alsoInASmallRequestAndInAPipe` and `aPipeEndsWhereItCannotTellWhetherAWrapperLiesWithinAnother`, which fail without the fix.
-- **Still open:** The look ahead counts brackets by whole lines, so a member's value that begins a line can pass for the next batch. Of 7,476 generated sound bundles that were read as a pipe, 6 gave rows to the topic and 1,148 ended with the error. All 6 had line ends at odd places. All 7,524 that could be read twice were right. `MisreadTest.aPipeKeepsTheOuterWrapperHoweverItsLinesAreBroken` is expected to fail.
+- **A second fault:** The look ahead counted brackets by whole lines, so a member's value that began a line could pass for the next batch, as in 6 of 7,476 generated bundles. `WrapperEnd` now goes by characters from where the parser stands, which is exact for sound JSON. Ending every such pipe with the error would have been simpler, but refuses input that 0.5.0 read rightly. `MisreadTest.aPipeKeepsTheOuterWrapperHoweverItsLinesAreBroken` failed before, and `aPipeGivesNoRowOfASoundBundleToAnybodyElse` tries 20,000 layouts.

@@ -29,7 +29,7 @@ export function followMalformed(signal) {
   byId("malformed-page").replaceChildren(
     element("h2", {}, "Malformed messages"),
     quiet(
-      "These could not be read, so their positions were not saved. Repeats are shown as one, with the latest text.",
+      "Their positions were not saved, unless the cause says so. Repeats are shown as one, with the latest text.",
     ),
     list,
   );

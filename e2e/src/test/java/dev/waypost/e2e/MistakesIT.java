@@ -151,6 +151,26 @@ class MistakesIT {
     assertThat(recompute("past", ", \"devices\": [\"imported\", \"retired\"]")).contains("state");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"positions", "traccar", "osmand"})
+  void anIdThatIsAnothersWithBlanksIsSavedApartAndNamed(String way) throws Exception {
+    String whose = "?operator=padded-" + way;
+    String row = "{\"device\": \"%s\", \"seq\": 1, \"lat\": 52, \"lon\": 21}";
+    http.post("/v1/" + way + whose, row.formatted("van"));
+    http.post("/v1/" + way + whose, row.formatted("bus  "));
+    http.post("/v1/" + way + whose, row.formatted("van  "));
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(get("/v1/malformed" + whose).findValuesAsText("cause"))
+                    .singleElement()
+                    .asString()
+                    .contains("\"van  \" differs from \"van\" only by blanks"));
+    assertThat(get("/v1/devices" + whose).findValuesAsText("device"))
+        .containsExactlyInAnyOrder("van", "van  ", "bus  ");
+  }
+
   @Test
   void theCommandsNameTheMistake() throws Exception {
     for (String command : List.of("visits", "positions", "alerts", "visits changes")) {

@@ -13,13 +13,15 @@ import dev.waypost.formats.value.TimeReader;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -435,10 +437,19 @@ class MisreadTest {
   }
 
   @Test
-  @KnownBug("ways-upgrade-splits-padded-device")
-  void aPaddedIdNamesTheDeviceThatAnEarlierReleaseStored() {
-    assertThat(names("{\"device\": \"van  \", " + FIX + "}", PositionOptions.DEFAULT))
-        .containsExactly("default/van");
+  void aPaddedIdIsKeptApartAndNotedSinceItMayBeAnOldDeviceOrASecondOne() {
+    // Release 0.2.0 stored the first tracker's id as the second's is, so a cluster that has "van"
+    // gets the same message next from the old tracker as from a new one.
+    String upgraded = "{\"device\": \"van  \", " + FIX + "}";
+    String ordinary = "{\"device\": \"van\", " + FIX + "}";
+    List<String> noted = new ArrayList<>();
+    var options =
+        PositionOptions.DEFAULT.notingPaddedIds(
+            (operator, id, trimmed) -> noted.add(operator + "/" + id + "/" + trimmed));
+
+    assertThat(names(ordinary + "\n" + upgraded, options))
+        .containsExactly("default/van", "default/van  ");
+    assertThat(noted).containsExactly("default/van  /van");
   }
 
   @ParameterizedTest
@@ -546,7 +557,6 @@ class MisreadTest {
   }
 
   @Test
-  @KnownBug("small-nested-wrapper-loses-operator")
   void aPipeKeepsTheOuterWrapperHoweverItsLinesAreBroken() {
     String row = "{'seq': 1,|'lat': 5, 'lon': 2}";
     String layout =
@@ -557,6 +567,46 @@ class MisreadTest {
     assertThat(underTopic(layout, "\n").rows())
         .extracting(Position::device)
         .containsExactly("topic", "van", "van", "van");
+  }
+
+  @Test
+  void aPipeGivesNoRowOfASoundBundleToAnybodyElse() {
+    var topic = PositionOptions.DEFAULT.withDevice("topic");
+    int read = 0;
+    for (int seed = 0; seed < 20_000; seed++) {
+      var dice = new Random(seed);
+      String bundle = "@|<" + itemsOf(dice, 2) + "~]~}";
+      int breaks = dice.nextInt(1, 9);
+      String layout =
+          Pattern.compile("~")
+              .matcher(bundle)
+              .replaceAll(_ -> dice.nextInt(10) < breaks ? "|" : "");
+      Inputs.Positions whole = underTopic(bundle.replace("~", ""), "\n");
+      try {
+        Inputs.Positions piped = Inputs.positions(jsonOf(layout, "\n"), topic);
+        assertThat(piped.rows()).as(layout).isEqualTo(whole.rows());
+        read++;
+      } catch (FormatException refusal) {
+        assertThat(refusal).as(layout).hasMessageContaining("indent it");
+      }
+    }
+    assertThat(read).isGreaterThan(10_000);
+  }
+
+  /// Rows and wrappers, with `~` wherever a line may end.
+  private static String itemsOf(Random dice, int depth) {
+    List<String> members =
+        List.of("'a':~{~'b': 1~}", "'c':~[~{'d': '}]'}~,~{}~]", "'page': 1", "'device': 'bus'");
+    List<String> items = new ArrayList<>();
+    for (int left = dice.nextInt(1, 4); left > 0; left--) {
+      String head = dice.nextBoolean() ? members.get(dice.nextInt(4)) + "~,~" : "";
+      String tail = dice.nextInt(3) == 0 ? "~,~" + members.get(dice.nextInt(3)) : "";
+      items.add(
+          depth > 0 && dice.nextBoolean()
+              ? "{~" + head + "'positions':~[" + itemsOf(dice, depth - 1) + "~]" + tail + "~}"
+              : dice.nextBoolean() ? "@" : "{~'seq': 1~,~'lat': 5, 'lon': 2" + tail + "~}");
+    }
+    return "~" + String.join("~,~", items);
   }
 
   @Test
@@ -613,6 +663,35 @@ class MisreadTest {
     }
     assertThat(names("{" + FIX + "}", PositionOptions.DEFAULT.withDevice("van\n")))
         .containsExactly("default/van");
+  }
+
+  @Test
+  void aSpreadsheetsDayNumberIsADateUnlessItMayBeSixDigitsWithoutTheirZero() {
+    var read =
+        Inputs.positions(
+            "device,Date,Time,lat,lon\nvan,46095,08:00:00,52,21\nvan,41225,08:00:00,52,21",
+            FILE.withTimes(new TimeReader(ZoneOffset.UTC, null)));
+
+    assertThat(read.rows())
+        .extracting(Position::timeMillis)
+        .containsExactly(Instant.parse("2026-03-14T08:00:00Z").toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        ",UTC,deg,deg; a row of units",
+        "id,[s],[°],[°]; a row of units",
+        "Total,,,; a row of totals",
+        "van,1772352000,,21; Only one of its lat and lon",
+        "van,1772352000,,; if the receiver had no fix"
+      })
+  void aRowThatIsNoPositionIsNamedForWhatItSeems(String row, String hint) {
+    var read = Inputs.positions("device,time,lat,lon\n" + row + "\nvan,1772352001,52,21", FILE);
+
+    assertThat(read.rows()).hasSize(1);
+    assertThat(read.refused()).singleElement().asString().contains(hint);
   }
 
   @Test

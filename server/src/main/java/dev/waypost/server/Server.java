@@ -68,6 +68,7 @@ import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /// A node's face to its clients: it assembles every interface, and listens.
@@ -132,6 +133,9 @@ public final class Server implements AutoCloseable {
                             .flatMap(List::stream)
                             .toList()));
     var malformed = new MalformedList(node.catalog()::likelyMillis);
+    BiPredicate<String, String> hasDevice =
+        (operator, id) -> node.queries().device(operator, id).isPresent();
+    malformed.comparePaddedIds(hasDevice, Thread::startVirtualThread);
     malformedCopies =
         new MalformedCopies(malformed, node.control(), node.peers(), node.stateFolder());
     var mqtt = new MqttService(signIns, ingest, credit, budget, parsers, malformed, registry);
@@ -169,11 +173,7 @@ public final class Server implements AutoCloseable {
         new Routes(vertx, signIns, budget, new Turns(ingest), parsers, BODY_PATIENCE, registry);
 
     routes.checkOperatorsWith(names::requireOperator);
-    new UploadApi(
-            ingest,
-            malformed,
-            (operator, id) -> node.queries().device(operator, id).isPresent(),
-            new HistoryUpload(node.imports())::save)
+    new UploadApi(ingest, malformed, hasDevice, new HistoryUpload(node.imports())::save)
         .addTo(routes);
     alerts.addTo(routes);
     new ZonesApi(edits, node.shares().readers(), node.stateFolder()).addTo(routes);

@@ -19,12 +19,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Positions from CSV. A header settles which column holds each field, for the rows below it.
 final class CsvRows implements PositionRows {
+  private static final Pattern TOTAL =
+      Pattern.compile("(?iu)(grand |sub)?(totals?|totale|sum|summe|somme|suma|gesamt|average):?");
+  private static final Pattern UNIT = Pattern.compile("(?iu)\\D*(deg|grad|°|lat|lon|wgs).*");
+
   private final CsvReader csv;
   private final FieldNames<PositionField> names;
   private final PositionOptions options;
@@ -152,9 +157,9 @@ final class CsvRows implements PositionRows {
         if (!csv.mayBeComment() || namesDevice()) {
           return true;
         }
-        refused.accept(refusal(CsvReader.COMMENT_OR_ROW));
+        refused.accept(new BadRow(csv.line(), CsvReader.COMMENT_OR_ROW));
       } catch (FormatException e) {
-        refused.accept(refusal(String.valueOf(e.getMessage())));
+        refused.accept(new BadRow(csv.line(), String.valueOf(e.getMessage())));
       }
     }
   }
@@ -195,7 +200,27 @@ final class CsvRows implements PositionRows {
 
   @Override
   public BadRow refusal(String cause) {
-    return new BadRow(csv.line(), cause);
+    return new BadRow(csv.line(), options.isFile() ? cause + hint() : cause);
+  }
+
+  /// What the row that was refused seems to be.
+  private String hint() {
+    if (IntStream.range(0, header.size()).anyMatch(i -> TOTAL.matcher(csv.field(i)).matches())) {
+      return ". This looks like a row of totals: delete it";
+    }
+    List<String> place =
+        Stream.of(PositionField.LAT, PositionField.LON)
+            .map(field -> csv.field(requireNonNull(chosen.get(field))).toString())
+            .toList();
+    if (place.stream().allMatch(String::isEmpty)) {
+      return ". Its place is left empty: if the receiver had no fix, write false in a column named valid";
+    }
+    if (place.contains("")) {
+      return ". Only one of its lat and lon is filled in";
+    }
+    return place.stream().allMatch(text -> UNIT.matcher(text).matches())
+        ? ". This looks like a row of units or labels: delete it"
+        : "";
   }
 
   private static boolean hasCoordinates(Set<PositionField> named) {

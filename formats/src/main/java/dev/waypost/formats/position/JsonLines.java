@@ -6,7 +6,6 @@ import dev.waypost.formats.value.Slice;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Hands a parser a wrapper of many lines, one line at a time. The last few stay in the text, since
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class JsonLines extends Reader {
   private static final int HELD_LINES = 5;
   private static final String WRAPPER_NAME = '"' + Wrapper.MEMBER + '"';
-  private static final Pattern ENDS_AN_ITEM = Pattern.compile("^,\\s*($|\\{)|}\\s*,$");
 
   /// What comes after a row.
   enum Sequel {
@@ -38,6 +36,7 @@ final class JsonLines extends Reader {
   private final TextInput text;
   private final Reader opening;
   private int heldLines;
+  private long handedChars;
   private boolean overlong;
   private boolean ended;
   private long lastObjectLine;
@@ -55,6 +54,12 @@ final class JsonLines extends Reader {
 
   @Override
   public int read(char[] into, int offset, int length) throws IOException {
+    int count = hand(into, offset, length);
+    handedChars += Math.max(0, count);
+    return count;
+  }
+
+  private int hand(char[] into, int offset, int length) throws IOException {
     int count = opening.read(into, offset, length);
     if (count > 0) {
       return count;
@@ -118,32 +123,18 @@ final class JsonLines extends Reader {
     return next == null || next.charAt(0) == '{' ? sequel(text, nextLineStart) : Sequel.ARRAY;
   }
 
-  /// What follows the wrapper whose array begins on the line that the parser is in. Null if its end
-  /// is too far ahead.
-  @Nullable Sequel afterWrapper(Rereading rereading) throws IOException {
+  /// What follows the wrapper whose array the parser has just begun, after so many characters. Null
+  /// if its end is too far ahead.
+  @Nullable Sequel afterWrapper(long parsedChars, Rereading rereading) throws IOException {
     if (overlong || rereading.chars > Rereading.MOST_CHARS) {
       return null;
     }
-    var lines = new Ahead(text, lineStart, PositionReader.MAX_ROW_CHARS);
-    Sequel sequel = afterWrapper(lines);
-    long first = text.line() + heldLines - 1;
-    rereading.chars += first < rereading.lastLine ? lines.at - lineStart : 0;
-    rereading.lastLine = Math.max(rereading.lastLine, first + lines.count - 1);
+    int from = fed - (int) (handedChars - parsedChars);
+    var end = new WrapperEnd(text, from, PositionReader.MAX_ROW_CHARS);
+    Sequel sequel = end.sequel();
+    rereading.chars += text.line() + heldLines - 1 < rereading.lastLine ? end.chars() : 0;
+    rereading.lastLine = Math.max(rereading.lastLine, text.line() + heldLines - 1 + end.lines());
     return sequel;
-  }
-
-  private @Nullable Sequel afterWrapper(Ahead lines) throws IOException {
-    int open = 0;
-    for (Slice line = lines.next(); line != null; line = lines.next()) {
-      if (open == 0 && line.charAt(0) == '{' && lines.count > 1) {
-        return Sequel.LINES;
-      }
-      open += openBrackets(line);
-      if (open < 0 || (open == 0 && ENDS_AN_ITEM.matcher(line).find())) {
-        return Sequel.ARRAY;
-      }
-    }
-    return text.peek(lines.at) == TextInput.END ? Sequel.NOTHING : null;
   }
 
   /// Judges by the first few lines from an offset on.
@@ -210,21 +201,15 @@ final class JsonLines extends Reader {
     private final TextInput text;
     private final int limit;
     private int at;
-    private int count;
 
     Ahead(TextInput text, int from) {
-      this(text, from, LenientJson.SNIFFED_CHARS);
-    }
-
-    Ahead(TextInput text, int from, int chars) {
       this.text = text;
       at = from;
-      limit = from + chars;
+      limit = from + LenientJson.SNIFFED_CHARS;
     }
 
     @Nullable Slice next() throws IOException {
       while (at < limit && text.peek(at) != TextInput.END) {
-        count++;
         int start = at;
         int end = text.lineEnd(start, limit);
         at = text.afterLineEnd(end);

@@ -463,11 +463,14 @@ final class JsonRows implements PositionRows {
 
   /// A wrapper of many lines that is not indented lies in the open one, unless that was cut off
   /// before it. If nothing shows which, one that has no end was cut there if it had plain rows.
-  private boolean followsCutWrapper() throws IOException {
+  private boolean followsCutWrapper(JsonParser json) throws IOException {
     if (wrapper == null || !atMargin || notesLate || (late != null && late.ends(wrapper.number))) {
       return false;
     }
-    JsonLines.Sequel sequel = lines == null ? null : lines.afterWrapper(rereading);
+    JsonLines.Sequel sequel =
+        lines == null
+            ? null
+            : lines.afterWrapper(json.currentLocation().getCharOffset(), rereading);
     if (sequel == null && late != null && wrapper.hasPlainRows) {
       return true;
     }
@@ -486,7 +489,7 @@ final class JsonRows implements PositionRows {
     boolean onOneLine = lines != null && lines.closesItsArrays();
     if (onOneLine) {
       checkRowLine();
-    } else if (followsCutWrapper()) {
+    } else if (followsCutWrapper(json)) {
       leaveWrapper(false);
     }
     Wrapper outer = wrapper;

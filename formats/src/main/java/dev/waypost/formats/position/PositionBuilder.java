@@ -339,6 +339,10 @@ public final class PositionBuilder {
     if (!exactId && options.hasDevice() != null && deviceBytes.size() > device.length()) {
       respell(device.toString(), options.hasDevice());
     }
+    if (exactId && (device.charAt(0) <= ' ' || device.charAt(device.length() - 1) <= ' ')) {
+      String id = device.toString();
+      options.paddedIds().note(new String(operatorBytes.toByteArray(), UTF_8), id, id.trim());
+    }
     key.clear();
     DeviceKey.write(key, operatorBytes, deviceBytes);
   }

@@ -30,7 +30,13 @@ public record PositionOptions(
     @Nullable BiPredicate<String, String> hasDevice,
     boolean exactIds,
     boolean isHistory,
-    Supplier<@Nullable String> lastResort) {
+    Supplier<@Nullable String> lastResort,
+    PaddedIds paddedIds) {
+  /// Hears of each row whose device has blanks at an end, and keeps them.
+  public interface PaddedIds {
+    void note(String operator, String id, String trimmed);
+  }
+
   public static final PositionOptions DEFAULT = withDefaultOperator(Ids.DEFAULT_OPERATOR);
 
   /// For the operator that a key or a flag names, if one does.
@@ -41,13 +47,31 @@ public record PositionOptions(
   /// For rows that must all be one operator's.
   public static PositionOptions forOperator(String operator) {
     return new PositionOptions(
-        operator, true, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false, false, () -> null);
+        operator,
+        true,
+        null,
+        Map.of(),
+        TimeReader.UNAMBIGUOUS,
+        null,
+        false,
+        false,
+        () -> null,
+        (_, _, _) -> {});
   }
 
   /// For an administrator, whose rows may name any operator.
   public static PositionOptions withDefaultOperator(String operator) {
     return new PositionOptions(
-        operator, false, null, Map.of(), TimeReader.UNAMBIGUOUS, null, false, false, () -> null);
+        operator,
+        false,
+        null,
+        Map.of(),
+        TimeReader.UNAMBIGUOUS,
+        null,
+        false,
+        false,
+        () -> null,
+        (_, _, _) -> {});
   }
 
   public PositionOptions withDevice(@Nullable String newDevice) {
@@ -60,7 +84,8 @@ public record PositionOptions(
         hasDevice,
         exactIds,
         isHistory,
-        lastResort);
+        lastResort,
+        paddedIds);
   }
 
   public PositionOptions withLastResort(Supplier<@Nullable String> newLastResort) {
@@ -73,7 +98,22 @@ public record PositionOptions(
         hasDevice,
         exactIds,
         isHistory,
-        newLastResort);
+        newLastResort,
+        paddedIds);
+  }
+
+  public PositionOptions notingPaddedIds(PaddedIds listener) {
+    return new PositionOptions(
+        operator,
+        onlyThatOperator,
+        device,
+        columns,
+        times,
+        hasDevice,
+        exactIds,
+        isHistory,
+        lastResort,
+        listener);
   }
 
   public PositionOptions withColumns(Map<PositionField, String> newColumns) {
@@ -86,7 +126,8 @@ public record PositionOptions(
         hasDevice,
         exactIds,
         isHistory,
-        lastResort);
+        lastResort,
+        paddedIds);
   }
 
   public PositionOptions withTimes(TimeReader newTimes) {
@@ -99,7 +140,8 @@ public record PositionOptions(
         hasDevice,
         exactIds,
         isHistory,
-        lastResort);
+        lastResort,
+        paddedIds);
   }
 
   public PositionOptions asHistory(boolean history) {
@@ -112,7 +154,8 @@ public record PositionOptions(
         hasDevice,
         exactIds,
         history,
-        lastResort);
+        lastResort,
+        paddedIds);
   }
 
   public PositionOptions withExactIds(boolean exact) {
@@ -125,7 +168,8 @@ public record PositionOptions(
         hasDevice,
         exact,
         isHistory,
-        lastResort);
+        lastResort,
+        paddedIds);
   }
 
   /// For the operator that a key or a source names, if one does.
@@ -168,6 +212,7 @@ public record PositionOptions(
         newHasDevice,
         exactIds,
         isHistory,
-        lastResort);
+        lastResort,
+        paddedIds);
   }
 }

@@ -8,6 +8,9 @@ import dev.waypost.formats.value.Numbers;
 import dev.waypost.formats.value.Slice;
 import dev.waypost.formats.value.SpelledTime;
 import dev.waypost.formats.value.TimeReader;
+import java.time.LocalDate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /// Reads the times of one input's rows, and learns from the earlier how the later are meant. Only a
 /// file is refused for a doubt, since a tracker's message that is refused is lost.
@@ -17,6 +20,10 @@ final class RowTimes {
 
   /// Beside a date, a smaller number is not seconds since 1970.
   private static final long FIRST_SECOND_BESIDE_A_DATE = 100_000_000;
+
+  private static final Pattern DAY_NUMBER =
+      Pattern.compile("(4(?:3[2-9]|[4-9]\\d)\\d\\d)(?:[.,]0+)?");
+  private static final LocalDate DAY_ZERO = LocalDate.of(1899, 12, 30);
 
   private final boolean isFile;
   private TimeReader times;
@@ -42,7 +49,8 @@ final class RowTimes {
   }
 
   /// A time beside a date, which it needs only if it is a time of day.
-  long millis(String date, Slice time) {
+  long millis(String given, Slice time) {
+    String date = isFile ? unlessDayNumber(given) : given;
     String clock = clock(time);
     if (!SpelledTime.isTimeOfDay(clock)) {
       return millis(time, "time");
@@ -51,6 +59,13 @@ final class RowTimes {
     sawPlainTime |= startsWithYear(date) && clock.contains(":");
     learnDateOrder(date);
     return millis;
+  }
+
+  /// A spreadsheet's day number as a date. Those from 2018 to 2036 cannot be a date of six digits
+  /// that has lost its leading zero, since their second and third digits make no month or day.
+  private static String unlessDayNumber(String date) {
+    Matcher number = DAY_NUMBER.matcher(date);
+    return number.matches() ? DAY_ZERO.plusDays(Long.parseLong(number.group(1))).toString() : date;
   }
 
   /// Whether some row's time was in a form that leaves no doubt. A doubtful one is then a stray,

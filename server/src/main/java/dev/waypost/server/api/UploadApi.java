@@ -76,7 +76,8 @@ public record UploadApi(
     if (body[0] == '{') {
       PositionReader.readMessage(
           body,
-          PositionOptions.actingFor(caller.operator(), caller.ignoresOperator()),
+          malformed.watching(
+              "http", PositionOptions.actingFor(caller.operator(), caller.ignoresOperator())),
           rows,
           row -> {
             throw Problem.badRequest(row.cause());
@@ -133,9 +134,12 @@ public record UploadApi(
         .thenApply(_ -> answer);
   }
 
-  private static Parsed parse(Call call, Spellings spellings) {
+  private Parsed parse(Call call, Spellings spellings) {
     PositionOptions options =
-        PositionOptions.actingFor(call.operatorOrAll(), call.caller().ignoresOperator())
+        malformed
+            .watching(
+                "http",
+                PositionOptions.actingFor(call.operatorOrAll(), call.caller().ignoresOperator()))
             .asFile(spellings::isKnown)
             .withExactIds(Params.flag(call, "exact_ids"))
             .asHistory(Params.flag(call, "history"));

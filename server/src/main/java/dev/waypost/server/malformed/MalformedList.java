@@ -2,10 +2,14 @@ package dev.waypost.server.malformed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.waypost.formats.position.PositionOptions;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -29,6 +33,7 @@ public final class MalformedList {
   private CompletableFuture<Void> lastCopy = CompletableFuture.completedFuture(null);
   private @Nullable Runnable onNews;
   private long version;
+  private volatile @Nullable PaddedIds paddedIds;
 
   /// `clock` gives milliseconds since 1970.
   public MalformedList(LongSupplier clock) {
@@ -54,6 +59,19 @@ public final class MalformedList {
         }
       }
     };
+  }
+
+  /// From now on it also lists ids that differ from a known device's only by blanks. `hasDevice`
+  /// takes an operator and an id, and is run on `threads`.
+  public void comparePaddedIds(BiPredicate<String, String> hasDevice, Executor threads) {
+    paddedIds = new PaddedIds(this, hasDevice, threads);
+  }
+
+  /// The options with which a way in reads messages, so that their padded ids are compared.
+  public PositionOptions watching(String way, PositionOptions options) {
+    return options.notingPaddedIds(
+        (operator, id, trimmed) ->
+            Optional.ofNullable(paddedIds).ifPresent(ids -> ids.note(way, operator, id, trimmed)));
   }
 
   /// Completes once another node has all that was listed so far, or none could be reached. A

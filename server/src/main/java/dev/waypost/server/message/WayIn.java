@@ -1,5 +1,6 @@
 package dev.waypost.server.message;
 
+import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.server.malformed.MalformedList;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -62,6 +63,11 @@ public final class WayIn {
                 refused(
                     operator == null ? "the admin key" : "operator " + operator,
                     "'waypost malformed' lists it"));
+  }
+
+  /// As in [MalformedList#watching].
+  public PositionOptions watching(PositionOptions options) {
+    return malformed.watching(protocol, options);
   }
 
   /// As in [MalformedList#copied].

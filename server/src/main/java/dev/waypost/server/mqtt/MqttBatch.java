@@ -59,7 +59,7 @@ final class MqttBatch {
     this.publications = publications;
     partBytes = bytes + bytes / 2;
     operator = caller.operator();
-    options = PositionOptions.actingFor(operator, caller.ignoresOperator());
+    options = way.watching(PositionOptions.actingFor(operator, caller.ignoresOperator()));
     this.way = way;
   }
 

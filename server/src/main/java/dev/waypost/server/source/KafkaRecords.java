@@ -38,7 +38,7 @@ final class KafkaRecords {
     erasures = new KafkaErasures(views, source.operator());
     this.source = source;
     this.way = way;
-    options = PositionOptions.actingFor(source.operator(), source.ignoresOperator());
+    options = way.watching(PositionOptions.actingFor(source.operator(), source.ignoresOperator()));
   }
 
   KafkaErasures erasures() {

@@ -119,7 +119,9 @@ public final class TrackerApi {
         // Where the key or the URL has named the operator, a tracker means its mobile network.
         String named = call.operatorOrAll() == null ? fix.operator() : call.operator();
         fix.writeTo(
-            out, PositionOptions.forOperator(call.caller().actingFor(named)), this::nowMillis);
+            out,
+            osmAnd.watching(PositionOptions.forOperator(call.caller().actingFor(named))),
+            this::nowMillis);
       }
     } catch (Problem ofSetUp) {
       throw ofSetUp;
@@ -178,7 +180,7 @@ public final class TrackerApi {
 
   private Answer takeLongBatch(Call call) {
     List<String> malformed = new ArrayList<>();
-    PositionOptions options = withDeviceInUrl(call, optionsOf(call));
+    PositionOptions options = withDeviceInUrl(call, osmAnd.watching(optionsOf(call)));
     int saved =
         new LongBatch(ingest, osmAnd, call)
             .save(options, explaining(call, osmAnd, new byte[0], malformed));
@@ -204,7 +206,7 @@ public final class TrackerApi {
 
   private CompletableFuture<Answer> take(Call call, WayIn way, Decoder decoder) {
     var sender = new RequestDevice(call.request());
-    PositionOptions options = optionsOf(call).withLastResort(sender::find);
+    PositionOptions options = way.watching(optionsOf(call)).withLastResort(sender::find);
     var rows = new PositionWriter(64);
     List<String> malformed = new ArrayList<>();
     return call.parse(
