@@ -1,6 +1,6 @@
 # Replay differs after a failover
 
-The tester of recorded runs, a model, showed it on release 0.4.0. Positions missed their wait by 1 to 3 s while a node was drained, and `replay` of the export took them as in time. It is mended in part.
+The tester of recorded runs, a model, showed it on release 0.4.0. Positions missed their wait by 1 to 3 s while a node was drained, and `replay` of the export took them as in time.
 
 ## Cause
 
@@ -11,8 +11,7 @@ The tester of recorded runs, a model, showed it on release 0.4.0. Positions miss
 Before each row, `replay` works out how much longer it has stood than that device's shard did since the device's last row, and ends a wait that the shard had ended.
 `OpenOrderBugsTest.soDoesOneThatMissedItDuringAnotherShardsFailover` fails without that.
 
-## What is left
+## The rest
 
-The [slack of 50 ms](replay-takes-a-near-miss-as-in-time.md) remains, and so does any excess from before a device's last row. The slack could go if a shard's waits ran by its entries' stamps whenever the two clocks only drift. That has not been tried.
-
-`OpenOrderBugsTest.aPositionThatJustMissedItsWaitMissesItInAReplayToo` is expected to fail.
+The [slack of 50 ms](replay-takes-a-near-miss-as-in-time.md) and any excess from before a device's last row remained in 0.5.0. Both [have gone](../what-an-export-tells-replay.md#to-the-millisecond).
+`OpenOrderBugsTest.aPositionThatJustMissedItsWaitMissesItInAReplayToo` and `alsoIfItsDeviceSentOthersMeanwhile` test that.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// Turns the differences between one device's published and true visits into corrections of those
 /// that are closed, and [OpenStay]s for the others.
 final class Findings {
-  /// Unobserved time is rounded at both ends of a stay.
+  /// Unobserved time is rounded at both ends of a stay. None at all is still none.
   static final long ROUNDING_MILLIS = 200;
 
   private final String operator;
@@ -113,6 +113,7 @@ final class Findings {
 
   private static boolean differInDwell(Visit a, Visit b) {
     return !haveSameTimes(a, b)
+        || (a.unobservedMillis() == 0) != (b.unobservedMillis() == 0)
         || Math.abs(a.unobservedMillis() - b.unobservedMillis()) > ROUNDING_MILLIS;
   }
 

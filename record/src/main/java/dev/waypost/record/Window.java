@@ -50,7 +50,14 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
         // further ahead than this device's clock, whatever the operator's other devices have sent.
         long cameMillis = keptStamp / 1000 + CLOCK_TOLERANCE_MILLIS;
         long latestMillis = keptStamp == 0 ? wholeMillis : cameMillis + Math.max(lead, shown);
-        long keptFrom = Math.max(Math.min(wholeMillis, latestMillis), cameMillis + shown);
+        // What was dropped unread is dated by its arrival, which is too early for a clock that is
+        // ahead, and the rows that are left show only roughly by how much.
+        long roughMillis =
+            wholeMillis == Long.MIN_VALUE
+                ? CLOCK_TOLERANCE_MILLIS
+                : Math.clamp(shown, 0, CLOCK_TOLERANCE_MILLIS);
+        long keptFrom =
+            Math.max(Math.min(wholeMillis, latestMillis), keptStamp / 1000 + shown + roughMillis);
         long from = Math.clamp(keptFrom, period.fromMillis(), period.toMillis());
         return new Window(period.between(from, period.toMillis()), keptStamp, true, rows);
       }
