@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.engine.state.Digest;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -15,18 +14,10 @@ import org.junit.jupiter.api.Test;
 
 /// A van with `seq` and no times sends its earlier positions again, while it goes on reporting.
 class TimelessResendTest {
-  private static final int STILL_WRONG = 93;
-
+  /// In seed 93, the resend goes on from the last place after the van has stopped reporting.
   @Test
   void thatBeginsNoEpochAtAnyPace() {
-    assertThat(IntStream.range(0, 600).filter(seed -> seed != STILL_WRONG && restarts(seed) > 0))
-        .isEmpty();
-  }
-
-  @Test
-  @KnownBug("timeless-resend-alerts-twice")
-  void norDoesAnyOther() {
-    assertThat(restarts(STILL_WRONG)).isZero();
+    assertThat(IntStream.range(0, 600).filter(seed -> restarts(seed) > 0)).isEmpty();
   }
 
   private static long restarts(int seed) {

@@ -112,16 +112,43 @@ class WorkdayTest {
     assertThat(wrong(fault, LongStream.of(seed))).as(trap).isEmpty();
   }
 
-  @ParameterizedTest
-  @KnownBug("faulty-trackers-still-misjudged")
+  @ParameterizedTest(name = "{2}")
   @CsvSource({
-    "REBOOT, 200706",
-    "CLOCK, 201907",
-    "REBOOT_AND_CLOCK, 200638",
-    "DIFFERING_COPY, 100722"
+    "REBOOT, 200706, a count that begins in the minute of the old one",
+    "REBOOT, 61000197, one that has the old count's last number in that minute",
+    "REBOOT, 61000225, one that has the first number of an old run there",
+    "REBOOT, 61000214, a first number with no time that the old count had too",
+    "REBOOT, 61001282, the old count's end after the new one's start in a request",
+    "CLOCK, 201907, a clock that is set back and runs into judged times",
+    "CLOCK, 61000024, a skipping counter and eight wrong times in a batch",
+    "CLOCK, 61000108, a rest on the new clock",
+    "CLOCK, 61000137, wrong times in the middle of a shuffled batch",
+    "CLOCK, 61000462, a batch that ends with a wrong time after a rest",
+    "CLOCK, 61000544, two wrong times that are all its signs of life",
+    "CLOCK, 61001156, a day's leap before its pace is known",
+    "CLOCK, 61001308, a retry while a wrong time waits",
+    "REBOOT_AND_CLOCK, 200638, both amid many held positions",
+    "REBOOT_AND_CLOCK, 61000186, both where they look like a random counter",
+    "REBOOT_AND_CLOCK, 61000308, a new count with the old one's numbers and times",
+    "REBOOT_AND_CLOCK, 61000504, a held count that passes the old one's end",
+    "REBOOT_AND_CLOCK, 61001123, a day's step back in a batch that is newest first",
   })
-  void noneWithAFaultIs(Fault fault, long seed) {
-    assertThat(wrong(fault, LongStream.of(seed))).isEmpty();
+  void liveRequestsKeepTheirOrderDespite(Fault fault, long seed, String trap) {
+    assertThat(wrong(fault, LongStream.of(seed))).as(trap).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource({
+    "DIFFERING_COPY, 100722, the number and time of a held position",
+    "DIFFERING_COPY, 61000149, a judged number and no time",
+    "DIFFERING_COPY, 61000162, a judged time and no number",
+    "DIFFERING_COPY, 61001117, a judged number of a counter that skips",
+    "REBOOT, 61000370, no time and a number that a new count could go on to",
+    "REBOOT, 61000990, no time and a number that the next could go on from",
+    "REBOOT_AND_CLOCK, 61000613, its turn just before a reboot",
+  })
+  void aCopyIsNeverJudgedThoughItHas(Fault fault, long seed, String trap) {
+    assertThat(wrong(fault, LongStream.of(seed))).as(trap).isEmpty();
   }
 
   private static List<String> wrong(Fault fault, LongStream seeds) {

@@ -31,6 +31,9 @@ public final class ArchiveLookUp {
   private ArchiveLookUp() {}
 
   public static Recall answer(LookUp lookUp, PositionArchive archive) throws IOException {
+    if (lookUp.byNumber()) {
+      return compareNumbers(lookUp, archive);
+    }
     try {
       return compare(lookUp, archive);
     } catch (IOException e) {
@@ -62,6 +65,7 @@ public final class ArchiveLookUp {
     NavigableMap<Long, List<Sighting>> byArrival = new TreeMap<>();
     show(
         archive.readSince(later, stamp, MOST_ROWS),
+        false,
         each -> byArrival.computeIfAbsent(each.arrivalMillis(), _ -> new ArrayList<>()).add(each));
     return lookUp.held().stream()
         .allMatch(
@@ -84,7 +88,7 @@ public final class ArchiveLookUp {
     for (long leadMillis : LEADS_MILLIS) {
       long stamp = Math.max(0, earliestMillis - leadMillis) * 1000;
       comparison = new Comparison(lookUp);
-      show(archive.readSince(period, stamp, MOST_ROWS), comparison::add);
+      show(archive.readSince(period, stamp, MOST_ROWS), false, comparison::add);
       boolean mayHaveOtherClock = lookUp.isOfEach() && leadMillis < Limits.DAY;
       if (!(comparison.isEmpty() || mayHaveOtherClock) || stamp <= archive.oldestStamp()) {
         break;
@@ -93,12 +97,25 @@ public final class ArchiveLookUp {
     return comparison.answer(archive.oldestStamp() / 1000);
   }
 
-  private static void show(PositionArchive.Page page, Consumer<Sighting> taker) {
+  /// Live positions wait for this, so it reads no archived object.
+  private static Recall compareNumbers(LookUp lookUp, PositionArchive archive) throws IOException {
+    Selection track = Selection.of(lookUp.operator()).withDevice(lookUp.device());
+    long stamp = Math.max(archive.archivedThroughStamp() + 1, lookUp.originalsSinceMillis() * 1000);
+    var comparison = new Comparison(lookUp);
+    show(archive.readSince(track, stamp, MOST_ROWS), true, comparison::add);
+    return comparison.answer(Math.max(stamp, archive.oldestStamp()) / 1000);
+  }
+
+  private static void show(PositionArchive.Page page, boolean byNumber, Consumer<Sighting> taker) {
     for (var row = PositionCursor.over(page.rows()); row.next(); ) {
-      if (row.timeMillis() != ABSENT
+      if ((row.timeMillis() == ABSENT) == byNumber
           && Position.hasFix(row.latE7(), row.lonE7(), row.accuracyDm())) {
         taker.accept(
-            new Sighting(row.timeMillis(), row.latE7(), row.lonE7(), SavedRow.arrivalOf(row)));
+            new Sighting(
+                byNumber ? row.seq() : row.timeMillis(),
+                row.latE7(),
+                row.lonE7(),
+                SavedRow.arrivalOf(row)));
       }
     }
   }

@@ -57,14 +57,23 @@ final class Copies {
             Math.max(costs.rhythm().intervalMillis(), position.cameAfterMillis(front)));
   }
 
-  /// Whether a run with no time has numbers that a new count can reach in one request. The rest of
-  /// that may bring the count's first number, so it is no copy until then.
+  /// Whether a run with no time of its own has numbers that a new count can reach in one request.
+  /// The rest of that may bring the count's first number, so it is no copy until then.
   static boolean mayBeOfNewCount(Run run, Costs costs) {
-    return run.timeless
+    return (run.timeless || sharesFrontsTime(run, costs))
         && !run.byTime
         && costs.hasArrivals()
         && costs.rhythm().rules().has(Provision.COUNTS_WITHOUT_TIMES_ARE_TOLD_APART)
         && run.firstSeq <= Recent.MOST * Succession.longestRise(costs.rhythm());
+  }
+
+  /// Times in whole minutes can be as good as none.
+  private static boolean sharesFrontsTime(Run run, Costs costs) {
+    Run front = costs.front();
+    return front != null
+        && run.isTimed()
+        && run.fromMillis == front.toMillis
+        && costs.rhythm().rules().has(Provision.LIVE_REQUESTS_KEEP_THEIR_ORDER);
   }
 
   /// Whether such a run is a copy after all, as no first number has come with it.
@@ -123,12 +132,15 @@ final class Copies {
               && !position.byTime
               && run.isTimed()
               && run.tiesWith(position)
-              && !costs.rhythm().adjoins(ledger.judged.getLast(), position))) {
+              && !costs.rhythm().adjoins(ledger.judged.getLast(), position)
+              && !goesOn(ledger, position, costs))) {
         run.toPlace = run.toPlace == Run.NOWHERE ? position.toPlace : run.toPlace;
         ledger.replayed = last || replayed == null ? null : position;
         return true;
       }
-      if (run.beginsWith(position) && !(last && run.tiesWith(position))) {
+      if (run.beginsWith(position)
+          && !(last && run.tiesWith(position))
+          && (run.startsAt(position) || !goesOn(ledger, position, costs))) {
         ledger.replayed = position;
         return true;
       }
@@ -139,7 +151,9 @@ final class Copies {
     boolean inBatch =
         position.arrivedAt - replayed.arrivedAt < Rhythm.BURST_MILLIS
             && costs.rhythm().adjoins(replayed, position);
-    if (position.isTimed() && !inBatch && isDue(ledger, position, costs)) {
+    if (position.isTimed()
+        && !inBatch
+        && (isDue(ledger, position, costs) || goesOn(ledger, position, costs))) {
       return false;
     }
     if (costs.rhythm().rules().has(Provision.COUNTS_WITHOUT_TIMES_ARE_TOLD_APART)
@@ -158,6 +172,13 @@ final class Copies {
                 <= Math.max(0, stepMillis) + costs.rhythm().reachMillis();
     ledger.replayed = follows ? position : replayed;
     return follows;
+  }
+
+  /// Whether a position may be among the front's next. A time and a number that it shares with an
+  /// earlier count then show nothing, as times can be coarse.
+  private static boolean goesOn(Ledger ledger, Run position, Costs costs) {
+    return costs.rhythm().rules().has(Provision.LIVE_REQUESTS_KEEP_THEIR_ORDER)
+        && costs.goesOn(ledger.judged.getLast(), position);
   }
 
   /// Whether a position is from a count that was judged before the counter came to be ignored.

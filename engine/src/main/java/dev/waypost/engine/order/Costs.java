@@ -206,6 +206,10 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
     return hasArrivals && run.toMillis > wallMillis + TIME_ZONE_MILLIS;
   }
 
+  boolean leavesOurTime(Run run) {
+    return front != null && !isInOurFuture(front) && isInOurFuture(run);
+  }
+
   private boolean showsOurTime(Run run) {
     return Pace.isOurs(run.pace, CLOCK_TOLERANCE_MILLIS) && isCurrent(run);
   }

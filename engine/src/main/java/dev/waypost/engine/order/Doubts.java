@@ -10,6 +10,7 @@ import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.List;
 
 /// Tells when a run may only seem to go on from the front. It then waits for the rest of its batch,
@@ -58,12 +59,42 @@ final class Doubts {
     if (awaitRest(ledger, costs.rhythm()) && position.firstSeq != ledger.judged.getLast().lastSeq) {
       return true;
     }
+    if (followsNewCount(ledger, position, costs.rhythm())) {
+      return true;
+    }
     return Copies.isDue(ledger, position, costs)
         ? position.byTime && isAstray(ledger, position, costs.rhythm())
         : (position.byTime
                 || (!costs.isCurrent(position)
                     && position.firstSeq != ledger.judged.getLast().lastSeq))
             && isInDoubt(ledger, position, costs.rhythm());
+  }
+
+  /// Whether a run goes on, by counter and clock, from a new count that is still held. It may then
+  /// be of that one, however well it would fit the old.
+  static boolean followsNewCount(Ledger ledger, Run run, Rhythm rhythm) {
+    Run front = ledger.front();
+    return front != null
+        && !ledger.held.isEmpty()
+        && run.isTimed()
+        && !run.byTime
+        && rhythm.rules().has(Provision.LIVE_REQUESTS_KEEP_THEIR_ORDER)
+        && ledger.nearest().stream()
+            .anyMatch(
+                held ->
+                    !held.seen
+                        && held.size > 1
+                        && held.arrivedAt >= front.arrivedAt
+                        && held.firstSeq < front.lastSeq
+                        && held.isTimed()
+                        && held.fromMillis < run.fromMillis
+                        && countsOn(rhythm.link(held, run)));
+  }
+
+  private static boolean countsOn(Link link) {
+    return link.kind() == Link.Kind.COUNTS_ON
+        && link.stepMillis() >= 0
+        && link.stepMillis() < Neighbours.WILD_MILLIS;
   }
 
   /// For held runs in the order of their times.
@@ -82,6 +113,7 @@ final class Doubts {
         && rhythm.measured()
         && ledger.held.positions() < Recent.MOST
         && (isAstray(ledger, run, rhythm)
+            || followsNewCount(ledger, run, rhythm)
             || (rhythm.link(front, run).missing() == 0 && mayCutIn(ledger, front, run, rhythm)));
   }
 

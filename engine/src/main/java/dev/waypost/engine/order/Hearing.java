@@ -56,6 +56,10 @@ final class Hearing {
         && showsRepeats(front, Run.of(fix, true), unheard.fixes)) {
       unheard.fixes.clear();
     }
+    if (device.follows(Provision.COPIES_PROVE_NO_COUNT)
+        && leavesCopies(device, ledger, Run.of(fix, true))) {
+      unheard.fixes.clear();
+    }
     if (unheard.fixes.isEmpty()) {
       unheard.alone = 0;
       unheard.turns = turnsBefore;
@@ -70,6 +74,16 @@ final class Hearing {
         && !Past.liesInHole(
             ledger, Run.of(fix, true), new Costs(Habits.rhythm(device), front, false, 0))
         && leadsOn(device, ledger, front, device.wallAt(fix));
+  }
+
+  /// Whether all that were noted may be copies, and a position is neither one nor the next after
+  /// them.
+  private static boolean leavesCopies(Device device, Ledger ledger, Run position) {
+    List<Fix> noted = ledger.unheard.fixes;
+    return !noted.isEmpty()
+        && noted.stream().allMatch(fix -> Strays.isWithinJudged(ledger, Run.of(fix, true)))
+        && !Strays.isWithinJudged(ledger, position)
+        && !Habits.rhythm(device).link(Run.of(noted.getLast(), true), position).isPlain();
   }
 
   /// Whether a position goes on from the front by its time and its place, as if those that were

@@ -225,6 +225,7 @@ public final class Inquiries {
         inquiry.run,
         from + fixes.size(),
         device.usualIntervalMillis(),
+        false,
         held);
   }
 

@@ -117,7 +117,7 @@ final class Intake {
       vetting.setAside(device, ledger, Doubted.Entry.of(fix, hash));
       return Taken.SET_ASIDE;
     }
-    boolean cleared = doubted && Vetting.clears(verdict, source, position);
+    boolean cleared = doubted && vetting.clears(verdict, source, position);
     source = cleared ? null : source;
     position.seen = source != null;
     boolean certain = !cleared && Copies.isCertain(ledger, position, costs);
@@ -159,6 +159,7 @@ final class Intake {
     }
     List<Run> due = UselessCounter.due(device, ledger, costs);
     return UselessCounter.isShown(ledger, due, costs.rhythm(), settled)
+            && LiveOrder.heardAt(world, device) == Limits.LONG_AGO
         ? ignoreCounter(device, ledger, due, taken, false)
         : taken;
   }
@@ -214,6 +215,9 @@ final class Intake {
     if ((position.byTime || rhythm.skips()) && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
       near = Strays.afterFirstCopy(ledger, position, Strays.ofCopy(ledger, position, near));
     }
+    if (world.has(Provision.COPIES_PROVE_NO_COUNT)) {
+      near = DifferingCopy.keepApart(ledger, position, near, costs);
+    }
     if (last != null
         && rhythm.adjoins(last, position)
         && !(unmeasured && isHeldBetween(ledger, last, position))
@@ -246,7 +250,8 @@ final class Intake {
         && source != null
         && Copies.fitsInto(source, position, ledger.front(), rhythm)
         && !Copies.mayBeOfNewCount(position, costs)
-        && !Past.countsOnFromLate(device, position, rhythm)) {
+        && !Past.countsOnFromLate(device, position, rhythm)
+        && !Doubts.followsNewCount(ledger, position, rhythm)) {
       if (!lookedUp) {
         vetting.noteDismissed(ledger, fix, position, costs);
       }
@@ -387,16 +392,21 @@ final class Intake {
     ledger.skips = needless ? ledger.skips + 1 : 0;
     if (ledger.skips == Habits.HABITUAL_SKIPS) {
       Habits.expectNoBacklog(device);
-      joinLatest(ledger.held, Habits.rhythm(device, ledger));
+      joinLatest(ledger, past.costs(device, ledger));
     }
   }
 
   /// Makes one run of the positions that have just shown the habit.
-  private void joinLatest(Runs held, Rhythm rhythm) {
+  private void joinLatest(Ledger ledger, Costs costs) {
+    Runs held = ledger.held;
+    Rhythm rhythm = costs.rhythm();
     while (held.count() > 1) {
       Run last = held.last();
       Run before = requireNonNull(held.before(last));
-      if (before.lastTurn + 1 != last.firstTurn || !rhythm.adjoins(before, last)) {
+      if (before.lastTurn + 1 != last.firstTurn
+          || !rhythm.adjoins(before, last)
+          || (world.has(Provision.COPIES_PROVE_NO_COUNT)
+              && DifferingCopy.isOne(ledger, before, costs))) {
         return;
       }
       held.remove(last);

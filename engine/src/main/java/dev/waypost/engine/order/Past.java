@@ -20,6 +20,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Sorts held runs into those that are ahead of the front and those that are not, and lets go of
@@ -57,13 +58,21 @@ final class Past {
     if (ledger.held.isEmpty() || !world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
       return lineUpWithoutRepeats(device, ledger, now, arriving);
     }
-    long waitMillis = device.operator().outageWaitMillis;
+    boolean anyLone = world.has(Provision.COPIES_PROVE_NO_COUNT);
+    long waitMillis = anyLone ? Limits.HOUR : device.operator().outageWaitMillis;
     List<Run> aside = new ArrayList<>();
-    for (Run copy : DifferingCopy.inTheWay(ledger)) {
+    for (Run copy :
+        anyLone
+            ? DifferingCopy.among(ledger, costs(device, ledger))
+            : DifferingCopy.inTheWay(ledger)) {
       if (now >= copy.arrivedAt + waitMillis
-          || isLeftBehind(ledger, ledger.judged.getLast(), copy)) {
+          || isLeftBehind(ledger, ledger.judged.getLast(), copy)
+          || (anyLone && DifferingCopy.isPassed(ledger, copy))) {
         copy.seen = true;
         drop(device, ledger, copy);
+      } else if (anyLone) {
+        withdraw(device, ledger, copy);
+        aside.add(copy);
       } else {
         ledger.held.remove(copy);
         aside.add(copy);
@@ -109,7 +118,15 @@ final class Past {
       Costs costs = costs(device, ledger);
       boolean doubted = Doubts.areInDoubt(ledger, runs, costs.rhythm());
       boolean mayGoOn = arriving != null && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS;
-      if (!doubted && (arePlain(ledger.front(), runs, costs) || areAllPlain(ledger, costs))) {
+      boolean plain =
+          !doubted && (arePlain(ledger.front(), runs, costs) || areAllPlain(ledger, costs));
+      if (LiveOrder.mayHold(world, ledger) && (!plain || costs.leavesOurTime(ledger.held.last()))) {
+        List<Run> live = lineUpLive(device, ledger, now, mayGoOn ? arriving : null, costs);
+        if (live != null) {
+          return live;
+        }
+      }
+      if (plain) {
         if (mayGoOn && Doubts.awaitRest(ledger, costs.rhythm())) {
           leaveUnsettled(ledger, unsettledAt, now);
         }
@@ -190,7 +207,14 @@ final class Past {
         ledger.unsettledAt = Limits.NEVER;
         continue;
       }
-      List<Run> recut = trusting && !combed ? recut(device, ledger, now) : null;
+      List<Run> recut =
+          trusting && !combed
+              ? recut(
+                  device,
+                  ledger,
+                  now,
+                  positions -> Succession.ofPositions(ledger, positions, costs))
+              : null;
       if (recut != null) {
         return recut;
       }
@@ -249,6 +273,18 @@ final class Past {
     }
   }
 
+  /// The held runs in their [LiveOrder], unless they have none or more of their request may come.
+  private @Nullable List<Run> lineUpLive(
+      Device device, Ledger ledger, long now, @Nullable Run arriving, Costs costs) {
+    boolean mayChange =
+        arriving != null
+            && (Doubts.awaitRest(ledger, costs.rhythm())
+                || mayMislead(device, ledger, arriving, costs));
+    return mayChange
+        ? null
+        : recut(device, ledger, now, positions -> LiveOrder.of(ledger, positions, costs));
+  }
+
   /// Lets go of a run that a [SoundClock] puts before the front, and returns whether there was one.
   /// Until it stops growing, its next batch may yet show that it is live.
   private boolean takeEarlier(Device device, Ledger ledger, List<Run> runs, long now) {
@@ -292,8 +328,9 @@ final class Past {
         && arePlain(ledger.front(), ledger.held.all(), costs);
   }
 
-  /// The same as a [Succession] of the held runs, where only their single positions make one.
-  private @Nullable List<Run> recut(Device device, Ledger ledger, long now) {
+  /// Cuts the held runs to fit an order of their single positions, if these have one.
+  private @Nullable List<Run> recut(
+      Device device, Ledger ledger, long now, Function<List<Run>, @Nullable List<Run>> order) {
     if (ledger.held.positions() > Recent.MOST || Inquiries.isAwaited(device)) {
       return null;
     }
@@ -301,7 +338,7 @@ final class Past {
     Pieces pieces = new Pieces(device, ledger.held, world.spill);
     long end = ledger.held.all().stream().mapToLong(run -> run.arrivedAt).max().orElseThrow();
     Costs costs = costs(device, ledger);
-    List<Run> line = Succession.ofPositions(ledger, pieces.positions, costs);
+    List<Run> line = order.apply(pieces.positions);
     if (line == null || now >= end + Limits.HOUR) {
       return null;
     }
@@ -418,6 +455,9 @@ final class Past {
   /// comes alone, and one that is next is judged whatever its time unless there is a hole for it.
   private static boolean mayMislead(Device device, Ledger ledger, Run arriving, Costs costs) {
     if (ledger.held.count() >= DISORDER
+        || (device.follows(Provision.LIVE_REQUESTS_KEEP_THEIR_ORDER)
+            && ledger.held.positions() > 1
+            && ledger.unheard.heardMillis == costs.wallMillis())
         || ledger.held.all().stream()
             .anyMatch(
                 run ->

@@ -160,7 +160,7 @@ public final class Sequencer {
     boolean waited = false;
     boolean repeated = verdict == Verdict.COPY || ledger.recent.contains(hash);
     world.meter.chargeWork(device, Effort.ofTaking(ledger));
-    if (!repeated) {
+    if (!repeated && !world.has(Provision.LIVE_REQUESTS_KEEP_THEIR_ORDER)) {
       endHiddenWaits(device, ledger, fix);
     }
     Intake.Taken taken = intake.take(device, ledger, fix, hash, verdict);
@@ -195,6 +195,7 @@ public final class Sequencer {
     fix.epoch = epoch;
     if ((waited && ledger.awaited != Awaited.PROOF)
         || ledger.interrupted != null
+        || (verdict == Verdict.COPY && !fix.ownTime && world.has(Provision.COPIES_PROVE_NO_COUNT))
         || world.counts[Counter.LATE.ordinal()] > late) {
       ledger.unheard.fixes.clear();
     } else if (world.hasTrueClock
@@ -209,7 +210,7 @@ public final class Sequencer {
   }
 
   /// Judges what waits only for [HiddenGaps], if a position shows a fault. It is sound, and the
-  /// search for that one's place must not move it.
+  /// search for that one's place must not move it. A [LiveOrder] needs no such haste.
   private void endHiddenWaits(Device device, Ledger ledger, Fix fix) {
     if (ledger.held.isEmpty()
         || !ledger.held.last().mayHideGap()

@@ -6,6 +6,7 @@ import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +115,7 @@ final class Strays {
     return alone ? ahead : runs;
   }
 
-  private static boolean shareNewClock(Run before, Run after, Costs costs) {
+  static boolean shareNewClock(Run before, Run after, Costs costs) {
     Run front = costs.front();
     return costs.keepsPace(before, after)
         && front != null
@@ -169,7 +170,7 @@ final class Strays {
           && mayBeRepeat(before, run, costs.rhythm())
           && (run.byTime
               ? run.follows == Run.NOWHERE && mayBeOne(ledger, run)
-              : run.seen || isWithinJudged(ledger, run))) {
+              : run.seen || (isWithinJudged(ledger, run) && !beginsCount(run, costs)))) {
         suspects.add(run);
         continue;
       }
@@ -186,6 +187,11 @@ final class Strays {
       before = run;
     }
     return repeats;
+  }
+
+  private static boolean beginsCount(Run run, Costs costs) {
+    return run.firstSeq <= 1
+        && costs.rhythm().rules().has(Provision.LIVE_REQUESTS_KEEP_THEIR_ORDER);
   }
 
   /// Whether a count goes on from one run to another, and a third has numbers that begin none.

@@ -24,7 +24,7 @@ record Succession(Run front, Costs costs) {
   private static final int MOST_BREAKS = 2;
 
   /// A counter that skips unevenly goes no further than this with one position.
-  private static final int LONGEST_SKIP = 16;
+  static final int LONGEST_SKIP = 16;
 
   private static final Comparator<Run> BY_REQUEST =
       Comparator.comparingLong((Run run) -> run.firstArrivedAt)

@@ -46,6 +46,9 @@ final class Vetting {
   /// Whether a position that may be a copy from `source` is to be looked up.
   boolean doubts(Device device, Run position, Run source, Costs costs) {
     Ledger ledger = device.ledger();
+    if (position.timeless) {
+      return mayProveCount(ledger, position, costs);
+    }
     if (!canBeLookedUp(position)
         || Copies.isDue(ledger, position, costs)
         || source.endsWith(position)) {
@@ -60,6 +63,18 @@ final class Vetting {
             || (source != front && endsSilence(position, costs))
             || mayCoverHole(source, costs);
     return (mayBeBacklog && hasHadFault(ledger, costs)) || holdsFault(ledger, costs);
+  }
+
+  /// Whether a position with no time would join a new count, or be the last that one needs. A
+  /// receiver that holds its place has the same one again, so that shows no copy.
+  private boolean mayProveCount(Ledger ledger, Run position, Costs costs) {
+    return world.has(Provision.COPIES_PROVE_NO_COUNT)
+        && world.askers.answered
+        && Run.isKnown(position.fromPlace)
+        && position.fromPlace != ledger.judged.getLast().toPlace
+        && (holdsFault(ledger, costs)
+            || (!ledger.unheard.fixes.isEmpty()
+                && ledger.unheard.alone == Patience.RELAPSE_POSITIONS - 1));
   }
 
   /// Whether a position that fits a former count is timed just after the front, and so is to be
@@ -228,8 +243,11 @@ final class Vetting {
   }
 
   /// Whether a verdict shows that a position is not from `source`. One that is not saved is not, if
-  /// that run [would be][#wouldBeSaved].
-  static boolean clears(@Nullable Verdict verdict, @Nullable Run source, Run position) {
+  /// that run [would be][#wouldBeSaved]. With no times, a look-up only shows copies.
+  boolean clears(@Nullable Verdict verdict, @Nullable Run source, Run position) {
+    if (position.timeless && world.has(Provision.COPIES_PROVE_NO_COUNT)) {
+      return false;
+    }
     return verdict == Verdict.NEW
         || (verdict == Verdict.ABSENT
             && source != null
@@ -280,20 +298,39 @@ final class Vetting {
 
   static LookUp lookUpOf(Device device) {
     Doubted doubted = requireNonNull(device.ledger().doubted);
-    List<Sighting> asked = byTime(first(doubted, LookUp.MOST_POSITIONS));
+    boolean byNumber = isByNumber(device, doubted.first());
+    List<Sighting> asked = byTime(first(device, doubted, LookUp.MOST_POSITIONS));
     return new LookUp(
         device.operator().name,
         device.name(),
         doubted.first().wallMillis,
-        originalsSinceMillis(device, doubted.first(), asked),
+        byNumber
+            ? doubted.first().wallMillis - Limits.LATE_BACKLOG_MILLIS
+            : originalsSinceMillis(device, doubted.first(), asked),
         ~doubted.gone,
         asked.size(),
-        device.usualIntervalMillis(),
+        byNumber ? Math.max(1, device.ledger().stride()) : device.usualIntervalMillis(),
+        byNumber,
         asked);
   }
 
-  private static Stream<Sighting> first(Doubted doubted, int count) {
-    return doubted.entries().limit(count).map(entry -> Inquiries.sightingOf(entry.fix()));
+  private static boolean isByNumber(Device device, Fix fix) {
+    return !fix.ownTime && device.follows(Provision.COPIES_PROVE_NO_COUNT);
+  }
+
+  /// Up to so many that can be looked up together.
+  private static Stream<Sighting> first(Device device, Doubted doubted, int count) {
+    boolean byNumber = isByNumber(device, doubted.first());
+    return doubted
+        .entries()
+        .limit(count)
+        .map(Doubted.Entry::fix)
+        .takeWhile(fix -> isByNumber(device, fix) == byNumber)
+        .map(
+            fix ->
+                byNumber
+                    ? new Sighting(fix.seq, fix.latE7, fix.lonE7, fix.wallMillis)
+                    : Inquiries.sightingOf(fix));
   }
 
   private static List<Sighting> byTime(Stream<Sighting> sightings) {
@@ -309,12 +346,12 @@ final class Vetting {
         || recall.sinceMillis() != doubted.first().wallMillis) {
       return;
     }
-    List<Sighting> asked = byTime(first(doubted, recall.size()));
+    List<Sighting> asked = byTime(first(device, doubted, recall.size()));
     Map<Sighting, Verdict> verdicts = new HashMap<>();
     for (int i = 0; i < asked.size(); i++) {
       verdicts.put(asked.get(i), recall.verdicts().get(i));
     }
-    first(doubted, recall.size()).map(verdicts::get).forEach(doubted.verdicts::add);
+    first(device, doubted, recall.size()).map(verdicts::get).forEach(doubted.verdicts::add);
     Inquiries.strikeOff(world.askers, device);
     world.meter.putOff(device);
   }

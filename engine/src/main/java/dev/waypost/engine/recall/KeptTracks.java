@@ -54,13 +54,23 @@ public final class KeptTracks {
 
   public void add(PositionBatch rows, long arrivalMillis) {
     for (int row = 0; row < rows.size(); row++) {
-      if (rows.timeMillis(row) != ABSENT
-          && Position.hasFix(rows.latE7(row), rows.lonE7(row), rows.accuracyDm(row))) {
-        firstArrivalMillis = Math.min(firstArrivalMillis, arrivalMillis);
+      if (Position.hasFix(rows.latE7(row), rows.lonE7(row), rows.accuracyDm(row))) {
+        boolean byNumber = rows.timeMillis(row) == ABSENT;
+        firstArrivalMillis =
+            byNumber ? firstArrivalMillis : Math.min(firstArrivalMillis, arrivalMillis);
         long place = Halves.pair(rows.latE7(row), rows.lonE7(row));
-        add(withRoom(rows.tableHash(row)), rows.timeMillis(row), place, arrivalMillis);
+        add(
+            withRoom(trackOf(rows.tableHash(row), byNumber)),
+            byNumber ? rows.seq(row) : rows.timeMillis(row),
+            place,
+            arrivalMillis);
       }
     }
+  }
+
+  /// A device's positions with no times are a track of their own.
+  private static long trackOf(long device, boolean byNumber) {
+    return byNumber ? ~device : device;
   }
 
   private void add(Stretch stretch, long millis, long place, long arrivalMillis) {
@@ -92,7 +102,9 @@ public final class KeptTracks {
   public Recall answer(LookUp lookUp) {
     long device = DeviceKey.tableHash(DeviceKey.of(lookUp.operator(), lookUp.device()), 0);
     List<Sighting> found = new ArrayList<>();
-    for (Stretch stretch = latest.get(device); stretch != null; stretch = stretch.before) {
+    for (Stretch stretch = latest.get(trackOf(device, lookUp.byNumber()));
+        stretch != null;
+        stretch = stretch.before) {
       if (stretch.fromMillis < lookUp.toMillis() && stretch.toMillis >= lookUp.fromMillis()) {
         readBackward(stretch, found);
       }

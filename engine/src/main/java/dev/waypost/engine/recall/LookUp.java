@@ -12,6 +12,8 @@ import java.util.List;
 /// @param run stands for the run that they are in. It is negative if they are in none yet
 /// @param size how many of that run's positions, or of those in none, will have been looked up
 /// @param intervalMillis the device's usual one, or 0
+/// @param byNumber they have no times, so their numbers stand in for those, here and in each
+///   [Sighting]. Their originals came after `originalsSinceMillis`
 /// @param held in the order of their times, and at least one
 public record LookUp(
     String operator,
@@ -21,6 +23,7 @@ public record LookUp(
     long run,
     int size,
     long intervalMillis,
+    boolean byNumber,
     List<Sighting> held) {
   /// So many are looked up at once: over an hour's, at one a second.
   public static final int MOST_POSITIONS = 4_096;

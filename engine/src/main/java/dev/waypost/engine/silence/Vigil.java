@@ -3,6 +3,7 @@ package dev.waypost.engine.silence;
 import static dev.waypost.engine.tick.Limits.NEVER;
 
 import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.order.LiveOrder;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
@@ -155,6 +156,11 @@ public final class Vigil {
     long sureAt = doubtEndsAt(device, pulse, limit);
     if (sureAt > device.now()) {
       return sureAt;
+    }
+    long liveUntil = LiveOrder.heardAt(world, device) + limit;
+    if (liveUntil > device.now()) {
+      pulse.reprieveEndsAt = liveUntil;
+      return liveUntil;
     }
     if (behindMillis(device) - pulse.behindMillis >= OUR_OUTAGE_MILLIS) {
       pulse.behindMillis = behindMillis(device);
