@@ -64,11 +64,24 @@ public final class Generations implements Closeable {
   /// @param memoryBytes as for one [ZoneStore]. All generations share it
   public static Generations open(Path folder, long memoryBytes, IndexOptions options)
       throws IOException {
+    return open(folder, memoryBytes, options, 0);
+  }
+
+  /// The same, but it fails and changes no journal if it lacks a version that only it has had.
+  ///
+  /// @param onlyHereThrough the last version that no other node or log can give back
+  public static Generations open(
+      Path folder, long memoryBytes, IndexOptions options, long onlyHereThrough)
+      throws IOException {
     var all = new Generations(folder, memoryBytes, options);
     try {
       for (Horizon horizon : all.folders.list()) {
-        ZoneStore store = all.storeOf(horizon);
-        if (store.storedCount() == 0) {
+        all.storeOf(horizon, ZoneStore::load);
+      }
+      all.requireVersion(onlyHereThrough);
+      for (ZoneStore store : List.copyOf(all.stores.values())) {
+        store.cut();
+        if (store.storedCount() == 0 && store.cutEnds().isEmpty()) {
           all.delete(store);
         }
       }
@@ -85,6 +98,21 @@ public final class Generations implements Closeable {
       LOG.warn("The zone catalog can take no edits until it is compacted: {}", e.toString());
     }
     return all;
+  }
+
+  private void requireVersion(long version) throws IOException {
+    if (held().stream().mapToLong(ZoneStore::version).max().orElse(0) < version) {
+      ZoneStore last = stores.isEmpty() ? null : stores.lastEntry().getValue();
+      throw new IOException(
+          ("%s is damaged or cut short at byte %d, and no other copy has its zones. It is left as"
+                  + " it is. Put a sound copy of that file in its place, or restore a backup into"
+                  + " an empty folder")
+              .formatted(
+                  folders
+                      .of(last == null ? Horizon.NONE : last.horizon())
+                      .resolve(ZoneStore.JOURNAL),
+                  last == null ? 0 : last.journalBytes()));
+    }
   }
 
   /// The newest generation that is whole.
@@ -341,6 +369,15 @@ public final class Generations implements Closeable {
 
   /// Opens or creates a generation, in place of an unfinished one with another horizon.
   private ZoneStore storeOf(Horizon horizon) throws IOException {
+    return storeOf(horizon, ZoneStore::open);
+  }
+
+  private interface Opener {
+    ZoneStore open(Path folder, MemoryShare.Budget budget, IndexOptions options, Horizon horizon)
+        throws IOException;
+  }
+
+  private ZoneStore storeOf(Horizon horizon, Opener opener) throws IOException {
     if (closed) {
       throw new IOException("the zone catalog is closed");
     }
@@ -354,7 +391,7 @@ public final class Generations implements Closeable {
     if (store != null) {
       delete(store);
     }
-    store = ZoneStore.open(folders.of(horizon), memory, options, horizon);
+    store = opener.open(folders.of(horizon), memory, options, horizon);
     store.tellTimeBy(clockMillis);
     stores.put(horizon.generation(), store);
     return store;

@@ -112,9 +112,14 @@ final class Journal implements Closeable {
     return region;
   }
 
-  /// Passes the address of each good record, then cuts the file after the last. Call it once,
-  /// first.
+  /// Both [#load] and [#cut].
   void recover(LongConsumer records) throws IOException {
+    load(records);
+    cut();
+  }
+
+  /// Passes the address of each record up to the first bad one. Call it once, first.
+  void load(LongConsumer records) throws IOException {
     MemorySegment memory = region.memory();
     bytes.load(end, memory);
     refuseOtherFormat(memory);
@@ -124,16 +129,27 @@ final class Journal implements Closeable {
       records.accept(end + FRAME_BYTES);
       end = end + FRAME_BYTES + length(end + FRAME_BYTES);
     }
-    if (end + FRAME_BYTES <= memory.byteSize() && memory.get(INT, end) != 0) {
-      LOG.warn("{} is torn or damaged at byte {}; the rest must come from other nodes", file, end);
-    }
-    channel.truncate(end);
-    write(ByteBuffer.wrap(MAGIC), 0);
-    write(ByteBuffer.allocate(1), Math.max(end, memory.byteSize() - 1));
-    channel.force(true);
-    syncedEnd = end;
     region.allocate(end);
     guardIfMapped();
+  }
+
+  /// Ends the file after what was loaded, and moves the rest to its [CutEnds]. Call it before the
+  /// first append.
+  void cut() throws IOException {
+    new CutEnds(file)
+        .keep(channel, end)
+        .ifPresent(
+            kept ->
+                LOG.warn(
+                    "{} is torn or damaged at byte {}. The rest is kept as {}, and must be fetched again",
+                    file,
+                    end,
+                    kept.getFileName()));
+    channel.truncate(end);
+    write(ByteBuffer.wrap(MAGIC), 0);
+    write(ByteBuffer.allocate(1), Math.max(end, region.memory().byteSize() - 1));
+    channel.force(true);
+    syncedEnd = end;
   }
 
   /// Returns whether there is a good record at the address.

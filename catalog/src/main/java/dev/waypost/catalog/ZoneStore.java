@@ -106,6 +106,20 @@ public final class ZoneStore implements Closeable {
   static ZoneStore open(
       Path folder, MemoryShare.Budget budget, IndexOptions options, Horizon horizon)
       throws IOException {
+    ZoneStore store = load(folder, budget, options, horizon);
+    try {
+      store.cut();
+      return store;
+    } catch (IOException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  /// Leaves a damaged journal as it is. The store takes no record before [#cut].
+  static ZoneStore load(
+      Path folder, MemoryShare.Budget budget, IndexOptions options, Horizon horizon)
+      throws IOException {
     Journal journal = journalIn(folder, new MemoryShare(budget.forJournals(), 0));
     Files.deleteIfExists(folder.resolve(DRAFT));
     try (IndexFile saved = IndexFile.open(folder.resolve(CHECKPOINT))) {
@@ -151,6 +165,15 @@ public final class ZoneStore implements Closeable {
     }
   }
 
+  /// See [Journal#cut].
+  void cut() throws IOException {
+    journal.cut();
+  }
+
+  List<Path> cutEnds() throws IOException {
+    return new CutEnds(folder.resolve(JOURNAL)).files();
+  }
+
   static boolean isIn(Path folder) {
     return Files.exists(folder.resolve(JOURNAL));
   }
@@ -160,6 +183,9 @@ public final class ZoneStore implements Closeable {
   void delete() throws IOException {
     synchronized (checkpointing) {
       close();
+      for (Path end : cutEnds()) {
+        Files.delete(end);
+      }
       Files.deleteIfExists(folder.resolve(CHECKPOINT));
       Files.deleteIfExists(folder.resolve(JOURNAL));
     }
@@ -175,7 +201,7 @@ public final class ZoneStore implements Closeable {
     long covered = saved == null ? 0 : saved.header().records();
     try (Lockstep second = new Lockstep("catalog-replay")) {
       writer.listOn(second);
-      journal.recover(
+      journal.load(
           address -> {
             if (++recovered > covered) {
               applier.apply(address);

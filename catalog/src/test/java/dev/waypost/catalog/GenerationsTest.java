@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.catalog.EditOutcome.Status;
 import dev.waypost.geo.EditRules;
+import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Tuning;
@@ -30,9 +31,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GenerationsTest {
   private static final long MEMORY_BYTES = 64 << 20;
+  private static final int FIRST_FRAME = 8;
 
   private OpenGenerations node;
   private OpenGenerations other;
@@ -375,6 +379,54 @@ class GenerationsTest {
       assertThat(stored(node)).as("cut at %d", kept).containsExactlyElementsOf(whole);
     }
     assertThat(numbers()).containsExactly(2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOnlyCopyIsRefusedUnchangedIfAnyByteOfItIsDamaged(boolean compacted) throws IOException {
+    node.save(1000, A);
+    if (compacted) {
+      node.compactAt(1500);
+      node.all.releaseBefore(1);
+    }
+    node.save(2000, B);
+    long version = node.store().version();
+    long end = node.store().journalBytes();
+    Path journal = node.journal(node.store().horizon());
+    node.close();
+    byte[] bytes = Files.readAllBytes(journal);
+
+    for (int at = FIRST_FRAME; at < end; at++) {
+      bytes[at] ^= 1;
+      Files.write(journal, bytes);
+      assertThatThrownBy(() -> Generations.open(node.folder, 0, IndexOptions.DEFAULT, version))
+          .hasMessageStartingWith(journal + " is damaged");
+      assertThat(journal).hasBinaryContent(bytes);
+      bytes[at] ^= 1;
+    }
+
+    Files.write(journal, bytes);
+    node.all = Generations.open(node.folder, 0, IndexOptions.DEFAULT, version);
+    assertThat(node.store().version()).isEqualTo(version);
+  }
+
+  @Test
+  void whatWasCutOffStaysUntilItsGenerationGoes() throws IOException {
+    node.save(1000, A);
+    Path journal = node.journal(Horizon.NONE);
+    node.close();
+    byte[] bytes = Files.readAllBytes(journal);
+    bytes[FIRST_FRAME] ^= 1;
+    Files.write(journal, bytes);
+
+    node.open();
+    node.reopen();
+    node.save(1000, A);
+    assertThat(new CutEnds(journal).files()).hasSize(1);
+
+    eraseAll();
+    node.all.releaseBefore(1);
+    assertThat(new CutEnds(journal).files()).isEmpty();
   }
 
   @Test

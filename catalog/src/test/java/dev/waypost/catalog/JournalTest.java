@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.DurableFiles;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JournalTest {
   private static final byte[] RECORD = {1, 2, 3};
@@ -42,10 +44,12 @@ class JournalTest {
     }
   }
 
-  /// On a lone node, no other copy can give them back.
-  @Test
-  @KnownBug("lone-node-cuts-damaged-journal")
-  void damageToOneRecordDestroysNoLaterOnes(@TempDir Path folder) throws IOException {
+  /// No other copy may be able to give them back. The damage is in the length, the checksum or the
+  /// record, and the first makes the length 0.
+  @ParameterizedTest
+  @CsvSource({"-8, 3", "-8, 1", "-6, 64", "-5, -128", "-4, 1", "0, 1"})
+  void damageToOneRecordDestroysNoLaterOnes(int offset, byte bits, @TempDir Path folder)
+      throws IOException {
     Path file = folder.resolve("zones.journal");
     try (Journal journal = new Journal(file, MemoryShare.none())) {
       journal.recover(_ -> {});
@@ -54,14 +58,33 @@ class JournalTest {
       journal.sync();
     }
     byte[] bytes = Files.readAllBytes(file);
-    bytes[(int) address] ^= 1;
+    bytes[(int) address + offset] ^= bits;
     Files.write(file, bytes);
 
     try (Journal journal = new Journal(file, MemoryShare.none())) {
       journal.recover(_ -> {});
     }
 
-    assertThat(DurableFiles.list(folder))
-        .anySatisfy(kept -> assertThat(kept).content(ISO_8859_1).contains("a later zone"));
+    assertThat(new CutEnds(file).files())
+        .singleElement()
+        .satisfies(
+            kept ->
+                assertThat(kept)
+                    .hasBinaryContent(
+                        Arrays.copyOfRange(
+                            bytes, (int) address - Journal.FRAME_BYTES, bytes.length)));
+  }
+
+  @Test
+  void aSoundJournalLeavesNoOtherFile(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("zones.journal");
+    for (int start = 0; start < 2; start++) {
+      try (Journal journal = new Journal(file, MemoryShare.none())) {
+        journal.recover(_ -> {});
+        journal.append(RECORD);
+      }
+    }
+
+    assertThat(DurableFiles.list(folder)).containsExactly(file);
   }
 }

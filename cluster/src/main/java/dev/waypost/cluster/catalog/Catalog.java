@@ -149,7 +149,9 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       throws IOException {
     LostEdits lostEdits = new LostEdits(folder);
     lostEdits.setAsideIfForked();
-    return new Catalog(lostEdits, new LocalCopy(folder), peers, control, host);
+    long onlyHereThrough =
+        control.view().members().size() == 1 ? CatalogMachine.lastTrimmedVersion(host) : 0;
+    return new Catalog(lostEdits, new LocalCopy(folder, onlyHereThrough), peers, control, host);
   }
 
   /// Writes the files of a founder whose copy, like every other founder's, holds `version` records.

@@ -1,8 +1,10 @@
 package dev.waypost.cluster.catalog;
 
 import dev.waypost.catalog.CatalogRecords;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.raft.Follower;
 import dev.waypost.cluster.raft.Machine;
+import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.io.IOException;
@@ -95,6 +97,20 @@ final class CatalogMachine implements Machine {
     return new ByteWriter().u8(FORMAT).varint(version).toByteArray();
   }
 
+  /// That of this node's checkpoint, whose records its log need no longer have.
+  static long lastTrimmedVersion(RaftHost host) {
+    try (InputStream checkpoint = RaftHost.openCheckpointIn(host.folder(GroupPlacement.CATALOG))) {
+      return versionIn(new ByteReader(checkpoint.readAllBytes()));
+    } catch (IOException _) {
+      return 0; // There is none, or the replica will find that it cannot be read.
+    }
+  }
+
+  private static long versionIn(ByteReader checkpoint) throws IOException {
+    requireKnown(checkpoint.u8());
+    return checkpoint.varint();
+  }
+
   long version() {
     return version;
   }
@@ -170,8 +186,7 @@ final class CatalogMachine implements Machine {
     version = 0;
     if (checkpoint != null) {
       ByteReader in = new ByteReader(checkpoint.readAllBytes());
-      requireKnown(in.u8());
-      version = in.varint();
+      version = versionIn(in);
       while (in.hasMore()) {
         remember(readId(in), in.varint(), Integer.MAX_VALUE);
       }

@@ -31,8 +31,11 @@ final class LocalCopy implements AutoCloseable {
   private volatile boolean closed;
   private CompletableFuture<Void> cleared = CompletableFuture.completedFuture(null);
 
-  LocalCopy(Path folder) throws IOException {
-    generations = Generations.open(folder, ZoneStore.defaultMemoryBytes(), IndexOptions.DEFAULT);
+  /// @param onlyHereThrough as in [Generations#open(Path, long, IndexOptions, long)]
+  LocalCopy(Path folder, long onlyHereThrough) throws IOException {
+    generations =
+        Generations.open(
+            folder, ZoneStore.defaultMemoryBytes(), IndexOptions.DEFAULT, onlyHereThrough);
     ZoneStore store = store();
     store.sync();
     durableVersion = store.version();

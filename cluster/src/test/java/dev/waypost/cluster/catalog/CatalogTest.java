@@ -416,7 +416,7 @@ class CatalogTest {
     var entry = ByteBuffer.wrap(CatalogMachine.entry(UUID.randomUUID(), 1, record));
     stop(0);
     Path own = folder.resolve("n0/catalog");
-    try (LocalCopy copy = new LocalCopy(own)) {
+    try (LocalCopy copy = new LocalCopy(own, 0)) {
       new CatalogMachine(copy, new LostEdits(own)).onDropping(reader -> reader.read(entry));
     }
     start(0);
@@ -611,7 +611,7 @@ class CatalogTest {
 
   @Test
   void aRecordThatIsLoggedTwiceGetsOneVersionAndAHeldOneIsNotOverwritten() throws IOException {
-    try (LocalCopy copy = new LocalCopy(folder)) {
+    try (LocalCopy copy = new LocalCopy(folder, 0)) {
       copy.offer(1, CatalogRecords.settings(0, new OperatorSettings("restored", true)));
       CatalogMachine sequencer = new CatalogMachine(copy, new LostEdits(folder));
       byte[] entry =
@@ -625,7 +625,7 @@ class CatalogTest {
 
   @Test
   void aRefusalTakesNoVersionAndOutlivesACheckpoint() throws IOException {
-    try (LocalCopy copy = new LocalCopy(folder)) {
+    try (LocalCopy copy = new LocalCopy(folder, 0)) {
       UUID made = UUID.randomUUID();
       UUID refused = UUID.randomUUID();
       CatalogMachine first = new CatalogMachine(copy, new LostEdits(folder));
@@ -647,7 +647,7 @@ class CatalogTest {
 
   @Test
   void eachEditOfAGroupKeepsItsOwnOutcomeHoweverOftenItIsLogged() throws IOException {
-    try (LocalCopy copy = new LocalCopy(folder)) {
+    try (LocalCopy copy = new LocalCopy(folder, 0)) {
       CatalogMachine sequencer = new CatalogMachine(copy, new LostEdits(folder));
       UUID twice = UUID.randomUUID();
       UUID refused = UUID.randomUUID();
