@@ -12,7 +12,8 @@ Such a node must catch up before it votes or answers. But a snapshot looks like 
 | Wait only if the logs differ | B may have had every entry of the snapshot, on a quiet shard |
 | Wait unless C outlived A | It would spare more clusters, but miss a snapshot that was taken after stopping the nodes in turn |
 | Wait if the disk shows that C ran on with A after B's last word | Chosen for 0.5.0, so that two nodes recovered from a power cut. It missed the likeliest snapshot, that of a stopped cluster |
-| **Wait unless the disk shows that A had stopped hearing C before B did** | Chosen. Any single failure, and a power cut from which all return, still recover by themselves |
+| Wait unless the disk shows that A had stopped hearing C before B did | It missed a snapshot from after the nodes were stopped in turn |
+| **The same, but only if B has stayed up** | Chosen. Any single failure, and a power cut from which all return, still recover by themselves |
 
 Nodes that lose power together differ by up to two generations, since a node raises and tells its generation on separate threads. The wait also ends if a new node answers at A's address: A's disk is then gone, and waiting could bring nothing back.
 

@@ -36,6 +36,7 @@ public final class Identity {
   /// @param admittedAt the control version at which the node knew itself a member, or 0
   /// @param founded whether the node is past creating the replicas of a new cluster
   /// @param told the last generation that each peer confirmed; absent up to release 0.4.0
+  /// @param toldRuns the peers' runs in which they did so; absent up to release 0.5.0
   private record Stored(
       NodeId id,
       long generation,
@@ -43,7 +44,8 @@ public final class Identity {
       long admittedAt,
       boolean founded,
       Map<String, Generation> peers,
-      @Nullable Map<String, Long> told) {}
+      @Nullable Map<String, Long> told,
+      @Nullable Map<String, Long> toldRuns) {}
 
   private final Path folder;
   private final NodeId id;
@@ -51,6 +53,7 @@ public final class Identity {
   private final long atStart;
   private final Map<String, Generation> peers;
   private final Map<String, Long> told;
+  private final Map<String, Long> toldRuns;
   private volatile Stored stored;
   private volatile boolean unwritable;
 
@@ -61,11 +64,13 @@ public final class Identity {
     atStart = stored.generation();
     peers = new ConcurrentHashMap<>(stored.peers());
     told = new ConcurrentHashMap<>(Objects.requireNonNullElse(stored.told(), Map.of()));
+    toldRuns = new ConcurrentHashMap<>(Objects.requireNonNullElse(stored.toldRuns(), Map.of()));
   }
 
   static Identity create(Path folder) throws IOException {
     Stored first =
-        new Stored(NodeId.random(), 1, Seal.create(folder, 1), 0, false, Map.of(), Map.of());
+        new Stored(
+            NodeId.random(), 1, Seal.create(folder, 1), 0, false, Map.of(), Map.of(), Map.of());
     CheckedFile.write(folder.resolve(FILE), first);
     return new Identity(folder, first);
   }
@@ -112,8 +117,9 @@ public final class Identity {
     return kept.run() == said.run();
   }
 
-  /// Remembers that a peer has heard this generation.
-  public void noteTold(NodeId peer, long generation) {
+  /// Remembers that a peer has heard this generation, in that run of its own.
+  public void noteTold(NodeId peer, long peersRun, long generation) {
+    toldRuns.put(peer.text(), peersRun);
     told.merge(
         peer.text(),
         generation,
@@ -125,7 +131,13 @@ public final class Identity {
     return told.getOrDefault(peer.text(), 0L);
   }
 
+  /// Whether a peer heard that in this run of its own.
+  public boolean wasToldIn(NodeId peer, long peersRun) {
+    return Objects.equals(toldRuns.get(peer.text()), peersRun);
+  }
+
   public void forgetPeersUnless(Predicate<NodeId> keep) {
+    toldRuns.keySet().removeIf(peer -> !keep.test(new NodeId(peer)));
     told.keySet().removeIf(peer -> !keep.test(new NodeId(peer)));
     peers.keySet().removeIf(peer -> !keep.test(new NodeId(peer)));
   }
@@ -174,7 +186,14 @@ public final class Identity {
     Seal seal = Seal.create(folder, generation);
     Stored next =
         new Stored(
-            id, generation, seal, admittedAt, founded, new HashMap<>(peers), new HashMap<>(told));
+            id,
+            generation,
+            seal,
+            admittedAt,
+            founded,
+            new HashMap<>(peers),
+            new HashMap<>(told),
+            new HashMap<>(toldRuns));
     CheckedFile.write(folder.resolve(FILE), next);
     stored = next;
     try (DirectoryStream<Path> seals = Files.newDirectoryStream(folder, Seal.PREFIX + "*")) {

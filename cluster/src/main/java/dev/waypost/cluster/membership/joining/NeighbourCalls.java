@@ -40,10 +40,13 @@ public final class NeighbourCalls implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  private static final String IS_STRANGER = " is in another cluster";
+
   private record Beat(String clusterId, Peer from, Identity.Generation generation) {}
 
   /// @param objection why the sender's data cannot be trusted, or empty
-  private record Echo(Peer from, String objection) {}
+  /// @param run that of the answering node; 0 from release 0.5.0
+  private record Echo(Peer from, long run, String objection) {}
 
   private final Peers peers;
   private final Identity identity;
@@ -147,10 +150,23 @@ public final class NeighbourCalls implements AutoCloseable {
     addresses.remove(peers.self().address());
     Beat beat = new Beat(Founding.of(view).clusterId(), peers.self(), identity.generation());
     return CompletableFuture.allOf(
-        addresses.stream()
-            .map(address -> peers.callAt(address, BEAT, beat, TIMEOUT))
-            .map(call -> call.thenAccept(echo -> hear(beat, echo)).exceptionally(_ -> null))
-            .toArray(CompletableFuture[]::new));
+        addresses.stream().map(address -> call(address, beat)).toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Void> call(Address address, Beat beat) {
+    return peers
+        .callAt(address, BEAT, beat, TIMEOUT)
+        .thenAccept(echo -> hear(beat, echo))
+        .exceptionally(
+            failure -> {
+              // A member that has lost its disk may have founded a cluster of its own.
+              if (Peers.messageOf(failure).endsWith(IS_STRANGER)) {
+                witnesses.awaited().stream()
+                    .filter(node -> directory.addressOf(node).equals(Optional.of(address)))
+                    .forEach(witnesses::onGone);
+              }
+              return null;
+            });
   }
 
   /// A member that holds nothing has no neighbours, so it is left to the nodes of some shard. If it
@@ -173,7 +189,7 @@ public final class NeighbourCalls implements AutoCloseable {
   private void hear(Beat beat, Echo echo) {
     directory.heardFrom(echo.from());
     if (echo.objection().isEmpty()) {
-      witnesses.onConsent(echo.from().id(), beat.generation().now());
+      witnesses.onConsent(echo.from().id(), echo.run(), beat.generation().now());
       replacedBy(echo.from()).forEach(witnesses::onGone);
     } else {
       distrusted.complete(echo.from() + " " + echo.objection());
@@ -196,18 +212,22 @@ public final class NeighbourCalls implements AutoCloseable {
     NodeId sender = beat.from().id();
     if (view.version() > 0 && !Founding.of(view).clusterId().equals(beat.clusterId())) {
       stranger.set(beat.from().address());
-      throw new IllegalArgumentException(peers.self() + " is in another cluster");
+      throw new IllegalArgumentException(peers.self() + IS_STRANGER);
     }
     if (isBarred(view, sender)) {
-      return new Echo(peers.self(), "says that the cluster went on without it, by override");
+      return echo("says that the cluster went on without it, by override");
     }
     if (!identity.accept(sender, beat.generation())) {
-      return new Echo(peers.self(), "remembers a later generation of it");
+      return echo("remembers a later generation of it");
     }
     directory.heardFrom(beat.from());
     if (witnesses.isUnconsulted(sender) && greetedBack.add(sender)) {
       beater.wake();
     }
-    return new Echo(peers.self(), "");
+    return echo("");
+  }
+
+  private Echo echo(String objection) {
+    return new Echo(peers.self(), identity.generation().run(), objection);
   }
 }

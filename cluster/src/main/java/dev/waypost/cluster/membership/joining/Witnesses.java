@@ -12,9 +12,10 @@ import java.util.concurrent.ConcurrentHashMap;
 /// The neighbours from before this start that could still show that this node's disk has gone back
 /// in time.
 ///
-/// A neighbour speaks only for the time in which it heard this node. The node may have run on after
-/// that with any other that still heard it then, and have acknowledged more than it now holds. So
-/// it waits for those others too. Thread-safe.
+/// A neighbour speaks only for the time in which it heard this node. While it was away, the node
+/// may have run on with another, and have acknowledged more than it now holds. So the node waits
+/// for every neighbour, except one that had fallen silent before another which has stayed up since.
+/// Thread-safe.
 public final class Witnesses {
   /// Nodes that lose power together have been told generations this far apart.
   private static final long SAME_MOMENT = 2;
@@ -40,8 +41,7 @@ public final class Witnesses {
     return unconsulted.contains(node);
   }
 
-  /// Those that heard this node for as long as any that has answered. It takes no part in the
-  /// elections of a group in which one of them votes.
+  /// This node takes no part in the elections of a group in which one of these votes.
   public Set<NodeId> awaited() {
     return awaited;
   }
@@ -53,9 +53,9 @@ public final class Witnesses {
   }
 
   /// That node was told this generation, and had no objection.
-  synchronized void onConsent(NodeId node, long generation) {
+  synchronized void onConsent(NodeId node, long itsRun, long generation) {
     long told = expected.getOrDefault(node, 0L);
-    if (told != Identity.TOLD_ANYTHING) {
+    if (told != Identity.TOLD_ANYTHING && identity.wasToldIn(node, itsRun)) {
       vouchedThrough = Math.max(vouchedThrough, told);
     }
     expected.remove(node);
@@ -63,7 +63,7 @@ public final class Witnesses {
     unconsulted.remove(node);
     // While it waits, the disk must go on saying why, or one more restart would end the wait.
     if (awaited.isEmpty()) {
-      identity.noteTold(node, generation);
+      identity.noteTold(node, itsRun, generation);
     }
   }
 

@@ -16,6 +16,7 @@ class WitnessesTest {
   private static final NodeId A = new NodeId("a");
   private static final NodeId B = new NodeId("b");
   private static final NodeId D = new NodeId("d");
+  private static final long RUN = 1;
 
   private Identity identity;
 
@@ -27,39 +28,41 @@ class WitnessesTest {
   }
 
   @Test
-  void afterAPowerCutAnyNeighbourWillDo() {
-    Witnesses witnesses = afterTelling(100, 98, 99);
-    witnesses.onConsent(B, 101);
+  void afterAStopOfAllEveryNeighbourIsAwaitedHoweverEarlyItStopped() {
+    Witnesses witnesses = afterTelling(10, 100, 99);
+    witnesses.onConsent(B, RUN + 1, 101);
+    witnesses.onConsent(D, RUN + 1, 101);
+    assertThat(witnesses.awaited()).containsExactly(A);
+
+    witnesses.onConsent(A, RUN + 1, 102);
     assertThat(witnesses.awaited()).isEmpty();
   }
 
   @Test
-  void oneThatStoppedEarlierWillNotButAnyOfTheLastWill() {
-    Witnesses witnesses = afterTelling(100, 97, 100);
-    witnesses.onConsent(B, 101);
-    assertThat(witnesses.awaited()).containsExactlyInAnyOrder(A, D);
-    assertThat(identity.lastTold(B)).isEqualTo(97);
+  void oneThatStayedUpSpeaksOnlyForThoseThatFellSilentBeforeIt() {
+    Witnesses witnesses = afterTelling(98, 100, 97);
+    witnesses.onConsent(B, RUN, 101);
 
-    witnesses.onConsent(D, 102);
-    assertThat(witnesses.awaited()).isEmpty();
+    assertThat(witnesses.awaited()).containsExactly(A);
+    assertThat(identity.lastTold(B)).isEqualTo(100);
   }
 
   @Test
   void aDiskThatMayBeACopyNeedsTheWordOfAll() {
     Set.of(A, B).forEach(peer -> identity.accept(peer, new Identity.Generation(1, 1, 1)));
     var witnesses = new Witnesses(identity.inDoubt(), Set.of(A, B));
-    witnesses.onConsent(B, 101);
+    witnesses.onConsent(B, RUN, 101);
     assertThat(witnesses.awaited()).containsExactly(A);
 
-    witnesses.onConsent(A, 102);
+    witnesses.onConsent(A, RUN, 102);
     assertThat(witnesses.awaited()).isEmpty();
     assertThat(identity.lastTold(A)).isEqualTo(102);
   }
 
   private Witnesses afterTelling(long a, long b, long d) {
-    identity.noteTold(A, a);
-    identity.noteTold(B, b);
-    identity.noteTold(D, d);
+    identity.noteTold(A, RUN, a);
+    identity.noteTold(B, RUN, b);
+    identity.noteTold(D, RUN, d);
     return new Witnesses(identity, Set.of(A, B, D));
   }
 }
