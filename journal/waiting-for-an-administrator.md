@@ -19,4 +19,19 @@ The wait for a disk is worked out by the `Survey`, since one node cannot tell wh
 
 | Wait | Begins | Holds back | Ends by itself |
 |---|---|---|---|
-| `disks` | A node starts while a voter is down that heard it until about its stop, or later | Every group of that voter: with three nodes, everything | When that voter returns, also with an empty disk. A failover involves no start, so it is no slower |
+| `disks` | A node starts while a voter is down, unless that fell silent before a neighbour which has stayed up | Every group of that voter: with three nodes, everything | When that voter returns, also with an empty disk. A failover involves no start, so it is no slower |
+| `keys` | The control group is overridden, and there is any key | All requests with operators' keys, positions too. It counts as our outage, so waits are lengthened and no `silent` is due | Never. The administrator is already at the terminal, and the override prints the command |
+| `erasures` | A lone founder rejoins with an erasure that the cluster cannot repeat | That operator's reads, and the admin key's reads of all operators. Positions and sinks go on | Once the same erasure has been ordered and done |
+| `apart` | A cluster that one node founded has grown, and a working cluster with a member at that address calls | All positions of the second cluster. Reads go on, so that it can be exported | Never |
+| `clock` | The clocks are further from the noted time than an eighth of the shorter age, within 5 to 60 minutes | No request. History outstays its age by the length of the leap or stop | Within about 5 s of most trackers reporting the nodes' time, or when the clocks are set back |
+| `archive` | Every node has a new address or disk, or has booted with no serial number to go by | No request. Expired objects stay, and erasures are hidden but not `done` | If one member stayed where it was |
+
+A lone node with a damaged journal has no status to show, so it names the file and exits.
+
+## What went wrong on the way
+
+The stricter wait for a disk deadlocked with the rescue of a second cluster. The two sound nodes waited for the wiped one, which gives way only to a cluster that works. A node of another cluster at a member's address now counts as that member's disk being gone, as a new node there already did. `RolledBackIT` found it, and no unit test had.
+
+## The one switch
+
+`--same-serials` is off because it makes deletions wait after each power cut. A node cannot see that its serial number is shared: the disk of the machine on which this was written calls itself `overlayblk`.

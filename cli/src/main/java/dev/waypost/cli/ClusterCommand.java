@@ -184,6 +184,8 @@ final class ClusterCommand {
       } else if (!confirm) {
         System.err.println("Nothing was changed. To do this, add --confirm.");
         return 1;
+      } else {
+        parse(client.http().get("/v1/cluster")).waits().forEach(w -> System.err.println(w.text()));
       }
       return 0;
     }

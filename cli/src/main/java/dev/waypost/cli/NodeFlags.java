@@ -41,7 +41,7 @@ final class NodeFlags {
       description =
           "Nodes of the cluster, perhaps including this one. If all are new and name each other,"
               + " they found it. Without --join, a new node founds a cluster alone, if it makes"
-              + " its own secret or is on the loopback.")
+              + " its own secret, or is on the loopback with no member's folder beside it.")
   private String join = "";
 
   @Option(
@@ -104,6 +104,16 @@ final class NodeFlags {
           "With --restore: put archived history in this s3://BUCKET/PATH, and not on the disks.")
   private @Nullable String restoreArchive;
 
+  /// It keeps a copy of a cluster from deleting the original's archive. It is off since it makes
+  /// deletions wait after each power cut; turn it on where virtual disks all have one serial
+  /// number. See journal/waiting-for-an-administrator.md.
+  @Option(
+      names = "--same-serials",
+      description =
+          "A copy of this node's disk would have its serial number. After all machines have booted,"
+              + " nothing is then deleted from the archive until you confirm it.")
+  private boolean sameSerials;
+
   NodeConfig config(DataFolder folder) throws IOException {
     Address bound = Address.parse(listen);
     Address reached = advertise == null ? bound : Address.parse(advertise);
@@ -134,7 +144,8 @@ final class NodeFlags {
         rest,
         restore,
         erasures,
-        restoreArchive == null ? null : new BucketStore(restoreArchive).toString());
+        restoreArchive == null ? null : new BucketStore(restoreArchive).toString(),
+        sameSerials);
   }
 
   private JoinSecret secret(DataFolder folder, boolean alone) throws IOException {

@@ -74,7 +74,8 @@ final class InProcessNodes implements AutoCloseable {
     for (Address own : all) {
       var config =
           new NodeConfig(
-              own, own, all, secret, "", count, shards, PATIENCE, Rest.AUTO, backup, null, null);
+              own, own, all, secret, "", count, shards, PATIENCE, Rest.AUTO, backup, null, null,
+              false);
       starts.add(() -> start(root.resolve("node-" + own.port()), config));
     }
     try (var threads = Executors.newCachedThreadPool()) {

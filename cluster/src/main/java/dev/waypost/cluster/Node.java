@@ -8,7 +8,9 @@ import dev.waypost.cluster.catalog.ZoneErasure;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.doubt.Doubt;
+import dev.waypost.cluster.doubt.SuspendedKeys;
 import dev.waypost.cluster.erasure.Erasures;
 import dev.waypost.cluster.erasure.Leftovers;
 import dev.waypost.cluster.feed.Feed;
@@ -34,12 +36,14 @@ import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.cluster.upkeep.Recaller;
+import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.cluster.upkeep.UnconfirmedHistory;
 import dev.waypost.cluster.usage.UsageWatch;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /// One running node: everything beneath the interfaces that clients see.
@@ -56,6 +60,7 @@ public final class Node implements AutoCloseable {
   private final UsageWatch usage;
   private final Exports exports;
   private final BucketArchive archive;
+  private final SureTime sureTime;
   private final Erasures erasures;
   private final Membership membership;
 
@@ -107,12 +112,23 @@ public final class Node implements AutoCloseable {
             control(),
             registry()));
     String clusterId = Founding.of(control().view()).clusterId();
+    sureTime = new SureTime(control(), catalog::likelyMillis, System::nanoTime);
+    foothold.doubts().add(Doubt.CLOCK, sureTime);
     archive =
         parts
             .add(
                 new BucketArchive(
-                    clusterId, stateFolder(), shards, raft(), exports, peers(), control()))
+                    clusterId,
+                    stateFolder(),
+                    shards,
+                    raft(),
+                    exports,
+                    peers(),
+                    control(),
+                    sureTime,
+                    config.sameSerials()))
             .measuredIn(registry());
+    foothold.doubts().add(Doubt.ARCHIVE, archive.strangeMarks());
     erasures =
         new Erasures(
             peers(),
@@ -216,6 +232,17 @@ public final class Node implements AutoCloseable {
 
   public BucketArchive archive() {
     return archive;
+  }
+
+  public SureTime sureTime() {
+    return sureTime;
+  }
+
+  /// While positions are refused until an administrator's word, no tracker's silence is its own.
+  public List<Holdup> holdups() {
+    return shards.takesPositions() && !SuspendedKeys.in(control().view())
+        ? List.of()
+        : List.of(Holdup.outage(Holdup.GRACE, System.nanoTime()));
   }
 
   public Recomputations recomputations() {

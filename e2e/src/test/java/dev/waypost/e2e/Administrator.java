@@ -138,6 +138,7 @@ final class Administrator implements AutoCloseable {
     second.kill();
     cluster.await("miss a quorum", status -> status.toString().contains("no quorum"));
     System.out.println(shell.start("waypost cluster override --confirm").output());
+    shell.lines("waypost cluster confirm keys");
     cluster.awaitServing().start().awaitHealthy();
   }
 

@@ -129,6 +129,7 @@ public final class Server implements AutoCloseable {
                                 credit.tick(),
                                 loops.tick(),
                                 signIns.tick(),
+                                node.holdups(),
                                 spacing.tick(System.nanoTime()))
                             .flatMap(List::stream)
                             .toList()));
@@ -156,7 +157,12 @@ public final class Server implements AutoCloseable {
     sinks = new Sinks(node, vertx, options.sinkNetworks(), details);
     upkeep =
         new Upkeep(
-            node.shards(), node.control(), node.peers().self().id(), sinks::undelivered, registry);
+            node.shards(),
+            node.control(),
+            node.sureTime(),
+            node.peers().self().id(),
+            sinks::undelivered,
+            registry);
     var rescue =
         new EditRescue(node.catalog(), new NotRestored(node.stateFolder()), GeoJson::writeLines);
     operatorRemoval = new OperatorRemoval(node, keys);

@@ -103,7 +103,14 @@ public final class PositionArchive {
     return forEachSavedSince(operator, device, stamp, row -> row.isImported() || taker.test(row));
   }
 
-  /// The same, with the imported rows.
+  /// The same for every device, one after another.
+  public void forEachLiveSince(long stamp, Predicate<PositionCursor> taker) throws IOException {
+    Selection all = Selection.of(Selection.ALL_OPERATORS);
+    Predicate<PositionCursor> live = row -> row.isImported() || taker.test(row);
+    var _ = scan(new Scan(all, SlotRange.ALL, Place.START, live), stamp, all, null);
+  }
+
+  /// As [#forEachSince], with the imported rows.
   public boolean forEachSavedSince(
       String operator, String device, long stamp, Predicate<PositionCursor> taker)
       throws IOException {

@@ -4,6 +4,7 @@ import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.doubt.Doubts;
 import dev.waypost.cluster.objects.BucketStore;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Peers;
@@ -12,6 +13,7 @@ import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.model.MalformedException;
 import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.SegmentId;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -43,6 +46,7 @@ public final class BucketArchive implements AutoCloseable {
   private final Control control;
   private final String self;
   private final String clusterId;
+  private final Marks marks;
   private final Archiver archiver;
   private final NeededObjects needed;
   private final Orphans orphans;
@@ -50,6 +54,7 @@ public final class BucketArchive implements AutoCloseable {
   private final Map<String, Sweeper> sweepers = new ConcurrentHashMap<>();
   private final List<Chore> chores;
 
+  /// @param sameSerials whether a copy of this node's disk may have its serial number
   public BucketArchive(
       String clusterId,
       Path stateFolder,
@@ -57,24 +62,26 @@ public final class BucketArchive implements AutoCloseable {
       RaftHost raft,
       Exports exports,
       Peers peers,
-      Control control)
+      Control control,
+      SureTime sureTime,
+      boolean sameSerials)
       throws IOException {
     this.shards = shards;
     this.control = control;
     this.clusterId = clusterId;
     self = peers.self().id().text();
+    String serials = sameSerials ? "" : Volume.serialsUnder(stateFolder, Volume.LINUX_DEVICES);
     var origin =
         new Origin(
             stateFolder,
-            Volume.serialsUnder(stateFolder, Volume.LINUX_DEVICES),
+            Volume.identify(stateFolder, serials, Volume.LINUX_BOOT_ID),
             peers.self(),
             control.view(),
             node -> peers.call(node, Origin.IS_ORIGINAL, "", PAUSE));
     peers.register(Origin.IS_ORIGINAL, _ -> origin.isOriginal());
-    var marks =
-        new Marks(self, control, this::members, origin, shards.buckets()::at, System::nanoTime);
+    marks = new Marks(self, control, this::members, origin, shards.buckets()::at, System::nanoTime);
     archiver = new Archiver(clusterId, shards, control, marks, System::currentTimeMillis);
-    orphans = new Orphans(shards, control);
+    orphans = new Orphans(shards, control, sureTime);
     var scrubber =
         new Scrubber(this::ownedObjects, shards.archiveReads()::verify, System::nanoTime);
     needed = new NeededObjects(shards, raft, exports, peers, control, marks);
@@ -91,6 +98,18 @@ public final class BucketArchive implements AutoCloseable {
   /// Each cluster has a folder of its own, so that none deletes another's objects.
   public static String placeOf(String url, String clusterId) {
     return new BucketStore(url) + "/" + clusterId;
+  }
+
+  public Doubts.Source strangeMarks() {
+    return new StrangeMarks(this::placesWithStrangers, shards.buckets()::at);
+  }
+
+  private Set<String> placesWithStrangers() {
+    var places = new TreeSet<>(marks.doubtedPlaces().toList());
+    if (isSweeping()) {
+      places().stream().filter(place -> sweeperOf(place).seesStranger()).forEach(places::add);
+    }
+    return places;
   }
 
   public BucketArchive measuredIn(MeterRegistry registry) {

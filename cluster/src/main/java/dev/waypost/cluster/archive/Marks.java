@@ -3,6 +3,7 @@ package dev.waypost.cluster.archive;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.objects.NoSuchStoreException;
 import dev.waypost.cluster.objects.ObjectStore;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /// Keeps an empty object with a random name in each place, by which a [Sweeper] of another cluster
 /// with the same id can tell that it is not alone.
@@ -107,6 +109,14 @@ final class Marks {
   /// No object may be sent to a place before this is so. For any thread.
   boolean hasMarked(String place) {
     return markedPlaces.contains(place);
+  }
+
+  /// Those with a mark that may be the original's. For any thread.
+  Stream<String> doubtedPlaces() {
+    ControlView view = control.view();
+    return view.list(DOUBTED).keySet().stream()
+        .flatMap(url -> view.get(OWN, url).stream())
+        .map(Mark::place);
   }
 
   void round(Set<String> places) throws IOException {

@@ -8,6 +8,7 @@ import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.Expiry;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.model.Provision;
 import dev.waypost.store.Retention;
 import dev.waypost.store.UnknownObjects;
@@ -22,8 +23,10 @@ final class Orphans {
 
   private final Scatter scatter;
   private final Control control;
+  private final SureTime sureTime;
 
-  Orphans(Shards shards, Control control) {
+  Orphans(Shards shards, Control control, SureTime sureTime) {
+    this.sureTime = sureTime;
     this.control = control;
     scatter = new Scatter(shards, Duration.ofSeconds(10));
     scatter.serve(
@@ -35,7 +38,7 @@ final class Orphans {
 
   private Retention byAge(Shard shard) {
     RetentionPolicy policy = RetentionPolicy.in(control.refresh());
-    long nowStamp = shard.history().lastStamp();
+    long nowStamp = sureTime.surely(shard.history().lastStamp());
     return new Retention(
         Expiry.ago(nowStamp, policy.positionsS(), 1),
         Expiry.ago(nowStamp, policy.alertsS(), 1),

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.archive;
 
+import dev.waypost.cluster.doubt.Doubt;
 import dev.waypost.cluster.objects.MissingBucket;
 import dev.waypost.cluster.objects.NoSuchStoreException;
 import dev.waypost.cluster.objects.ObjectStore;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -53,7 +55,7 @@ final class Sweeper {
   private String orphaned = "";
   private long lastNanos;
   private @Nullable Long aloneSinceNanos;
-  private @Nullable Long strangerSinceNanos;
+  private volatile @Nullable Long strangerSinceNanos;
 
   /// @param neededOn gives the names of a day's objects that any node needs
   /// @param orphansAmong see [Orphans]
@@ -169,13 +171,20 @@ final class Sweeper {
       strangerSinceNanos = null;
       return;
     }
-    long nowNanos = steadyNanos.getAsLong();
-    strangerSinceNanos = strangerSinceNanos == null ? nowNanos : strangerSinceNanos;
+    strangerSinceNanos = Objects.requireNonNullElse(strangerSinceNanos, steadyNanos.getAsLong());
     throw new IOException(
-        nowNanos - strangerSinceNanos < Marks.BETWEEN_DELETIONS.toNanos()
-            ? "it is finding out whether a mark is an old one of its own, or another cluster's"
-            : "another cluster with this one's id may need the old objects. If none does, delete the marks in "
-                + (store + "/" + Marks.FOLDER));
+        seesStranger()
+            ? "another cluster with this one's id may need the old objects. If none does, run '%s', which deletes the marks in %s/%s"
+                .formatted(Doubt.ARCHIVE.command(), store, Marks.FOLDER)
+            : "it is finding out whether a mark is an old one of its own, or another cluster's");
+  }
+
+  /// Whether it has something to delete, and has long seen a mark that is no member's. For any
+  /// thread.
+  boolean seesStranger() {
+    Long sinceNanos = strangerSinceNanos;
+    return sinceNanos != null
+        && steadyNanos.getAsLong() - sinceNanos >= Marks.BETWEEN_DELETIONS.toNanos();
   }
 
   private void deleteFound() throws IOException {

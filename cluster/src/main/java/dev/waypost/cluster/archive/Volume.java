@@ -9,17 +9,31 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 
 /// The serial numbers of the disks under a folder, as Linux gives them. They lie in no block, so a
 /// copy of the disks has others, while a disk that is moved to another machine keeps its own.
 final class Volume {
   static final Path LINUX_DEVICES = Path.of("/sys/dev/block");
+  static final Path LINUX_BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   /// Each driver has its own place for it.
   private static final List<String> SERIALS =
       List.of("wwid", "serial", "device/wwid", "device/serial", "loop/backing_file");
 
   private Volume() {}
+
+  /// What stays the same only while a folder is not copied. With no serial numbers to go by, that
+  /// is the mounted device until the machine boots again.
+  static String identify(Path folder, String serials, Path bootId) throws IOException {
+    if (!serials.isEmpty()) {
+      return serials;
+    }
+    String boot = textOf(bootId);
+    return Files.getAttribute(folder, "unix:dev")
+        + " "
+        + (boot.isEmpty() ? UUID.randomUUID() : boot);
+  }
 
   /// Empty if the system names none.
   static String serialsUnder(Path folder, Path devices) throws IOException {

@@ -30,7 +30,12 @@ public final class LostRows {
   /// What the cluster works out for itself.
   private static final Set<String> DERIVED =
       Set.of(
-          VersionGaps.TABLE.name(), RESTORED.name(), "counted-sets", "slowness", "source-trouble");
+          VersionGaps.TABLE.name(),
+          RESTORED.name(),
+          "counted-sets",
+          "slowness",
+          "sure-time",
+          "source-trouble");
 
   /// @param shared the last version that both sides had
   private record Lot(long shared, List<Row> rows) {}

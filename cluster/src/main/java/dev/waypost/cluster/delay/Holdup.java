@@ -63,7 +63,7 @@ public record Holdup(
   }
 
   /// Something is out now, and senders will need `recovery` once that ends.
-  static Holdup outage(Duration recovery, long nowNanos) {
+  public static Holdup outage(Duration recovery, long nowNanos) {
     return new Holdup(Kind.OUTAGE, Tick.EVERYONE, 0, nowNanos + recovery.toNanos());
   }
 

@@ -39,6 +39,7 @@ public final class DataFolder implements AutoCloseable {
   /// A folder in a state that is given up, with which the next state begins.
   public static final String BEQUEST = "bequest";
 
+  private static final String SECRET = "secret";
   private static final String SET_ASIDE = "set-aside";
   private static final String SET_ASIDE_PREFIX = "state-";
 
@@ -69,6 +70,10 @@ public final class DataFolder implements AutoCloseable {
 
   /// Where all replicated data goes.
   public Path state() {
+    return stateIn(root);
+  }
+
+  public static Path stateIn(Path root) {
     return root.resolve("state");
   }
 
@@ -169,8 +174,12 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public Optional<JoinSecret> secret() throws IOException {
-    return Files.exists(secretFile())
-        ? Optional.of(new JoinSecret(Files.readString(secretFile())))
+    return secretIn(root);
+  }
+
+  public static Optional<JoinSecret> secretIn(Path root) throws IOException {
+    return Files.exists(root.resolve(SECRET))
+        ? Optional.of(new JoinSecret(Files.readString(root.resolve(SECRET))))
         : Optional.empty();
   }
 
@@ -187,7 +196,7 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public Path secretFile() {
-    return root.resolve("secret");
+    return root.resolve(SECRET);
   }
 
   public Path adminKeyFile() {

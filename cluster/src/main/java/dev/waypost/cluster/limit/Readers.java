@@ -1,5 +1,6 @@
 package dev.waypost.cluster.limit;
 
+import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -26,9 +27,12 @@ public final class Readers {
   private final OperatorLimits limits;
   private final MemoryBudget memory;
   private final ReadTurns turns;
+  private final DoubtedErasures doubted;
   private final Map<String, Long> open = new HashMap<>();
 
-  public Readers(OperatorLimits limits, MemoryBudget memory, ReadTurns turns) {
+  public Readers(
+      OperatorLimits limits, MemoryBudget memory, ReadTurns turns, DoubtedErasures doubted) {
+    this.doubted = doubted;
     this.limits = limits;
     this.memory = memory;
     this.turns = turns;
@@ -37,6 +41,7 @@ public final class Readers {
   /// Lets in a reader of an operator, or of all if null, whose pages take up to `pageBytes`. Throws
   /// [LimitException] if there is no room.
   public synchronized Reader open(@Nullable String operator, long pageBytes) {
+    doubted.requireReadable(operator);
     String name = Objects.requireNonNullElse(operator, MemoryBudget.NO_OPERATOR);
     limits.require(name, Limit.READERS, open.getOrDefault(name, 0L) + 1);
     memory.reserve(name, Use.ANSWERS, OVERHEAD_BYTES + pageBytes);

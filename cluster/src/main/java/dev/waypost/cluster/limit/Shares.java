@@ -1,6 +1,7 @@
 package dev.waypost.cluster.limit;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.doubt.DoubtedErasures;
 
 /// All that shares one node out among its operators.
 public record Shares(
@@ -16,6 +17,10 @@ public record Shares(
     var memory = new MemoryBudget(runtime.maxMemory());
     var turns = new ReadTurns(runtime.availableProcessors());
     return new Shares(
-        limits, memory, new Verdicts(memory), turns, new Readers(limits, memory, turns));
+        limits,
+        memory,
+        new Verdicts(memory),
+        turns,
+        new Readers(limits, memory, turns, new DoubtedErasures(control)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.recompute;
 
+import dev.waypost.cluster.doubt.FirstClusters;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.UnansweredException;
@@ -59,6 +60,9 @@ public final class HistoryImports {
 
   /// Returns once all are durable. If it throws, some may be.
   public void save(byte[] rows) {
+    if (!shards.takesPositions()) {
+      throw FirstClusters.refusal();
+    }
     for (byte[] left = rows; left.length > 0; ) {
       var missed = new PositionWriter();
       NavigableMap<Integer, PositionWriter> batches =

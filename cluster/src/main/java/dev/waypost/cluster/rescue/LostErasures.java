@@ -5,9 +5,8 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.ErasureOrders.Stage;
+import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.cluster.identity.CheckedFile;
-import dev.waypost.cluster.identity.NotRestored;
-import dev.waypost.cluster.peer.Json;
 import dev.waypost.model.Erasure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,8 +17,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// The erasures that a lone node took before it gave way to its first cluster. That cluster repeats
-/// those of devices which it would have taken itself, and the rest are [NotRestored]. An operator's
-/// may have meant another of that name, so it is left to an administrator.
+/// those of devices which it would have taken itself, and the rest are [DoubtedErasures]. An
+/// operator's may have meant another of that name, so it is left to an administrator.
 public final class LostErasures {
   private static final String FILE = "lost-erasures";
 
@@ -29,11 +28,9 @@ public final class LostErasures {
   private record Lot(List<Ordered> orders, List<String> knownRemovals) {}
 
   private final Path file;
-  private final NotRestored notRestored;
 
   public LostErasures(Path stateFolder) {
     file = stateFolder.resolve(FILE);
-    notRestored = new NotRestored(stateFolder);
   }
 
   void keep(ControlView lone) throws IOException {
@@ -55,12 +52,12 @@ public final class LostErasures {
   ///
   /// @param isLive whether this cluster accepts the key with an id
   public void repeat(Control control, Predicate<String> isLive) throws IOException {
+    new DoubtedErasures(control).dropRepeated();
     if (!isAny()) {
       return;
     }
     Lot lot = CheckedFile.read(file, Lot.class).orElseThrow();
     ControlView view = control.refresh();
-    List<Erasure> refused = new ArrayList<>();
     for (Ordered lost : lot.orders) {
       Erasure order = lost.order;
       if (view.get(ErasureOrders.ALL, order.id()).isPresent()) {
@@ -75,11 +72,8 @@ public final class LostErasures {
                 .put(ErasureOrders.ALL, order.id(), order)
                 .put(ErasureOrders.OPEN, order.id(), Stage.ERASING));
       } else {
-        refused.add(order);
+        control.put(DoubtedErasures.TABLE, order.id(), order);
       }
-    }
-    if (!refused.isEmpty()) {
-      notRestored.keep("erasures.json", out -> out.write(Json.write(refused)));
     }
     Files.delete(file);
   }

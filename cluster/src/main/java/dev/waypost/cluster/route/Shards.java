@@ -8,6 +8,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.cluster.doubt.FirstClusters;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.objects.NodeBuckets;
@@ -191,7 +192,14 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
       return failedFuture(
           new IllegalArgumentException("a batch may hold " + MAX_BATCH_BYTES + " bytes at most"));
     }
-    return relay.append(slots, stream, batch, origin, rows);
+    return takesPositions()
+        ? relay.append(slots, stream, batch, origin, rows)
+        : failedFuture(FirstClusters.refusal());
+  }
+
+  /// See [FirstClusters].
+  public boolean takesPositions() {
+    return !FirstClusters.anyUnconfirmedIn(control.view());
   }
 
   /// Whether unanswered batches for these slots are only waiting their turn: the owner is here, or

@@ -51,11 +51,13 @@ public final class Expiry {
   private final Shards shards;
   private final Control control;
   private final Undelivered undelivered;
+  private final SureTime sureTime;
   private final Overflows overflows;
   private final Steadiness steadiness = new Steadiness(ClockReading.ofOwn());
   private final long startStamp = System.currentTimeMillis() * 1000;
 
-  Expiry(Shards shards, Control control, Undelivered undelivered) {
+  Expiry(Shards shards, Control control, SureTime sureTime, Undelivered undelivered) {
+    this.sureTime = sureTime;
     this.shards = shards;
     this.control = control;
     this.undelivered = undelivered;
@@ -199,7 +201,7 @@ public final class Expiry {
 
   private long expiredBy(long nowStamp, @Nullable Long ageS) {
     return ageS != null && steadiness.vouchesFor(Duration.ofSeconds(ageS), ClockReading.ofOwn())
-        ? ago(nowStamp, ageS, 1)
+        ? ago(sureTime.surely(nowStamp), ageS, 1)
         : 0;
   }
 

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /// files that nobody reads, and repair from the other replicas.
 public final class Upkeep implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final Duration NOTE_PAUSE = Duration.ofMillis(250);
   private static final Duration SCRUB_PAUSE = Duration.ofSeconds(2);
   private static final Duration FIRST_SCRUB = Duration.ofMinutes(10);
   private static final Duration BETWEEN_SCRUBS = Duration.ofDays(1);
@@ -45,13 +46,15 @@ public final class Upkeep implements AutoCloseable {
   public Upkeep(
       Shards shards,
       Control control,
+      SureTime sureTime,
       NodeId self,
       Expiry.Undelivered undelivered,
       MeterRegistry registry) {
     this.shards = shards;
     this.control = control;
     this.self = self;
-    expiry = new Expiry(shards, control, undelivered);
+    expiry = new Expiry(shards, control, sureTime, undelivered);
+    var trackers = new TrackerClocks(shards);
     repaired =
         Counter.builder("waypost.history.repairs")
             .description("Damaged segments replaced from another replica")
@@ -71,8 +74,16 @@ public final class Upkeep implements AutoCloseable {
     chores =
         List.of(
             new Chore("apply retention", Duration.ofSeconds(1), this::expire),
+            new Chore(
+                "note the time",
+                NOTE_PAUSE,
+                () -> sureTime.keep(ownsFirstShard(), trackers::agreeWith)),
             new Chore("repair segments", Duration.ofMillis(500), this::repair),
             new Chore("scrub segments", SCRUB_PAUSE, this::scrub));
+  }
+
+  private boolean ownsFirstShard() {
+    return shards.local().stream().anyMatch(shard -> shard.isOwner() && shard.slots().from() == 0);
   }
 
   private void expire() {

@@ -15,8 +15,12 @@ import dev.waypost.cluster.peer.Peer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OriginTest {
   private static final Address HOME = new Address("127.0.0.1", 7400);
@@ -24,6 +28,11 @@ class OriginTest {
   @TempDir Path state;
   @TempDir Path devices;
   private final MemoryControl control = new MemoryControl();
+
+  @BeforeEach
+  void boot() throws IOException {
+    Files.writeString(devices.resolve("boot_id"), UUID.randomUUID().toString());
+  }
 
   @Test
   void aMemberThatWasNotCopiedShowsThatTheFolderWasMoved() throws IOException {
@@ -70,11 +79,30 @@ class OriginTest {
     Level.found(upgrade);
     control.commit(upgrade);
     assertThat(start(HOME).remains()).isFalse();
+    boot();
     assertThat(start(HOME).remains()).isFalse();
 
     Files.writeString(devices.resolve("nvme1n1/wwid"), "vol-2\n");
 
     assertThat(start(HOME).remains()).isTrue();
+  }
+
+  /// Such a copy has the same input as a power cut.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withNoSerialNumberSoDoesABootUnlessAnotherMemberStayedUp(boolean another)
+      throws IOException {
+    admit("a");
+    admit(another ? "b" : "c");
+    var upgrade = new Change();
+    Level.found(upgrade);
+    control.commit(upgrade);
+    assertThat(start(HOME).remains()).isFalse();
+    assertThat(start(HOME).remains()).isFalse();
+
+    boot();
+
+    assertThat(start(HOME).remains()).isEqualTo(!another);
   }
 
   private void admit(String id) {
@@ -84,7 +112,7 @@ class OriginTest {
   private Origin start(Address address) throws IOException {
     return new Origin(
         state,
-        Volume.serialsUnder(state, devices),
+        Volume.identify(state, Volume.serialsUnder(state, devices), devices.resolve("boot_id")),
         new Peer(new NodeId("a"), address),
         control.view(),
         node -> completedFuture(node.text().equals("b")));

@@ -8,7 +8,6 @@ import dev.waypost.cluster.objects.FolderStore;
 import dev.waypost.cluster.objects.MissingBucket;
 import dev.waypost.cluster.objects.NoSuchStoreException;
 import dev.waypost.cluster.objects.ObjectStore;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -151,14 +151,24 @@ class SweeperTest implements Marks.Doubt {
     assertThat(mayBeCopy).isFalse();
   }
 
-  /// To the copy, this is the restart of [#neitherARestartNorARemovedNodeIsTakenForAClone].
   @Test
-  @KnownBug("clone-deletes-originals-archive")
-  void norDoesACopyThatCannotKnowItIsOne() throws IOException {
-    Path original = root.resolve(Marks.FOLDER).resolve(marks.name());
-    startNode(control.copy()).round(PLACES);
+  void theStatusAsksForTheWordThatDeletesTheOriginalsMark() throws IOException {
+    mayBeCopy = true;
+    marks = startNode(control.copy());
+    var wait =
+        new StrangeMarks(
+            () -> marks.doubtedPlaces().collect(Collectors.toSet()), _ -> new FolderStore(root));
+    marks.round(PLACES);
+    assertSweepsAreRefused();
+    assertThat(wait.reason()).isPresent();
 
-    assertThat(original).exists();
+    wait.confirm();
+
+    marks.round(PLACES);
+    assertThat(wait.reason()).isEmpty();
+    round(Duration.ZERO);
+    round(Duration.ZERO);
+    assertThat(root.resolve(OBJECT)).doesNotExist();
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.waypost.cluster.clock;
 import static dev.waypost.cluster.clock.MajorityClockTest.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.testing.KnownBug;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -92,19 +91,8 @@ class LogClockTest {
     assertThat(surelyBy(first + 3 * SECOND)).isLessThan(first + SECOND);
   }
 
-  /// The shard sees just the same after an outage of two days, when those rows must go.
-  @Test
-  @KnownBug("most-clocks-wrong-expire-early")
-  void rowsAreNoOlderBecauseAllClocksLeaptDuringARestart() {
-    run(10, 0, 0, 0);
-    long recent = stamp;
-    clock = new LogClock(stamp, notes, at(trueMicros + 2 * DAY, nanos()), nanos());
-    run(10, 2 * DAY, 2 * DAY, 2 * DAY);
-
-    assertThat(surelyBy(stamp - DAY)).isLessThan(recent);
-  }
-
-  /// After the outage the old rows must go, and after the leap they must stay.
+  /// After the outage the old rows must go, and after the leap they must stay. So ages count from
+  /// the `SureTime`.
   @Test
   void aLeapDuringARestartLooksLikeAnOutage() {
     long afterOutage = new LogClockTest().expiredAfterRestart(2 * DAY, 0);

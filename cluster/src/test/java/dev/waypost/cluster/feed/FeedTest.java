@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.cluster.limit.FeedRoom;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.OperatorLimits;
@@ -96,7 +97,12 @@ class FeedTest {
   void aReaderThatWaitsHoldsNoRoomForALongPage() throws Exception {
     start(2);
     var memory = new MemoryBudget(1 << 30);
-    var readers = new Readers(new OperatorLimits(new MemoryControl()), memory, new ReadTurns(1));
+    var readers =
+        new Readers(
+            new OperatorLimits(new MemoryControl()),
+            memory,
+            new ReadTurns(1),
+            new DoubtedErasures(new MemoryControl()));
     try (var reader = readers.openFeed(null, 64)) {
       FeedRoom room = reader.pages(10_000, 64);
       assertThat(room.take()).isEqualTo(10_000);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.MemoryControl;
+import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.cluster.limit.LimitVerdict.Action;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
 import dev.waypost.engine.Engine;
@@ -28,7 +29,8 @@ class SharesTest {
 
   @Test
   void longPagesOfManyOperatorsLeaveRoomForOthersShortOnes() {
-    var readers = new Readers(limits, memory, new ReadTurns(1));
+    var readers =
+        new Readers(limits, memory, new ReadTurns(1), new DoubtedErasures(new MemoryControl()));
     for (int i = 0; i < 1_000; i++) {
       var _ = readers.open("op" + i, 64L * readers.pageSize("op" + i, 120_000, 64));
     }
@@ -68,7 +70,8 @@ class SharesTest {
 
   @Test
   void readersLeaveRoomForOtherOperatorsAndForRequests() {
-    var readers = new Readers(limits, memory, new ReadTurns(1));
+    var readers =
+        new Readers(limits, memory, new ReadTurns(1), new DoubtedErasures(new MemoryControl()));
     long room = memory.spareBytes(Use.REQUESTS);
     assertThatThrownBy(
             () -> Collections.nCopies(999, "greedy").forEach(name -> readers.open(name, MB)))

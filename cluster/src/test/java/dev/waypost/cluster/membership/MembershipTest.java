@@ -9,6 +9,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.doubt.Doubt;
+import dev.waypost.cluster.doubt.FirstClusters;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.membership.joining.Enrolment;
@@ -23,7 +24,6 @@ import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -389,10 +389,28 @@ class MembershipTest {
     cluster.start(0, 1, 2).write();
     cluster.stop(0);
     awaitRunningOn(2, cluster.id(1));
+    cluster.stop(2);
+
+    cluster.start(2).write();
+  }
+
+  /// A snapshot from such a stop is as old as any, once the first and the last have gone on.
+  @Test
+  void theNodeThatStoppedFirstIsAwaitedTooAfterEachStart() throws IOException {
+    cluster.start(0, 1, 2).write();
+    NodeId absent = cluster.id(0);
+    cluster.stop(0);
+    awaitRunningOn(2, cluster.id(1));
     awaitRunningOn(1, cluster.id(2));
     cluster.stop(1, 2);
 
-    cluster.start(1, 2).write();
+    cluster.start(1, 2);
+    assertAllWaitFor(absent);
+    for (int node : new int[] {1, 2}) {
+      cluster.stop(node);
+      cluster.start(node);
+    }
+    assertAllWaitFor(absent);
   }
 
   /// No group has an owner for eight seconds, and the status says why and what ends that.
@@ -499,14 +517,44 @@ class MembershipTest {
   }
 
   @Test
-  @KnownBug("wiped-first-node-founds-second-cluster")
   void aWipedNodeOnTheLoopbackFoundsNoSecondClusterWhileTheOthersAreDown() throws IOException {
     String id = cluster.start(0, 1, 2).awaitHealthy().id();
     cluster.stop(0, 1, 2);
     DurableFiles.deleteTree(cluster.folder(0));
     cluster.alone = Set.of(0);
 
+    try (DataFolder folder = DataFolder.lock(cluster.folder(0));
+        Parts parts = new Parts()) {
+      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts))
+          .hasMessageContaining("may be that of a cluster which is down");
+    }
+
+    cluster.start(1, 2);
     assertThat(Founding.of(cluster.start(0).control(0).view()).clusterId()).isEqualTo(id);
+  }
+
+  @Test
+  void aSecondClusterThatHasGrownAsksOnceTheFirstCalls() throws IOException {
+    cluster.start(0, 1, 2).awaitHealthy();
+    cluster.stop(0, 1, 2);
+    DurableFiles.deleteTree(cluster.folder(0));
+    cluster.alone = Set.of(0, 3);
+    cluster.ownJoin = List.of(cluster.address(0));
+    cluster.start(0).start(3).awaitStatus(status -> status.settled() && status.nodes().size() == 2);
+
+    cluster.start(1, 2);
+
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .until(() -> FirstClusters.anyUnconfirmedIn(cluster.control(3).view()));
+    assertThat(cluster.admin(3).status().waits())
+        .singleElement()
+        .matches(wait -> wait.command().equals("waypost cluster confirm apart"));
+    assertThat(cluster.admin(3).confirm(Doubt.APART)).isTrue();
+    await()
+        .during(Duration.ofSeconds(4))
+        .until(() -> !FirstClusters.anyUnconfirmedIn(cluster.control(3).refresh()));
+    assertThat(cluster.node(0).foothold().claimed()).isNotDone();
   }
 
   private void setAsideEverywhere(String group, String reason) throws IOException {
@@ -633,11 +681,13 @@ class MembershipTest {
 
   /// Its folder is as empty as at a first start, so only the command line can tell.
   @Test
-  void aWipedNodeThatReachesNobodyWaitsWithJoinAndFoundsAClusterWithout() throws Exception {
+  void aWipedNodeThatReachesNobodyWaitsForOthersInItsJoinAndFoundsAClusterIfThatNamesOnlyIt()
+      throws Exception {
     String id = cluster.start(0, 1, 2).awaitHealthy().id();
     cluster.stop(0, 1, 2);
     DurableFiles.deleteTree(cluster.folder(0));
     cluster.alone = Set.of(0);
+    cluster.ownJoin = List.of(cluster.address(0));
     assertThat(cluster.start(0).admin(0).status().id()).isNotEqualTo(id);
 
     cluster.stop(0);

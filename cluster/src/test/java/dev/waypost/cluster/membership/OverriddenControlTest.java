@@ -8,8 +8,10 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.doubt.Doubt;
+import dev.waypost.cluster.doubt.SuspendedKeys;
+import dev.waypost.cluster.membership.status.ClusterStatus;
 import dev.waypost.cluster.peer.NodeId;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +25,8 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 class OverriddenControlTest {
-  private static final Table<Boolean> REVOKED = new Table<>("revoked", Boolean.class);
+  private static final Table<Boolean> REVOKED =
+      new Table<>(SuspendedKeys.KEYS_TABLE, Boolean.class);
 
   @Test
   void anOverrideKeepsWhatTheSurvivorHasOnlyInItsLog(@TempDir Path root) throws IOException {
@@ -77,6 +80,7 @@ class OverriddenControlTest {
   @TestInstance(TestInstance.Lifecycle.PER_CLASS)
   class ARevocationThatNoSurvivorHeard {
     private ControlView overridden = ControlView.EMPTY;
+    private List<ClusterStatus.Wait> waits = List.of();
     private ControlView revokedAgain = ControlView.EMPTY;
 
     @BeforeAll
@@ -96,7 +100,9 @@ class OverriddenControlTest {
         cluster.start(0).admin(0).override(true);
 
         overridden = cluster.control(0).refresh();
+        waits = cluster.admin(0).status().waits();
         cluster.control(0).put(REVOKED, "stolen", true);
+        cluster.confirm(Doubt.KEYS);
         revokedAgain = cluster.control(0).refresh();
       }
     }
@@ -110,9 +116,12 @@ class OverriddenControlTest {
     }
 
     @Test
-    @KnownBug("override-revives-revoked-key")
-    void staysInForce() {
-      assertThat(overridden.get(REVOKED, "stolen")).contains(true);
+    void soNoKeyWorksUntilAnAdministratorHasGoneThroughThem() {
+      assertThat(SuspendedKeys.in(overridden)).isTrue();
+      assertThat(waits)
+          .extracting(ClusterStatus.Wait::command)
+          .containsExactly("waypost cluster confirm keys");
+      assertThat(SuspendedKeys.in(revokedAgain)).isFalse();
     }
   }
 }

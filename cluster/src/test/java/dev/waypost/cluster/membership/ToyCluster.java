@@ -109,7 +109,8 @@ final class ToyCluster implements AutoCloseable {
         Rest.AUTO,
         restore == null ? null : new FolderStore(restore),
         null,
-        null);
+        null,
+        false);
   }
 
   /// Has nodes start from now on with a backup that has this id, and no files.
@@ -134,6 +135,7 @@ final class ToyCluster implements AutoCloseable {
           try {
             Parts parts = new Parts();
             DataFolder folder = DataFolder.lock(folder(node));
+            folder.keep(secret);
             Foothold foothold = Foothold.gain(folder, config, parts);
             ToyShards shards = new ToyShards(foothold.raft(), () -> splits);
             Membership membership =

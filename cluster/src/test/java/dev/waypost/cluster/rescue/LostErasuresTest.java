@@ -1,17 +1,16 @@
 package dev.waypost.cluster.rescue;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.ErasureOrders.Stage;
 import dev.waypost.cluster.control.MemoryControl;
-import dev.waypost.cluster.control.Table;
-import dev.waypost.cluster.identity.NotRestored;
+import dev.waypost.cluster.doubt.DoubtedErasures;
+import dev.waypost.cluster.doubt.HeldBackException;
 import dev.waypost.model.Erasure;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -22,6 +21,7 @@ class LostErasuresTest {
 
   private final MemoryControl lone = new MemoryControl();
   private final MemoryControl first = new MemoryControl();
+  private final DoubtedErasures doubted = new DoubtedErasures(first);
 
   @Test
   void onlyTheErasuresOfLiveKeysAreRepeated() throws IOException {
@@ -32,7 +32,7 @@ class LostErasuresTest {
 
     assertThat(first.view().list(ErasureOrders.ALL)).isEqualTo(Map.of("a1", van));
     assertThat(first.view().list(ErasureOrders.OPEN)).isEqualTo(Map.of("a1", Stage.ERASING));
-    assertThat(notRestored()).content().contains("truck").doesNotContain("van");
+    assertThat(doubted.reason().orElseThrow()).contains("truck").doesNotContain("van");
     assertThat(new LostErasures(state).isAny()).isFalse();
   }
 
@@ -44,19 +44,43 @@ class LostErasuresTest {
     rejoin().repeat(first, _ -> true);
 
     assertThat(first.view().list(ErasureOrders.ALL)).isEmpty();
-    assertThat(notRestored()).content().contains("a1");
+    assertThat(doubted.reason().orElseThrow()).contains("erased operator 'acme'");
   }
 
   @Test
-  @KnownBug("rejoin-undoes-erasure")
-  void anOperatorThatBothHadStaysErased() throws IOException {
-    var keys = new Table<>("keys", String.class);
-    List.of(lone, first).forEach(cluster -> cluster.put(keys, "from-the-backup", "acme"));
+  void anOperatorThatBothHadStaysUnreadableUntilItsErasureIsRepeatedAndDone() throws IOException {
+    first.put(ErasureOrders.ALL, "earlier", erasure("earlier", null));
     orderAlone("a1", null, "admin");
+    LostErasures lost = rejoin();
 
-    rejoin().repeat(first, _ -> true);
+    lost.repeat(first, _ -> true);
+    first.put(ErasureOrders.ALL, "one-device", erasure("one-device", "van"));
+    first.put(ErasureOrders.OPEN, "again", Stage.ERASING);
+    first.put(ErasureOrders.ALL, "again", erasure("again", null));
+    lost.repeat(first, _ -> true);
 
-    assertThat(first.view().list(ErasureOrders.ALL)).containsKey("a1");
+    for (String operator : new String[] {"acme", null}) {
+      assertThatThrownBy(() -> doubted.requireReadable(operator))
+          .hasMessageEndingWith("waypost cluster confirm erasures");
+    }
+    doubted.requireReadable("another");
+
+    first.delete(ErasureOrders.OPEN, "again");
+    lost.repeat(first, _ -> true);
+    assertThat(doubted.reason()).isEmpty();
+    doubted.requireReadable("acme");
+  }
+
+  @Test
+  void anAdministratorCanDismissAnOrder() throws IOException {
+    orderAlone("a1", "van", "revoked");
+    rejoin().repeat(first, _ -> false);
+    assertThatThrownBy(() -> doubted.requireReadable("acme")).isInstanceOf(HeldBackException.class);
+
+    doubted.confirm();
+
+    doubted.requireReadable("acme");
+    assertThat(first.view().list(ErasureOrders.ALL)).isEmpty();
   }
 
   @Test
@@ -67,7 +91,7 @@ class LostErasuresTest {
     rejoin().repeat(first, _ -> true);
 
     assertThat(first.view().list(ErasureOrders.ALL)).containsOnlyKeys("b1");
-    assertThat(notRestored()).content().contains("van");
+    assertThat(doubted.reason().orElseThrow()).contains("van");
   }
 
   private Erasure orderAlone(String id, @Nullable String device, String keyId) {
@@ -83,9 +107,5 @@ class LostErasuresTest {
   private LostErasures rejoin() throws IOException {
     new LostErasures(state).keep(lone.view());
     return new LostErasures(state);
-  }
-
-  private Path notRestored() {
-    return state.resolve(NotRestored.FOLDER).resolve("erasures.json");
   }
 }

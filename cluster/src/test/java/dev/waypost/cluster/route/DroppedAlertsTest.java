@@ -13,6 +13,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
@@ -69,7 +70,14 @@ class DroppedAlertsTest {
     new RetentionPolicy(null, 1L, null, null, null, null, null).saveTo(control);
     NodeId id = cluster.owner(FIRST);
     TestShards.Node node = cluster.nodes.get(id);
-    try (var _ = new Upkeep(node.shards(), control, id, _ -> Map.of(), node.metrics())) {
+    try (var _ =
+        new Upkeep(
+            node.shards(),
+            control,
+            new SureTime(control, System::currentTimeMillis, System::nanoTime),
+            id,
+            _ -> Map.of(),
+            node.metrics())) {
       await().until(() -> read(OPERATOR, AlertPlace.START).alerts() == 0);
     }
   }

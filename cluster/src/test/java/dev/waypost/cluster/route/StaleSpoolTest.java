@@ -13,6 +13,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Retention;
@@ -52,7 +53,14 @@ class StaleSpoolTest {
     try (Parts upkeep = new Parts()) {
       cluster.nodes.forEach(
           (id, node) ->
-              upkeep.add(new Upkeep(node.shards(), control, id, _ -> UNDELIVERED, node.metrics())));
+              upkeep.add(
+                  new Upkeep(
+                      node.shards(),
+                      control,
+                      new SureTime(control, System::currentTimeMillis, System::nanoTime),
+                      id,
+                      _ -> UNDELIVERED,
+                      node.metrics())));
       retry(() -> assertThatThrownBy(() -> cluster.send(UPPER)).hasMessageContaining("spool"));
       NodeId id = cluster.owner(SECOND);
       for (NodeId other : IDS) {

@@ -14,6 +14,7 @@ import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
+import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
@@ -73,7 +74,14 @@ class UnconfirmedRetentionTest {
       NodeId id = cluster.owner(TestShards.FIRST);
       TestShards.Node node = cluster.nodes.get(id);
       cluster.replica(id, TestShards.FIRST).log(new Command.Checkpoint(true, false)).join();
-      try (var _ = new Upkeep(node.shards(), control, id, _ -> Map.of(), node.metrics())) {
+      try (var _ =
+          new Upkeep(
+              node.shards(),
+              control,
+              new SureTime(control, System::currentTimeMillis, System::nanoTime),
+              id,
+              _ -> Map.of(),
+              node.metrics())) {
         await().until(() -> control.refusals.get() >= 3 || isEmpty(cluster, id));
         assertThat(isEmpty(cluster, id)).isFalse();
 
@@ -98,7 +106,14 @@ class UnconfirmedRetentionTest {
       shard.log(new Command.Note(DoubtfulStamps.NOTE, doubts.toBytes())).join();
       shard.log(new Command.Checkpoint(true, false)).join();
       await().until(() -> !isEmpty(cluster, id));
-      try (var _ = new Upkeep(node.shards(), control, id, _ -> Map.of(), node.metrics())) {
+      try (var _ =
+          new Upkeep(
+              node.shards(),
+              control,
+              new SureTime(control, System::currentTimeMillis, System::nanoTime),
+              id,
+              _ -> Map.of(),
+              node.metrics())) {
         await().until(() -> isEmpty(cluster, id));
         assertThat(System.currentTimeMillis()).isGreaterThanOrEqualTo(sureMillis + 1_000);
       }

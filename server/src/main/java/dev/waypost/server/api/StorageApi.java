@@ -14,6 +14,8 @@ import dev.waypost.cluster.backup.Backup;
 import dev.waypost.cluster.catalog.ErasedZones;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.doubt.DoubtedErasures;
+import dev.waypost.cluster.doubt.SuspendedKeys;
 import dev.waypost.cluster.feed.Restores;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.peer.Json;
@@ -35,7 +37,9 @@ import dev.waypost.server.sink.Sinks;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/retention`, and the parts of a backup under `/v1/backup`, which `waypost backup` puts
@@ -132,28 +136,21 @@ public record StorageApi(Node node) {
   /// its sources: sinks are saved as paused, and sources are left out.
   private void tables(Call call) {
     ControlView view = node.control().refresh();
-    Map<String, Map<String, ?>> tables =
-        Map.of(
-            Keys.TABLE.name(),
-            view.list(Keys.TABLE),
-            AdminKey.TABLE.name(),
-            view.list(AdminKey.TABLE),
-            RetentionPolicy.TABLE.name(),
-            view.list(RetentionPolicy.TABLE),
-            OperatorLimits.TABLE.name(),
-            view.list(OperatorLimits.TABLE),
-            ErasureOrders.ALL.name(),
-            view.list(ErasureOrders.ALL),
-            ErasedZones.TABLE.name(),
-            view.list(ErasedZones.TABLE),
-            SeenOperators.TABLE.name(),
-            view.list(SeenOperators.TABLE),
-            Restores.TABLE.name(),
-            view.list(Restores.TABLE),
-            Recomputations.TABLE_NAME,
-            Recomputations.forBackup(view),
-            Sinks.TABLE_NAME,
-            Sinks.pausedForBackup(view));
+    Map<String, Map<String, ?>> tables = new HashMap<>();
+    Stream.of(
+            Keys.TABLE,
+            SuspendedKeys.TABLE,
+            AdminKey.TABLE,
+            RetentionPolicy.TABLE,
+            OperatorLimits.TABLE,
+            ErasureOrders.ALL,
+            DoubtedErasures.TABLE,
+            ErasedZones.TABLE,
+            SeenOperators.TABLE,
+            Restores.TABLE)
+        .forEach(table -> tables.put(table.name(), view.list(table)));
+    tables.put(Recomputations.TABLE_NAME, Recomputations.forBackup(view));
+    tables.put(Sinks.TABLE_NAME, Sinks.pausedForBackup(view));
     call.header("Cache-Control", "no-store").send(200, "application/json", Json.write(tables));
   }
 }

@@ -5,12 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /// Tells who holds a key. Just after the node was paused, every method waits for what it missed.
 public interface Authenticator {
-  /// Answers from this node's own copy of the keys. Null means that the key is wrong, revoked, or
-  /// too new for this node; [#authenticate] tells which.
+  /// Answers from this node's own copy of the keys. Null means that the key is wrong, revoked,
+  /// suspended, or too new for this node; [#authenticate] tells which.
   @Nullable Caller recognise(String key);
 
-  /// Returns the key's holder or throws a 401. Blocks to ask the cluster about a key that this node
-  /// does not know.
+  /// Returns the key's holder or throws a 401, or a 503 if it is suspended. Blocks to ask the
+  /// cluster about a key that this node does not know.
   Caller authenticate(String key);
 
   /// The same on a thread of its own.
@@ -23,7 +23,8 @@ public interface Authenticator {
     return "";
   }
 
-  /// Throws a 401 if the caller's key has been revoked since. Cheap, for long connections.
+  /// Throws a 401 if the caller's key has been revoked since, or a 503 if it is suspended. Cheap,
+  /// for long connections.
   void checkLive(Caller caller);
 
   /// The same by what the cluster knows now, and not by this node's copy. Blocks.

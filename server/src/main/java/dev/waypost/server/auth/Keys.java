@@ -8,6 +8,9 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.control.PauseWatch;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.doubt.Doubt;
+import dev.waypost.cluster.doubt.HeldBackException;
+import dev.waypost.cluster.doubt.SuspendedKeys;
 import dev.waypost.cluster.membership.joining.Founding;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.model.AlertIds;
@@ -37,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Keys implements Authenticator {
   private static final int MAX_LIVE_PER_OPERATOR = 1_000;
   private static final int REVOKED_KEPT_PER_OPERATOR = 1_000;
-  public static final Table<Stored> TABLE = new Table<>("keys", Stored.class);
+  public static final Table<Stored> TABLE = new Table<>(SuspendedKeys.KEYS_TABLE, Stored.class);
   private static final String PREFIX = "wp_";
   private static final int ID_BYTES = 6;
   private static final int SEAL_BYTES = 4;
@@ -185,6 +188,11 @@ public final class Keys implements Authenticator {
 
   @Override
   public @Nullable Caller recognise(String key) {
+    Caller holder = holderOf(key);
+    return holder == null || isSuspended(holder) ? null : holder;
+  }
+
+  private @Nullable Caller holderOf(String key) {
     pauses.awaitNews();
     byte[] bytes = key.getBytes(UTF_8);
     Admin current = admin();
@@ -206,10 +214,11 @@ public final class Keys implements Authenticator {
         || secret.serialOf(key) > admin().key().serial()) {
       control.refresh();
     }
-    Caller caller = recognise(key);
+    Caller caller = holderOf(key);
     if (caller == null) {
       throw new Problem(401, "this key is wrong, revoked, or from another cluster");
     }
+    requireUnsuspended(caller);
     return caller;
   }
 
@@ -224,6 +233,17 @@ public final class Keys implements Authenticator {
     if (!isLive(caller.keyId())) {
       throw new Problem(401, "this key has been revoked");
     }
+    requireUnsuspended(caller);
+  }
+
+  private void requireUnsuspended(Caller caller) {
+    if (isSuspended(caller)) {
+      throw Problem.of(new HeldBackException("after an override, keys are suspended", Doubt.KEYS));
+    }
+  }
+
+  private boolean isSuspended(Caller caller) {
+    return caller.operator() != null && SuspendedKeys.in(control.view());
   }
 
   /// As far as this node has heard.

@@ -3,6 +3,7 @@ package dev.waypost.server.problem;
 import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.catalog.CatalogUnavailableException;
 import dev.waypost.cluster.control.ControlUnavailableException;
+import dev.waypost.cluster.doubt.HeldBackException;
 import dev.waypost.cluster.feed.ExpiredCursorException;
 import dev.waypost.cluster.feed.LostCursorException;
 import dev.waypost.cluster.limit.LimitException;
@@ -73,6 +74,7 @@ public final class Problem extends WaypostException {
       case MalformedException e -> badRequest(detail(e));
       case ControlUnavailableException _,
           CatalogUnavailableException _,
+          HeldBackException _,
           UnansweredException _,
           PeerException _ ->
           unavailable(detail(failure));

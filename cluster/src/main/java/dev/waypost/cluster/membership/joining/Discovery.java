@@ -14,6 +14,7 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -68,6 +69,7 @@ public final class Discovery {
   private final FirstView firstView;
   private final AddressBook directory;
   private final NodeConfig config;
+  private final Path dataFolder;
   private final Member self;
   private final boolean isNew;
   private final Map<Address, Greeting> newCallers = new ConcurrentHashMap<>();
@@ -76,7 +78,13 @@ public final class Discovery {
 
   /// @param isNew whether this node's folder has never been part of a cluster
   public Discovery(
-      Peers peers, Mirror mirror, AddressBook directory, NodeConfig config, boolean isNew) {
+      Peers peers,
+      Mirror mirror,
+      AddressBook directory,
+      NodeConfig config,
+      Path dataFolder,
+      boolean isNew) {
+    this.dataFolder = dataFolder;
     this.peers = peers;
     this.mirror = mirror;
     firstView = new FirstView(peers, mirror);
@@ -284,7 +292,7 @@ public final class Discovery {
     if (!mayFound) {
       return "an earlier cluster may yet call on this address";
     }
-    SecondCluster.requireLeaveToFound(config);
+    SecondCluster.requireLeaveToFound(config, dataFolder);
     found(founders.values().stream().map(Greeting::from).toList(), backup);
     return "";
   }

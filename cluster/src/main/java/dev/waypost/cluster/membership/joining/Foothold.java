@@ -6,7 +6,11 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.doubt.Doubt;
+import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.cluster.doubt.Doubts;
+import dev.waypost.cluster.doubt.FirstClusters;
+import dev.waypost.cluster.doubt.SuspendedKeys;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
 import dev.waypost.cluster.peer.Address;
@@ -76,7 +80,7 @@ public record Foothold(
       }
       Optional<Path> setAside = folder.lastSetAside();
       boolean isNew = !identity.hasFounded() && setAside.isEmpty();
-      Discovery discovery = new Discovery(peers, mirror, directory, config, isNew);
+      Discovery discovery = new Discovery(peers, mirror, directory, config, folder.root(), isNew);
       discovery.refuseOldMembers();
       Witnesses witnesses = neighbours.witnesses();
       Shunned shunned =
@@ -90,7 +94,11 @@ public record Foothold(
       discovery.refuseOldMembers();
       CompletableFuture<Void> refused = new CompletableFuture<>();
       parts.add(new Chore("look for old releases", LOOK_AGAIN, () -> watch(discovery, refused)));
-      var second = new SecondCluster(peers, mirror, discovery.firstView(), folder.state());
+      var doubts = new Doubts();
+      doubts.add(Doubt.KEYS, new SuspendedKeys(control));
+      doubts.add(Doubt.ERASURES, new DoubtedErasures(control));
+      FirstClusters firsts = doubts.add(Doubt.APART, new FirstClusters(control));
+      var second = new SecondCluster(peers, mirror, discovery.firstView(), folder.state(), firsts);
       parts.add(
           new Chore(
               "look for this node's first cluster",
@@ -101,7 +109,7 @@ public record Foothold(
           folder.state(),
           identity,
           witnesses,
-          new Doubts(),
+          doubts,
           mirror,
           directory,
           peers,

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// @param erasures a file of the erasures that were ordered since that backup
 /// @param restoreArchive the URL to which that backup's archived history goes, instead of to the
 ///   disks
+/// @param sameSerials whether a copy of its disk may have that disk's serial number
 public record NodeConfig(
     Address listen,
     Address advertise,
@@ -34,7 +35,8 @@ public record NodeConfig(
     Rest rest,
     @Nullable ObjectStore restore,
     @Nullable Path erasures,
-    @Nullable String restoreArchive) {
+    @Nullable String restoreArchive,
+    boolean sameSerials) {
 
   public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);
 
@@ -55,6 +57,7 @@ public record NodeConfig(
         Rest.NEVER,
         null,
         null,
-        null);
+        null,
+        false);
   }
 }

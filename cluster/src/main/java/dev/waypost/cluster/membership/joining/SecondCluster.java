@@ -3,20 +3,29 @@ package dev.waypost.cluster.membership.joining;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
+import dev.waypost.cluster.doubt.FirstClusters;
+import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.RestoredCatalog;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.Address;
+import dev.waypost.cluster.peer.JoinSecret;
+import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /// The cluster that a member would found if it came back with an empty disk while all others were
 /// down. Its folder is that of a first start, so only its command line can prevent that. Where that
-/// does not, the second cluster gives way once the first calls.
+/// does not, the second cluster gives way once the first calls. If it has grown by then, it asks an
+/// administrator: see [FirstClusters].
 final class SecondCluster {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -24,26 +33,51 @@ final class SecondCluster {
   private final Mirror mirror;
   private final FirstView views;
   private final Path stateFolder;
+  private final FirstClusters firstClusters;
   private final CompletableFuture<String> claimed = new CompletableFuture<>();
 
-  SecondCluster(Peers peers, Mirror mirror, FirstView views, Path stateFolder) {
+  SecondCluster(
+      Peers peers, Mirror mirror, FirstView views, Path stateFolder, FirstClusters firstClusters) {
+    this.firstClusters = firstClusters;
     this.stateFolder = stateFolder;
     this.peers = peers;
     this.mirror = mirror;
     this.views = views;
   }
 
-  /// Throws if other machines may have a cluster with this node's secret, and nothing says that it
-  /// is to found one.
-  static void requireLeaveToFound(NodeConfig config) throws IOException {
+  /// Throws if there may be a cluster with this node's secret, and nothing says that it is to found
+  /// one. On the loopback, that cluster's folders would be on this machine.
+  static void requireLeaveToFound(NodeConfig config, Path dataFolder) throws IOException {
     if (config.join().isEmpty()
         && config.initialNodes() <= 1
         && !config.secret().isNew()
-        && !isLoopback(config.advertise())) {
+        && (!isLoopback(config.advertise()) || hasFellowBeside(dataFolder, config))) {
       throw new IOException(
           ("this folder is empty, and its secret may be that of a cluster which is down. Name all"
                   + " or three of that cluster's nodes in --join. To found a new cluster alone, start with --join %s")
               .formatted(config.advertise()));
+    }
+  }
+
+  private static boolean hasFellowBeside(Path dataFolder, NodeConfig config) {
+    File[] beside = dataFolder.toAbsolutePath().normalize().resolveSibling("").toFile().listFiles();
+    return config.restore() == null
+        && Stream.ofNullable(beside)
+            .flatMap(Stream::of)
+            .anyMatch(f -> isFellow(f.toPath(), config));
+  }
+
+  /// Whether a folder is that of a node whose cluster has a member at this address, and others.
+  private static boolean isFellow(Path folder, NodeConfig config) {
+    try {
+      ControlView view = Mirror.savedIn(DataFolder.stateIn(folder));
+      return view.members().size() > 1
+          && view.hasMemberAt(config.advertise())
+          && DataFolder.secretIn(folder)
+              .map(JoinSecret::text)
+              .equals(Optional.of(config.secret().text()));
+    } catch (IOException _) {
+      return false; // It is somebody else's.
     }
   }
 
@@ -60,15 +94,32 @@ final class SecondCluster {
   /// A node of another cluster with the same secret has called. It must be part of a working group,
   /// so that no forgotten folder ends a cluster by being started. This blocks.
   void onCallFrom(Address caller) throws IOException {
-    if (isAloneAsFounded(mirror.view())
-        && Peers.await(peers.callAt(caller, NodeReport.ASK, true, TIMEOUT)).replicas().stream()
-            .anyMatch(NodeReport.Replica::current)
-        && isFirstCluster(views.fetchFrom(caller))) {
+    if (!hasFoundedAlone() || !isWorking(caller)) {
+      return;
+    }
+    ControlView theirs = views.fetchFrom(caller);
+    if (!isFirstCluster(theirs)) {
+      return;
+    }
+    if (isAloneAsFounded(mirror.view())) {
       claimed.complete(
           "it began anew while the cluster of "
               + caller
               + ", which has a member at this address, was out of reach");
+    } else {
+      firstClusters.onCall(Founding.of(theirs).clusterId(), caller, peers.self().address());
     }
+  }
+
+  private boolean isWorking(Address node) {
+    return Peers.await(peers.callAt(node, NodeReport.ASK, true, TIMEOUT)).replicas().stream()
+        .anyMatch(NodeReport.Replica::current);
+  }
+
+  private boolean hasFoundedAlone() {
+    List<NodeId> self = List.of(peers.self().id());
+    return Founding.of(mirror.view()).placements().stream()
+        .allMatch(placement -> placement.replicas().equals(self));
   }
 
   private boolean isAloneAsFounded(ControlView view) {

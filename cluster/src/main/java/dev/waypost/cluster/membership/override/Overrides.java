@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.doubt.SuspendedKeys;
 import dev.waypost.cluster.membership.joining.Enrolment;
 import dev.waypost.cluster.membership.joining.NeighbourCalls;
 import dev.waypost.cluster.membership.placement.LocalReplicas;
@@ -257,6 +258,9 @@ public final class Overrides {
             ? control.withLogOf(heir, SURVEYED)
             : control.view();
     Change change = new Change();
+    if (alone.group().equals(GroupPlacement.CONTROL)) {
+      SuspendedKeys.begin(tables, change);
+    }
     Set<NodeId> holders = new TreeSet<>(placement.holders());
     holders.addAll(remains.missing());
     survey

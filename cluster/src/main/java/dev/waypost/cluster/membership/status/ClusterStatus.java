@@ -1,8 +1,10 @@
 package dev.waypost.cluster.membership.status;
 
+import dev.waypost.cluster.doubt.Doubt;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.NodeId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /// The cluster as its nodes report it now. This is the body of `GET /v1/cluster`.
@@ -29,11 +31,20 @@ public record ClusterStatus(
     Group catalog,
     List<Group> shards) {
 
+  /// Release 0.5.0 gives no `waits`.
+  public ClusterStatus {
+    waits = Objects.requireNonNullElse(waits, List.of());
+  }
+
   /// @param name see [dev.waypost.cluster.doubt.Doubt#word]
   /// @param command the one that ends it
   public record Wait(String name, String reason, String command) {
+    public String text() {
+      return reason + " To confirm, run: " + command;
+    }
+
     static Wait of(String name, String reason) {
-      return new Wait(name, reason, "waypost cluster confirm " + name);
+      return new Wait(name, reason, Doubt.commandFor(name));
     }
   }
 

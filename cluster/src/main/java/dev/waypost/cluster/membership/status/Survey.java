@@ -302,7 +302,7 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     criticalRacks.forEach(
         (rack, names) ->
             problems.add("The loss of rack " + rack + " would stop " + someOf(names) + "."));
-    waits.forEach(wait -> problems.add(wait.reason() + " To confirm, run: " + wait.command()));
+    waits.forEach(wait -> problems.add(wait.text()));
     return problems;
   }
 

@@ -49,7 +49,7 @@ class DiscoveryTest {
     b.register(GREET, _ -> greeting);
     mirror = new Mirror(folder);
     var config = NodeConfig.of(a.self().address(), List.of(other), JoinSecret.random());
-    discovery = new Discovery(a, mirror, new AddressBook(mirror), config, true);
+    discovery = new Discovery(a, mirror, new AddressBook(mirror), config, folder, true);
   }
 
   @AfterEach
