@@ -101,9 +101,15 @@ final class HindsightRun {
         stretches,
         Math.min(job.toMillis() - 1, knownMillis),
         erased,
-        !hasFault && !knowsAll() && oldestRules.compareTo(Rules.V4) > 0,
+        judgesOtherwise(),
         null,
         whole == null ? null : witness(whole, nowMillis));
+  }
+
+  /// A strict engine has no filter that remembers, and none has judged imported positions live.
+  private boolean judgesOtherwise() {
+    boolean isStrict = catalog.operator(job.operator()).settings(catalog.version()).strict();
+    return hasLive && !isStrict && !hasFault && !knowsAll() && oldestRules.compareTo(Rules.V4) > 0;
   }
 
   private List<SavedRow> rowsOf(Selection period) throws IOException {

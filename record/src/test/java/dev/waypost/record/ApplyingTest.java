@@ -115,6 +115,33 @@ class ApplyingTest extends WithVan {
         .contains(new Recomputed.Note(job, true, Omissions.NONE));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondCorrectionAfterRetentionBlamesNothingOnIt(boolean isImported) throws IOException {
+    shard.zones.configure(new OperatorSettings(OPERATOR, !isImported));
+    stay(AWAY, 70).stay(DOCK, 75).stay(200, 85).stay(STREET, 90).stay(AWAY, 100);
+    for (int until : new int[] {40, 100}) {
+      if (isImported) {
+        shard.passUntil(minute(until));
+        shard.importHistory(rows.subList(sent, until));
+        sent = until;
+      }
+      driveUntil(until);
+      shard.passUntil(minute(until) - 1);
+    }
+    shard.dropPositions(minute(65));
+    assertThat(shard.keptFromMillis).isGreaterThan(minute(0));
+
+    for (int eastMeters : new int[] {250, 100}) {
+      shard.edit(
+          Zone.of(OPERATOR, "dock", Town.box(-100, -100, eastMeters, 100))
+              .withEffectiveAt(minute(0)));
+      Recomputation job = Jobs.begin(shard, minute(65), minute(100));
+      assertThat(Jobs.apply(shard, job)).isEqualTo(Omissions.NONE);
+    }
+    assertThat(van.visits()).endsWith("70 to 75");
+  }
+
   private ApplyingTest stay(int eastMeters, int untilMinute) {
     for (int i = rows.size(); i < untilMinute; i++) {
       rows.add(
