@@ -200,6 +200,75 @@ class SpeedingTest {
     }
   }
 
+  @ParameterizedTest(name = "a fix every {0} s, polled every {1} s")
+  @CsvSource({"30, 20", "25, 20", "35, 20", "50, 20", "60, 20", "15, 10", "12, 10", "7, 5", "3, 2"})
+  void aPollsTimeIsNotThatOfItsFix(int fixSeconds, int pollSeconds) throws IOException {
+    for (int phase = 0; phase < pollSeconds; phase++) {
+      for (boolean strict : new boolean[] {false, true}) {
+        assertThat(polled(12, fixSeconds, pollSeconds, phase, strict)).isEmpty();
+        assertThat(polled(24, fixSeconds, pollSeconds, phase, strict)).hasSize(1);
+      }
+    }
+  }
+
+  private static List<Alert> polled(
+      int mps, int fixSeconds, int pollSeconds, int phase, boolean strict) throws IOException {
+    Road road = new Road().zone("town", 5_000, 15_000, LIMIT.withSpeedingAboveMps(13.9));
+    if (strict) {
+      road.trip.strict();
+    }
+    List<Position> fixes = new ArrayList<>();
+    for (int poll = 0, second = phase; mps * second < 16_000; second += pollSeconds) {
+      while (fixes.size() <= second / fixSeconds) {
+        fixes.add(road.at(0, 0, (double) mps * fixSeconds * fixes.size()));
+      }
+      road.arrives(second, Trip.with(fixes.getLast(), ++poll, Trip.START_MILLIS + 1_000L * second));
+      if (poll % 50 == 0) {
+        road.play().restart();
+      }
+    }
+    return road.alerts(Alert.Type.SPEEDING);
+  }
+
+  @Test
+  void aStopAtAPlaceThatIsHeldExcusesNoSpeedAfterIt() {
+    Courier van = new Courier(-600, 10, true);
+    van.road.zone("town", 0, 500, LIMIT.withSpeedingAboveMps(13.9));
+    van.driveTo(10).repeat(10, 6);
+    for (int meters : new int[] {100, 260, 420, 580}) {
+      van.report(meters, 1, p -> p);
+    }
+    assertThat(van.road.alerts(Alert.Type.SPEEDING)).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "{0} m/s, said to be {1}, every {2} s, from {3} m")
+  @CsvSource({
+    "2.6, 52.6, 10, -2000, 0",
+    "2.6, 52.6, 2, 10, 0",
+    "2.6, 52.6, 180, 10, 0",
+    "0, 52.6, 180, 10, 0",
+    "2.6, 277, 1, 10, 0",
+    "2.6, 25.5, 10, -2000, 0",
+    "7.2, 52.6, 10, -2000, 7",
+    "7.2, 7.2, 10, 10, 7",
+    "52.6, 52.6, 1, 10, 52",
+    "3, 6, 30, -2000, 6"
+  })
+  void aTrackRefutesAStatedSpeed(double mps, double stated, int seconds, int from, int alertMps) {
+    Road road = new Road().zone("harbour", 0, 9_000, LIMIT.withSpeedingAboveMps(4.1));
+    for (int i = 0; i < 120; i++) {
+      road.arrives(
+          seconds * i, road.at(i + 1L, seconds * i, from + mps * seconds * i).withSpeed(stated));
+    }
+    List<Alert> alerts = road.alerts(Alert.Type.SPEEDING);
+    assertThat(alerts).hasSize(Integer.signum(alertMps));
+    assertThat(alerts)
+        .allMatch(
+            alert ->
+                alert.notice() instanceof Notice.Speeding(int dmps)
+                    && Math.abs(dmps - 10 * alertMps) <= 15);
+  }
+
   @Test
   void aGlitchIsNoSpeed() {
     trip.edit(Trip.zone("A", Shape.box(9, 49, 11, 51)).withRules(LIMIT));

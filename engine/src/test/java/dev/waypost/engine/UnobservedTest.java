@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// `unobserved_s` is the sum of a stay's own silences, to the nearest tenth of a second.
 class UnobservedTest {
@@ -49,6 +51,42 @@ class UnobservedTest {
     assertThat(trip.alerts().getFirst().seq()).isEqualTo(41);
     assertThat(trip.alerts()).allMatch(alert -> alert.has(Alert.LATE));
     assertThat(trip.alerts().getLast().unobservedMillis()).isZero();
+  }
+
+  /// The steps are in seconds, and are taken in turn or, with `atRandom`, in any order.
+  @ParameterizedTest
+  @CsvSource({
+    "0.01 9.99, false, false",
+    "0.1 0.1 29.8, false, false",
+    "0.01 0.01 0.01 0.01 0.01 15, false, false",
+    "1 19, false, false",
+    "0.01 120, false, false",
+    "0.01 120, false, true",
+    "1 1 1 1 2, false, false",
+    "1 2 3, true, false",
+    "5 7 9 11 13 15 17 20, true, false",
+    "12 16 21 27 34 42 50 59, true, false"
+  })
+  void unevenStepsAreObserved(String steps, boolean atRandom, boolean counts) {
+    String[] seconds = steps.split(" ", -1);
+    Random random = new Random(1);
+    Courier van = new Courier(-500, 0, counts).zone("depot", 0, 60);
+    for (int i = 0; i < 600; i++) {
+      int turn = atRandom ? random.nextInt(seconds.length) : i % seconds.length;
+      van.intervalSeconds = Double.parseDouble(seconds[turn]);
+      van.report(i < 20 || i > 580 ? -500 : 0, 1, p -> p);
+    }
+    Alert exit = van.road.alerts(Alert.Type.EXIT).getFirst();
+    assertThat(exit.unobservedMillis()).isLessThanOrEqualTo(atRandom ? exit.dwellMillis() / 50 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 5", "10, 30", "30, 60", "1, 5", "0.2, 100"})
+  void withNoSeqAMissedBeatIsNot(double interval, int lostSeconds) {
+    Courier van = new Courier(0, interval, false).zone("depot", 0, 60);
+    van.stand(20).sleep(lostSeconds).stand(20).report(500, 10, p -> p);
+    assertThat(van.road.alerts(Alert.Type.EXIT).getFirst().unobservedMillis())
+        .isEqualTo(Math.round(1_000 * (interval + lostSeconds)));
   }
 
   private static void check(Random random, boolean strict) {

@@ -383,7 +383,8 @@ public final class Timeline {
   /// Hands on a position that was taken `step` after the last, or at an unknown time if that is -1.
   private void offer(Device device, Fix fix, long missing, long step) {
     world.count(Counter.GAPS_GIVEN_UP, missing > 0 ? 1 : 0);
-    if (missing > 0 || Unobserved.isSilence(device, step)) {
+    if ((missing > 0 && Unobserved.isGap(device, fix, step))
+        || Unobserved.isSilence(device, step)) {
       Unobserved.add(device, fix.timeMillis, step);
     }
     if (step >= 1 && (missing == 0 || fix.byTime || Habits.measuresGapsByTime(device))) {

@@ -13,6 +13,8 @@ import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.track.Estimate;
+import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.grid.Clearance;
 import dev.waypost.geo.memory.IntList;
 import dev.waypost.geo.search.ZoneProbe;
@@ -46,6 +48,7 @@ public final class Judge {
   private final Borderline borderline;
   private final Docks docks;
   private final Speeding speeding;
+  private final Sleepers sleepers;
   private final ZoneView before = new ZoneView();
   private final ZoneView view = new ZoneView();
 
@@ -73,6 +76,7 @@ public final class Judge {
     this.borderline = new Borderline(world, transitions, bays);
     this.docks = new Docks(world, transitions, bays);
     this.speeding = new Speeding(world, transitions);
+    this.sleepers = new Sleepers(edits);
   }
 
   /// Judges a position if it is plain that no alert can come of it, and returns whether it did.
@@ -114,6 +118,10 @@ public final class Judge {
     if (!device.has(Device.PLACED)) {
       appear(device, latE7, lonE7);
     } else if (isRevised(device, operator) || device.has(Device.PINS)) {
+      if (place.fromRest && Sleepers.wakes(device, fix, place.wasHeld)) {
+        reclassifyAsleep(device, fix, place, decidedSeq, flags);
+        transitions.at(fix, noiseMeters, decidedSeq, flags);
+      }
       moveAmongEdits(device, fix, place, decidedSeq, flags, wasTentative);
     } else if (moves(device, place)) {
       move(device, fix, place, staysClear(device, place), wasTentative);
@@ -139,6 +147,35 @@ public final class Judge {
       }
     }
     remember(device, fix, place);
+  }
+
+  /// Notes a position that is not believed.
+  void passOver(Device device, Fix fix) {
+    speeding.passOver(device, fix);
+  }
+
+  /// For a position that has just been taken, and is held as the first suspect.
+  void suspect(Device device, Fix fix) {
+    if (Sleepers.wakes(device, fix, false)
+        && device.has(Device.PLACED)
+        && (!device.has(Device.MOVING)
+            || TrackFilter.mayHaveStopped(device.row(), device.filterAt()))) {
+      setView(device, fix);
+      var raw = new Estimate();
+      raw.setExact(fix.latE7, fix.lonE7);
+      raw.noiseMeters = device.marginMeters();
+      reclassifyAsleep(device, fix, raw, fix.seq, 0);
+    }
+    anticipate(device, fix, fix.seq);
+  }
+
+  private void reclassifyAsleep(
+      Device device, Fix fix, Estimate place, long decidedSeq, int flags) {
+    Edits.Plan stood = touchedBy(device, fix, edits.planInPlace(device, view));
+    if (!stood.changes().isEmpty()) {
+      Edits.Plan woken = edits.plan(device, view, place.latE7, place.lonE7, place.noiseMeters);
+      sleepers.reclassify(device, stood, woken, fix, decidedSeq, flags);
+    }
   }
 
   private boolean isEndedByEdit(Device device, int revision) {
@@ -301,7 +338,7 @@ public final class Judge {
 
   /// For a position that is held as a possible glitch: logs at once what edits explain both there
   /// and at the last place, since that stands whether or not it is believed.
-  void anticipate(Device device, Fix suspect, long newestSeq) {
+  private void anticipate(Device device, Fix suspect, long newestSeq) {
     setView(device, suspect);
     if (device.has(Device.PLACED) && meetsEdit(device, device.operator())) {
       Edits.Plan plan = planAhead(device, suspect);

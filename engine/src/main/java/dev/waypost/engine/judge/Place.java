@@ -6,4 +6,10 @@ import dev.waypost.engine.track.Estimate;
 public final class Place extends Estimate {
   /// The place's clearance, if the step here is already known to cross no edge.
   public long clearance;
+
+  /// Whether the device was not known to be moving at its last place.
+  boolean fromRest;
+
+  /// Whether its position has been a suspect.
+  boolean wasHeld;
 }

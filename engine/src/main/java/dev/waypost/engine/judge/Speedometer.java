@@ -3,16 +3,21 @@ package dev.waypost.engine.judge;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Haste.Waypoint;
+import dev.waypost.engine.state.Repeat;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Provision;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// How fast a device was at a position that is about to become its believed one.
 ///
 /// @param before the [Haste#trail] up to its last position, if that has one
-record Speedometer(Device device, Fix fix, Place place, List<Waypoint> before) {
+/// @param repeat one that may have made its step seem briefer than it was
+record Speedometer(
+    Device device, Fix fix, Place place, List<Waypoint> before, @Nullable Repeat repeat) {
   private static final int FASTEST_DMPS = 100_000;
 
   /// A track that is slower than a speed by this factor shows that it was sent in knots.
@@ -30,9 +35,18 @@ record Speedometer(Device device, Fix fix, Place place, List<Waypoint> before) {
   /// Noise mostly drifts, and only this share of it changes within a few seconds.
   private static final double JITTER_SHARE = 0.25;
 
+  /// A track refutes a stated speed if it is slower by this factor.
+  private static final double REFUTING_TIMES = 3;
+
+  /// In a longer step a vehicle can stop or turn round, so the factor grows by one in this time.
+  private static final double MANOEUVRE_MILLIS = 10 * Limits.SECOND;
+
+  /// Few things that are tracked are this fast, but many a code for "unknown" is.
+  private static final int WILD_DMPS = 400;
+
   /// False if it plainly has no speed.
   static boolean mayMove(Device device, Fix fix, Place place) {
-    Speedometer meter = new Speedometer(device, fix, place, List.of());
+    Speedometer meter = new Speedometer(device, fix, place, List.of(), null);
     return fix.speedDmps > 0 || meter.aloneDmps() > 0 || meter.isBriefStep();
   }
 
@@ -58,6 +72,25 @@ record Speedometer(Device device, Fix fix, Place place, List<Waypoint> before) {
             : Math.min(partsDmps, dmpsBetween(first, next, jitterMeters));
     int steadyDmps = Math.min(partsDmps, dmpsFrom(first, place.noiseMeters));
     return Math.max(aloneDmps(), steadyDmps);
+  }
+
+  /// For a position that is fast, as the last was: whether the step between them is far too short
+  /// for the speed that was sent. A made-up trip may give any speed, if it is a likely one.
+  boolean refutesStated() {
+    long millis = fix.timeMillis - device.believedTimeMillis();
+    if (fix.statedDmps() <= 0
+        || millis <= 0
+        || !isMeasurable()
+        || !device.follows(Provision.THE_TRACK_BOUNDS_A_SPEED)) {
+      return false;
+    }
+    boolean wild = fix.statedDmps() >= WILD_DMPS;
+    if (fix.latE7 == device.latE7() && fix.lonE7 == device.lonE7()) {
+      return wild && !TrackFilter.looksTyped(fix.latE7, fix.lonE7);
+    }
+    double times = wild ? REFUTING_TIMES : Math.max(REFUTING_TIMES, millis / MANOEUVRE_MILLIS);
+    int mostDmps = dmpsFrom(lastPlace(), -JITTER_SHARE * place.noiseMeters);
+    return (wild || place.established) && fix.statedDmps() > times * mostDmps;
   }
 
   /// Whether this position and the last have speeds whose unit is a guess. Only the way between two
@@ -121,12 +154,17 @@ record Speedometer(Device device, Fix fix, Place place, List<Waypoint> before) {
 
   /// The speed that was sent, or else the least that explains the step, given the device's noise.
   private int aloneDmps() {
-    if (isStated()) {
-      return fix.speedDmps;
+    return isStated() ? fix.speedDmps : stepDmps();
+  }
+
+  /// The least speed that explains the step.
+  int stepDmps() {
+    long lastMillis = device.believedTimeMillis();
+    if (!isMeasurable() || fix.timeMillis <= lastMillis) {
+      return 0;
     }
-    return isMeasurable() && fix.timeMillis > device.believedTimeMillis()
-        ? dmpsFrom(lastPlace(), place.noiseMeters)
-        : 0;
+    double share = repeat == null ? 1 : repeat.shareOf(lastMillis, fix.timeMillis);
+    return (int) Math.round(share * dmpsFrom(lastPlace(), place.noiseMeters));
   }
 
   /// A guessed speed in the unit that the track shows, or as it was read if that shows none.

@@ -7,6 +7,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.track.Leaps;
+import dev.waypost.engine.track.Returns;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.engine.track.TrackFilter.Verdict;
 import dev.waypost.engine.track.Undecided;
@@ -45,6 +46,7 @@ public final class Tracker {
   private final Undecided window = new Undecided();
   private final Place place = new Place();
   private final Leaps leaps = new Leaps();
+  private final Returns returns = new Returns();
   private final Fix newest = new Fix();
 
   /// The suspects of the device under review.
@@ -80,10 +82,12 @@ public final class Tracker {
       world.count(Counter.UNUSABLE);
       return Verdict.DROP;
     }
+    into.wasHeld = false;
     if (device.has(Device.PLACED)) {
       fix.timeMillis = Math.max(fix.timeMillis, device.believedTimeMillis());
     }
     if (device.operator().strict) {
+      into.fromRest = !device.has(Device.MOVING);
       device.set(
           Device.MOVING,
           fix.statedDmps() >= MOVING_DMPS || hasTravelled(device, fix, fix.latE7, fix.lonE7));
@@ -91,6 +95,9 @@ public final class Tracker {
       into.setExact(fix.latE7, fix.lonE7);
       into.clearance = Clearance.NONE;
       return Verdict.BELIEVE;
+    }
+    if (CoarseFixes.coversPlace(device, fix)) {
+      return stayPut(device, fix, into);
     }
     if (device.has(Device.TENTATIVE)) {
       UnseenSilence.amidDoubt(world, device, fix, device.believedTimeMillis(), usualMillis(device));
@@ -111,10 +118,40 @@ public final class Tracker {
     return note(verdict, device, fix, into);
   }
 
+  /// Takes one of the [CoarseFixes] for a sign that the device is still at its place. That settles
+  /// nothing near an edge.
+  private Verdict stayPut(Device device, Fix fix, Place into) {
+    TrackFilter.noteUnbroken(device.row(), device.filterAt());
+    if (device.has(Device.TENTATIVE)) {
+      world.count(Counter.UNUSABLE);
+      return Verdict.STALE;
+    }
+    device.heard(fix.arrivedAt);
+    into.fromRest = !device.has(Device.MOVING);
+    device.set(Device.MOVING, false);
+    into.setExact(device.placeLatE7(), device.placeLonE7());
+    into.noiseMeters = device.marginMeters();
+    into.clearance = Clearance.NONE;
+    return Verdict.BELIEVE;
+  }
+
+  /// The same while positions are held. If nothing better comes, they are ruled on as in a silence.
+  private void followCoarse(Device device, Fix fix) {
+    long sinceMillis =
+        fix.timeMillis - device.suspect(device.suspectCount() - 1, newest).timeMillis;
+    if (sinceMillis > Limits.OUTAGE_WAIT_MILLIS + Limits.QUIET_INTERVALS * usualMillis(device)) {
+      presume(device);
+      device.set(Device.MOVING, false);
+      offer(device, fix);
+    } else {
+      world.count(Counter.UNUSABLE);
+    }
+  }
+
   /// Holds a position as the first of the device's suspects.
   public void suspect(Device device, Fix fix) {
     device.addSuspect(fix);
-    judge.anticipate(device, fix, fix.seq);
+    judge.suspect(device, fix);
     world.count(Counter.SUSPECTED);
   }
 
@@ -128,6 +165,16 @@ public final class Tracker {
     int leap = findLeap(device, count);
     if (leap != NO_LEAP) {
       followLeap(device, leap, fix);
+      return;
+    }
+    if (!strict
+        && (CoarseFixes.coversPlace(device, fix)
+            || CoarseFixes.coversSuspect(device, fix, suspects[count - 1]))) {
+      followCoarse(device, fix);
+      return;
+    }
+    if (!strict && holdsReturn(device) && (count > 1 || isSamePlace(fix, suspects[0]))) {
+      followReturn(device, fix);
       return;
     }
     if (count >= Undecided.CAPACITY) {
@@ -179,14 +226,8 @@ public final class Tracker {
   private void followLeap(Device device, int leap, Fix fix) {
     long doubtedUntil = suspects[leap].timeMillis + doubtMillis(device, leap);
     int count = device.suspectCount();
-    device.suspect(count - 1, newest);
-    fix.timeMillis = Math.max(fix.timeMillis, newest.timeMillis);
+    pairWithNewest(device, fix);
     long stepMillis = fix.timeMillis - newest.timeMillis;
-    UnseenSilence.amidDoubt(world, device, fix, newest.timeMillis, usualMillis(device));
-    device.heard(fix.arrivedAt);
-    window.clear();
-    addToWindow(device, newest);
-    addToWindow(device, fix);
     if (leaps.isBack(device.row(), device.filterAt(), window)) {
       device.dropSuspects();
       for (int i = 0; i < leap; i++) {
@@ -203,6 +244,58 @@ public final class Tracker {
     } else {
       world.count(Counter.GLITCHES);
     }
+  }
+
+  /// Hears a position that comes during a long hold, and leaves only it and the [#newest] suspect
+  /// in the window.
+  private void pairWithNewest(Device device, Fix fix) {
+    device.suspect(device.suspectCount() - 1, newest);
+    fix.timeMillis = Math.max(fix.timeMillis, newest.timeMillis);
+    UnseenSilence.amidDoubt(world, device, fix, newest.timeMillis, usualMillis(device));
+    device.heard(fix.arrivedAt);
+    window.clear();
+    addToWindow(device, newest);
+    addToWindow(device, fix);
+  }
+
+  /// For a window that has the first of the device's suspects.
+  private boolean holdsReturn(Device device) {
+    return filter.holdsReturn(device.row(), device.filterAt(), window);
+  }
+
+  private static boolean isSamePlace(Fix one, Fix other) {
+    return one.latE7 == other.latE7 && one.lonE7 == other.lonE7;
+  }
+
+  /// Takes a position that comes while one of the [Returns] is held, and believes or forgets that
+  /// if it can.
+  private void followReturn(Device device, Fix fix) {
+    int count = device.suspectCount();
+    long spanMillis = fix.timeMillis - suspects[0].timeMillis;
+    boolean hasLasted = returns.hasLasted(device.row(), device.filterAt(), window, spanMillis);
+    pairWithNewest(device, fix);
+    if (isSamePlace(fix, newest)) {
+      hold(device, fix);
+      if ((hasLasted && Returns.areMany(count + 1, spanMillis)) || count >= MOST_SUSPECTS) {
+        believeReturn(device);
+      }
+      return;
+    }
+    if (Returns.areMany(count, newest.timeMillis - suspects[0].timeMillis)
+        && returns.isLeftBy(device.row(), device.filterAt(), window)) {
+      hold(device, fix);
+      believeReturn(device);
+    } else {
+      device.dropSuspects();
+      world.count(Counter.UNUSABLE, count);
+      TrackFilter.noteUnbroken(device.row(), device.filterAt());
+      offer(device, fix);
+    }
+  }
+
+  private void believeReturn(Device device) {
+    returns.accept(device.row(), device.filterAt(), newest.latE7, newest.lonE7);
+    review(device, loadSuspects(device), false, 0);
   }
 
   /// Adds to the suspects without a ruling.
@@ -276,7 +369,10 @@ public final class Tracker {
   /// The interval that a silence is measured in.
   public static long usualMillis(Device device) {
     return Math.max(
-        TrackFilter.usualIntervalMillis(device.row(), device.filterAt()), Limits.SECOND);
+        device.has(Device.SUSPECTS)
+            ? TrackFilter.awakeIntervalMillis(device.row(), device.filterAt())
+            : TrackFilter.usualIntervalMillis(device.row(), device.filterAt()),
+        Limits.SECOND);
   }
 
   private boolean isAtBays(Device device) {
@@ -300,6 +396,10 @@ public final class Tracker {
     if (device.has(Device.SUSPECTS)) {
       int count = loadSuspects(device);
       newestSeq = suspects[count - 1].seq;
+      if (holdsReturn(device)
+          && Returns.areMany(count, suspects[count - 1].timeMillis - suspects[0].timeMillis)) {
+        returns.accept(device.row(), device.filterAt(), suspects[0].latE7, suspects[0].lonE7);
+      }
       review(device, count, true, Alert.PRESUMED);
     }
     judge.presume(device, newestSeq);
@@ -354,6 +454,7 @@ public final class Tracker {
   private void review(Device device, int count, boolean last, int flags) {
     long newestSeq = suspects[count - 1].seq;
     device.dropSuspects();
+    place.wasHeld = true;
     for (int first = 0; first < count; first++) {
       Verdict verdict = filter.review(device.row(), device.filterAt(), window, last, place);
       if (verdict == Verdict.WAIT) {
@@ -378,8 +479,10 @@ public final class Tracker {
     if (verdict != Verdict.BELIEVE) {
       world.count(Counter.GLITCHES, verdict == Verdict.DROP ? 1 : 0);
       world.count(Counter.UNUSABLE, verdict == Verdict.STALE ? 1 : 0);
+      judge.passOver(device, fix);
       return verdict;
     }
+    into.fromRest = !device.has(Device.MOVING);
     boolean moving = TrackFilter.isMoving(device.row(), device.filterAt());
     boolean still = !moving && hasNotBudged(device, into);
     device.set(

@@ -50,11 +50,27 @@ public final class Intervals {
 
   /// The shortest of the last four, or 0 if there has been none.
   public static long shortestMillis(long word) {
+    return shortestMillis(word, 0);
+  }
+
+  /// The same, of those that are no shorter than `leastMillis`.
+  public static long shortestMillis(long word, long leastMillis) {
     long shortest = 0;
     for (long rest = word; rest != 0; rest >>>= Short.SIZE) {
-      shortest = shortest == 0 ? millis(rest) : Math.min(shortest, millis(rest));
+      if (millis(rest) >= leastMillis) {
+        shortest = shortest == 0 ? millis(rest) : Math.min(shortest, millis(rest));
+      }
     }
     return shortest;
+  }
+
+  /// How many of the last four are within `slackMillis` of a time.
+  public static int countNear(long word, long millis, long slackMillis) {
+    int count = 0;
+    for (long rest = word; rest != 0; rest >>>= Short.SIZE) {
+      count += Math.abs(millis(rest) - millis) <= slackMillis ? 1 : 0;
+    }
+    return count;
   }
 
   public static long longestMillis(long word) {

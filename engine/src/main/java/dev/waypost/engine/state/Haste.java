@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /// A device's speeding. Episodes go by names that hold no handle, so a compaction leaves them
 /// alone.
@@ -15,16 +16,27 @@ import java.util.TreeSet;
 /// @param alerted those that have had their alert
 /// @param trail the places that a speed is measured from: one that is several seconds old, the one
 ///   that will take its place, and the latest
+/// @param repeat the last place that it repeated on the move, while that bears on its speed
 public record Haste(
-    Mark at, SortedSet<String> fast, SortedSet<String> alerted, List<Waypoint> trail) {
+    Mark at,
+    SortedSet<String> fast,
+    SortedSet<String> alerted,
+    List<Waypoint> trail,
+    @Nullable Repeat repeat) {
   /// A believed place, when the device was there, and its speed if the unit of that is a guess.
   public record Waypoint(long timeMillis, int latE7, int lonE7, int guessedDmps) {}
 
   /// Stands for the number of `fast` episodes if a trail comes first.
   private static final int HAS_TRAIL = Integer.MAX_VALUE;
 
+  /// The same for a repeat, which comes before both.
+  private static final int HAS_REPEAT = HAS_TRAIL - 1;
+
   void writeTo(ByteWriter out) {
     at.writeTo(out);
+    if (repeat != null) {
+      repeat.writeTo(out.varint(HAS_REPEAT));
+    }
     if (!trail.isEmpty()) {
       out.varint(HAS_TRAIL).varint(trail.size());
       trail.forEach(
@@ -44,13 +56,15 @@ public record Haste(
     Mark at = Mark.readFrom(in);
     List<Waypoint> trail = new ArrayList<>();
     int fast = in.count();
+    Repeat repeat = fast == HAS_REPEAT ? Repeat.readFrom(in) : null;
+    fast = repeat == null ? fast : in.count();
     if (fast == HAS_TRAIL) {
       for (int left = in.count(); left > 0; left--) {
         trail.add(new Waypoint(in.signed(), in.i32(), in.i32(), in.count()));
       }
       fast = in.count();
     }
-    return new Haste(at, readNames(in, fast), readNames(in, in.count()), trail);
+    return new Haste(at, readNames(in, fast), readNames(in, in.count()), trail, repeat);
   }
 
   private static SortedSet<String> readNames(ByteReader in, int count) {

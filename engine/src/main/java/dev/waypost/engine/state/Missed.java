@@ -15,6 +15,12 @@ public final class Missed {
     return skipped >= Integer.SIZE - 1 ? -1 : bits << (skipped + 1) | ((1 << skipped) - 1);
   }
 
+  /// Whether a number above this one of the present count is remembered as given up.
+  public static boolean anyAfter(Device device, long seq) {
+    long count = Math.clamp(device.seq() - seq - 1, 0, Integer.SIZE);
+    return (device.missed() & ((1L << count) - 1)) != 0;
+  }
+
   /// Whether a `seq` of the present count has a bit.
   public static boolean remembers(Device device, long seq) {
     return device.seq() - seq <= Integer.SIZE;

@@ -3,10 +3,22 @@ package dev.waypost.engine.state;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 
 /// The time in which a device was not heard: gaps that were given up, and silences. The row keeps
 /// the total in tenths of a second, with what rounding has left, and an episode both at its start.
 public final class Unobserved {
+  /// Positions that are closer than this may be parts of one report.
+  private static final long BURST_MILLIS = 900;
+
+  /// A step may be this much longer for times that are rounded to seconds.
+  private static final long ROUNDING_MILLIS = 2 * Limits.SECOND;
+
+  /// Of its last four intervals, so many must agree for a device to have a beat.
+  private static final int ON_BEAT = 3;
+
+  private static final int SLACK_PARTS = 10;
+
   private Unobserved() {}
 
   /// Whether so long between two positions is over a minute and three usual intervals.
@@ -15,7 +27,25 @@ public final class Unobserved {
       return false;
     }
     long usual = Intervals.likelyMillis(device.intervals());
+    if (usual < BURST_MILLIS && device.follows(Provision.UNEVEN_STEPS_ARE_OBSERVED)) {
+      usual = Math.max(usual, Intervals.shortestMillis(device.intervals(), BURST_MILLIS));
+    }
     return usual > 0 && millis > Limits.QUIET_INTERVALS * usual;
+  }
+
+  /// For a step that seems to lack positions: whether it does. If only its length says so, the
+  /// device must have kept a beat, and have missed it.
+  public static boolean isGap(Device device, Fix fix, long millis) {
+    if (!(fix.byTime || Habits.measuresGapsByTime(device))
+        || !device.follows(Provision.UNEVEN_STEPS_ARE_OBSERVED)) {
+      return true;
+    }
+    long beat = device.usualIntervalMillis();
+    long slack = beat / SLACK_PARTS;
+    return beat >= BURST_MILLIS
+        && millis > 3 * beat / 2 + ROUNDING_MILLIS
+        && Math.min(millis % beat, beat - millis % beat) <= slack + ROUNDING_MILLIS
+        && Intervals.countNear(device.intervals(), beat, slack) >= ON_BEAT;
   }
 
   /// Adds the time before a position, if it is known.

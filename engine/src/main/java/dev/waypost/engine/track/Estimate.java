@@ -77,6 +77,11 @@ public class Estimate {
     parked = false;
   }
 
+  /// The exit margin that a stated accuracy calls for.
+  public static float marginFor(int accuracyDm) {
+    return MARGIN_SIGMAS * root(Noise.reported(accuracyDm));
+  }
+
   /// The error of the place, on each axis.
   public float errorMeters() {
     return sigmaMeters / root(1 + stoodMillis / INDEPENDENT_MILLIS);

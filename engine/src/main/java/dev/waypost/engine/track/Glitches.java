@@ -18,10 +18,10 @@ final class Glitches {
   private static final int MAX_SPAN_MILLIS = 20_000;
 
   /// One position a minute, with some slack for an uneven timer.
-  private static final int SLOWEST_MILLIS = 66_000;
+  static final int SLOWEST_MILLIS = 66_000;
 
   /// The same for one in 90 s, if the track shows a receiver's noise and so was not typed.
-  private static final int SLOWEST_NOISY_MILLIS = 99_000;
+  static final int SLOWEST_NOISY_MILLIS = 99_000;
 
   /// At a slower rate, more true positions on the move would be dropped than glitches, unless the
   /// step is a spurt: faster than the last by this much.
@@ -204,7 +204,7 @@ final class Glitches {
         && !StaleFixes.looksRounded(track.latE7, track.lonE7);
   }
 
-  /// Whether a noisy receiver has gone on reporting. One that wakes is believed at once.
+  /// Whether a noisy receiver has gone on reporting. One that wakes is left to [Waking].
   private static boolean isDriving(Track track, Step step) {
     long elapsedMillis = step.elapsedMillis;
     boolean goesOn =
@@ -239,7 +239,7 @@ final class Glitches {
   }
 
   /// How many positions a glitch that starts the window may have, counting those still to come.
-  private static int longestGlitch(Undecided window) {
+  static int longestGlitch(Undecided window) {
     for (int i = 1; i < MAX_POSITIONS && i < window.size(); i++) {
       if (window.timeMillis[i] - window.timeMillis[0] > MAX_SPAN_MILLIS) {
         return i;

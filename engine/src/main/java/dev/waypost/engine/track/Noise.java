@@ -100,7 +100,7 @@ final class Noise {
     return Math.max(track.stepVariance - WHITE_VARIANCE, 0) * steps + LEAST_DRIFT_VARIANCE;
   }
 
-  private static float reported(int accuracyDm) {
+  static float reported(int accuracyDm) {
     return square(accuracyDm * (0.1f / ACCURACY_SIGMAS));
   }
 }

@@ -7,7 +7,7 @@ import static dev.waypost.engine.track.Floats.square;
 /// A noisy receiver never measures exactly the same place twice. But made-up trips return to their
 /// places, and many receivers hold their place while they stand, so a repeat alone shows nothing.
 final class StaleFixes {
-  private static final int MOVING_DMPS = 30;
+  static final int MOVING_DMPS = 30;
   private static final int STANDING_DMPS = 10;
 
   /// An accuracy that goes from fine to poor while the place stays the same marks a lost fix.
@@ -58,11 +58,15 @@ final class StaleFixes {
   /// The same for a repeat of a jump that is still held: a receiver whose place wanders as it
   /// stands says that it stands, but somewhere else, and no longer wanders.
   static boolean isFrozenOnJump(Track track, Step step) {
-    return track.has(Track.WANDERS)
-        && track.standing >= Track.ESTABLISHED
+    return wandersHere(track)
         && step.speedDmps >= 0
         && step.speedDmps < STANDING_DMPS
         && step.elapsedMillis < LONGEST_MILLIS;
+  }
+
+  /// Whether it has stood for some positions, and does not hold its place.
+  static boolean wandersHere(Track track) {
+    return track.has(Track.WANDERS) && track.standing >= Track.ESTABLISHED;
   }
 
   /// Whether a position is one of the device's recent places. On its track that can happen by
@@ -178,6 +182,32 @@ final class StaleFixes {
   static void remember(Track track, int latE7, int lonE7) {
     track.olderPlaces = track.olderPlaces << HASH_BITS | track.newerPlaces >>> (3 * HASH_BITS);
     track.newerPlaces = track.newerPlaces << HASH_BITS | hash(latE7, lonE7);
+  }
+
+  /// Whether this is the newest of them.
+  static boolean isNewest(Track track, int latE7, int lonE7) {
+    return (char) track.newerPlaces == hash(latE7, lonE7);
+  }
+
+  /// Whether the last believed place has been passed over as an old fix since.
+  static boolean wasLastResent(Track track) {
+    return isNewest(track, track.latE7, track.lonE7)
+        && (char) (track.newerPlaces >>> HASH_BITS) == (char) track.newerPlaces;
+  }
+
+  static void forget(Track track, int latE7, int lonE7) {
+    int hash = hash(latE7, lonE7);
+    track.newerPlaces = without(track.newerPlaces, hash);
+    track.olderPlaces = without(track.olderPlaces, hash);
+    track.stoodPlace = track.stoodPlace == hash >>> STOOD_SHIFT ? 0 : track.stoodPlace;
+  }
+
+  private static long without(long places, int hash) {
+    long rest = places;
+    for (int shift = 0; shift < Long.SIZE; shift += HASH_BITS) {
+      rest ^= (char) (places >>> shift) == hash ? (long) hash << shift : 0;
+    }
+    return rest;
   }
 
   /// A glitch may be a place from longer ago, which will come again.

@@ -14,7 +14,7 @@ import java.util.Arrays;
 /// 1  its time (50 bits) | steady positions (3) | left to drop (2) | standing positions (9)
 /// 2  metres east | north from there to the smoothed place
 /// 3  the last step in metres a second, east | north
-/// 4  step variance (24) | whiteness (8) | drift variance (24) | seconds of repeats (8)
+/// 4  step variance (24) | dozes (1) | whiteness (7) | drift variance (24) | seconds of repeats (8)
 /// 5  signs (2) | times moved up in a queue (2) | a sign (1) | usual interval in ms (27) |
 ///    hash of where it last stood (13) | signs (6) | noise samples (13)
 /// 6  hashes of its four latest places
@@ -64,6 +64,7 @@ final class Track {
   private static final int STOOD_PLACE_SHIFT = 19;
 
   private static final int SAMPLES = FINE - 1;
+  private static final int DOZES = 1 << 7;
   private static final long BESIDE_VARIANCES = 0xff_0000_00ffL;
 
   /// Nobody types a shorter step.
@@ -90,6 +91,10 @@ final class Track {
 
   /// See [StepNoise#isWhite].
   int whiteness;
+
+  /// Whether it reported often, and has slept since it last moved. Its usual interval may then be
+  /// that of its heartbeats.
+  boolean dozes;
 
   /// How long before [#timeMillis] its place was last a fresh fix.
   int repeatedSeconds;
@@ -153,6 +158,11 @@ final class Track {
     return has(CRAWLING);
   }
 
+  /// Whether it stands, or was braking and did not say that it still moved.
+  boolean mayHaveStopped() {
+    return standing > 0 || (has(BRAKING) && !showsSpeed());
+  }
+
   /// Whether the last position differed from the one before.
   boolean hasStepped() {
     return stepEastMps != 0 || stepNorthMps != 0;
@@ -204,7 +214,8 @@ final class Track {
   private void loadLearned(long variances, long habits) {
     stepVariance = highFloat(variances & ~BESIDE_VARIANCES);
     driftVariance = lowFloat(variances & ~BESIDE_VARIANCES);
-    whiteness = high(variances) & 0xff;
+    whiteness = high(variances) & (DOZES - 1);
+    dozes = (high(variances) & DOZES) != 0;
     repeatedSeconds = (int) variances & 0xff;
     intervalMillis = high(habits) & INTERVAL;
     samples = (int) habits & SAMPLES;
@@ -238,7 +249,7 @@ final class Track {
     row[at + 3] = floats(stepEastMps, stepNorthMps);
     row[at + 4] =
         (floats(stepVariance, driftVariance) & ~BESIDE_VARIANCES)
-            | pair(whiteness, repeatedSeconds);
+            | pair(dozes ? whiteness | DOZES : whiteness, repeatedSeconds);
     row[at + 5] =
         pair(
             moveUps << MOVE_UPS_SHIFT | (signs & HIGH_SIGNS) | intervalMillis,
@@ -269,6 +280,10 @@ final class Track {
 
   static int intervalMillis(long[] row, int at) {
     return high(row[at + 5]) & INTERVAL;
+  }
+
+  static boolean dozes(long[] row, int at) {
+    return (high(row[at + 4]) & DOZES) != 0;
   }
 
   static void setTime(long[] row, int at, long timeMillis) {

@@ -65,18 +65,26 @@ public final class TrackFilter {
   public Verdict review(long[] row, int at, Undecided window, boolean last, Estimate into) {
     int lat = window.latE7[0];
     int lon = window.lonE7[0];
-    measure(row, at, window.timeMillis[0], lat, lon, window.accuracyDm[0], window.speedDmps[0]);
+    measure(row, at, window, 0);
     int glitch = track.toDrop;
     boolean doubtful = glitch == 0 && isDoubtfullyOld(lat, lon);
-    if (doubtful && window.size() == 1 && !last) {
+    boolean returns = glitch == 0 && mayBeReturn(window);
+    boolean isFull = window.size() == Undecided.CAPACITY;
+    if (!last && ((doubtful && window.size() == 1) || (returns && !isFull))) {
       return Verdict.WAIT;
     }
     boolean isNew =
-        keepsPace() || (doubtful && window.size() > 1 && StaleFixes.isGoneOnFrom(plane, window, 0));
+        keepsPace()
+            || (returns && isFull)
+            || (doubtful && window.size() > 1 && StaleFixes.isGoneOnFrom(plane, window, 0));
     if (glitch == 0 && isStale(lat, lon, surprising && step.squared > 0, isNew)) {
       return ignore(row, at, Verdict.STALE);
     }
-    if (glitch == 0 && surprising && !Glitches.keepsLine(track, step, gateSquared)) {
+    if (glitch == 0 && surprising && last && endedAtHome(window)) {
+      glitch = 1;
+    } else if (glitch == 0 && surprising && mayWakeBadly()) {
+      glitch = Waking.review(plane, window, root(gateSquared), last);
+    } else if (glitch == 0 && surprising && !Glitches.keepsLine(track, step, gateSquared)) {
       glitch = glitches.review(track, plane, step, window, root(gateSquared), last);
     }
     if (glitch != 0) {
@@ -103,7 +111,7 @@ public final class TrackFilter {
     if (track.toDrop > 0) {
       return drop(row, at, track.toDrop, lat, lon);
     }
-    if (isDoubtfullyOld(lat, lon)) {
+    if (isDoubtfullyOld(lat, lon) || mayBeReturn(lat, lon)) {
       return Verdict.WAIT;
     }
     if (isStale(lat, lon, surprising && step.squared > 0, keepsPace())) {
@@ -111,6 +119,7 @@ public final class TrackFilter {
     }
     return surprising
             && ((Glitches.mayStart(track, step) && !Glitches.keepsLine(track, step, gateSquared))
+                || mayWakeBadly()
                 || Leaps.mayBeLeap(track, step))
         ? Verdict.WAIT
         : believe(row, at, timeMillis, lat, lon, into);
@@ -127,25 +136,64 @@ public final class TrackFilter {
       return Verdict.WAIT;
     }
 
-    long timeMillis = window.timeMillis[newest];
-    measure(row, at, timeMillis, lat, lon, window.accuracyDm[newest], window.speedDmps[newest]);
+    measure(row, at, window, 0);
+    boolean hasSlept = mayWakeBadly();
+    measure(row, at, window, newest);
     if (repeats) {
-      boolean frozen = step.squared > square(FAR_METERS) && StaleFixes.isFrozenOnJump(track, step);
+      boolean frozen =
+          !hasSlept && step.squared > square(FAR_METERS) && StaleFixes.isFrozenOnJump(track, step);
       return frozen ? ignore(row, at, Verdict.DROP) : Verdict.WAIT;
     }
     boolean isNew =
-        StaleFixes.mayBeChance(track, lat, lon)
-            && StaleFixes.isGoneOnFrom(plane, window, newest - 1);
+        (StaleFixes.mayBeChance(track, lat, lon)
+                && StaleFixes.isGoneOnFrom(plane, window, newest - 1))
+            || (rules.test(Provision.PLACES_THAT_STAY_ARE_NO_OLD_FIXES)
+                && Returns.mayEndHold(track, step, plane, window, !surprising));
     return isStale(lat, lon, true, isNew) ? ignore(row, at, Verdict.STALE) : Verdict.WAIT;
+  }
+
+  /// Whether a window waits because it holds only what may be one of the [Returns].
+  public boolean holdsReturn(long[] row, int at, Undecided window) {
+    if (!StaleFixes.isKnown(row, at, window.latE7[0], window.lonE7[0])) {
+      return false;
+    }
+    measure(row, at, window, 0);
+    return track.toDrop == 0 && mayBeReturn(window);
+  }
+
+  private boolean endedAtHome(Undecided window) {
+    return Returns.endedAtHome(track, window)
+        && rules.test(Provision.PLACES_THAT_STAY_ARE_NO_OLD_FIXES);
+  }
+
+  private boolean mayBeReturn(Undecided window) {
+    return mayBeReturn(window.latE7[0], window.lonE7[0]) && window.isOnePlace();
+  }
+
+  private boolean mayBeReturn(int lat, int lon) {
+    return isOffTrackAndOld(lat, lon)
+        && Returns.isPossible(track, step)
+        && rules.test(Provision.PLACES_THAT_STAY_ARE_NO_OLD_FIXES);
+  }
+
+  /// Whether a surprise may be a bad first fix, which the [Glitches] would believe at once.
+  private boolean mayWakeBadly() {
+    return Waking.endsSleep(track, step)
+        && step.squared > gateSquared
+        && !Glitches.mayStart(track, step)
+        && rules.test(Provision.FIRST_FIX_AFTER_SLEEP_MAY_BE_A_GLITCH);
   }
 
   /// Whether a surprise seems to be an old fix, which only the next position can tell for sure.
   private boolean isDoubtfullyOld(int lat, int lon) {
+    return isOffTrackAndOld(lat, lon) && StaleFixes.mayBeChance(track, lat, lon);
+  }
+
+  private boolean isOffTrackAndOld(int lat, int lon) {
     return surprising
         && step.squared > 0
-        && !isPlainlyNew(lat, lon)
-        && StaleFixes.mayBeChance(track, lat, lon)
-        && StaleFixes.isResent(track, step, lat, lon, true);
+        && StaleFixes.isResent(track, step, lat, lon, true)
+        && !isPlainlyNew(lat, lon);
   }
 
   /// Whether a long step ends where the track foretold, which one to an old fix does not.
@@ -173,6 +221,17 @@ public final class TrackFilter {
     track.set(Track.UNBROKEN, true);
     track.store(row, at);
     return verdict;
+  }
+
+  private void measure(long[] row, int at, Undecided window, int index) {
+    measure(
+        row,
+        at,
+        window.timeMillis[index],
+        window.latE7[index],
+        window.lonE7[index],
+        window.accuracyDm[index],
+        window.speedDmps[index]);
   }
 
   /// Unpacks the track, and holds a position against it.
@@ -284,11 +343,15 @@ public final class TrackFilter {
     }
     t.set(Track.STEP_FORGOTTEN, false);
     if (stands) {
+      t.dozes |=
+          Waking.beginsToDoze(t, step)
+              && rules.test(Provision.FIRST_FIX_AFTER_SLEEP_MAY_BE_A_GLITCH);
       dragged = Standstill.average(t, step);
       if (queued && !Standstill.isInQueue(t, step)) {
         Standstill.leaveQueue(t);
       }
     } else {
+      t.dozes = false;
       Standstill.end(t);
     }
     // A device's second position has no velocity to break with.
@@ -336,6 +399,26 @@ public final class TrackFilter {
   /// Whether the device was standing at its last believed position.
   public static boolean isStanding(long[] row, int at) {
     return Track.isStanding(row, at);
+  }
+
+  /// The same, or whether it may just have stopped there.
+  public static boolean mayHaveStopped(long[] row, int at) {
+    Track track = new Track();
+    track.load(row, at);
+    return track.mayHaveStopped();
+  }
+
+  /// Whether a place has four decimals or fewer, as when someone types it.
+  public static boolean looksTyped(int latE7, int lonE7) {
+    return StaleFixes.looksTyped(latE7, lonE7);
+  }
+
+  /// How soon after a position that is held the next is likely to come.
+  public static int awakeIntervalMillis(long[] row, int at) {
+    int usual = Track.intervalMillis(row, at);
+    return usual > Glitches.SLOWEST_NOISY_MILLIS && Track.dozes(row, at)
+        ? Waking.AWAKE_MILLIS
+        : usual;
   }
 
   /// Whether the device was moving at its last believed position.

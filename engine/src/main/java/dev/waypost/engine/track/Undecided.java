@@ -33,6 +33,20 @@ public final class Undecided {
     }
   }
 
+  boolean startsAt(int lat, int lon) {
+    return latE7[0] == lat && lonE7[0] == lon;
+  }
+
+  /// Whether all are at one place.
+  boolean isOnePlace() {
+    for (int i = 1; i < size; i++) {
+      if (!startsAt(latE7[i], lonE7[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public int size() {
     return size;
   }
