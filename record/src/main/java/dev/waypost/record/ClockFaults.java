@@ -30,6 +30,8 @@ final class ClockFaults {
   /// So many positions in a row with one delay show a clock.
   private static final int PACERS = 3;
 
+  private static final int MOST_PACERS = 64;
+
   /// The times, both included, that a fault touches.
   record Fault(long fromMillis, long toMillis) {}
 
@@ -257,21 +259,36 @@ final class ClockFaults {
       SavedRow end = rows.get(came[i - 1]);
       SavedRow start = rows.get(came[i]);
       if (start.timeMillis() < end.timeMillis()
-          && keepPace(came, i - PACERS)
-          && keepPace(came, i)) {
+          && keepPace(came, i - 1, -1)
+          && keepPace(came, i, 1)) {
         found(end, start);
       }
     }
   }
 
-  /// Two are enough at the track's end, since a review may come before the third.
-  private boolean keepPace(int[] came, int from) {
+  /// Whether the positions from one on, or up to it, came as they were taken. That takes seconds to
+  /// show, however often the device reports. Less is enough at the track's end, since a review may
+  /// come before the rest.
+  private boolean keepPace(int[] came, int from, int direction) {
     SavedRow first = rows.get(came[from]);
-    return IntStream.range(from + 1, Math.min(came.length, from + PACERS))
-        .allMatch(
-            i ->
-                waitMillis(came, i) > SavedRow.JITTER_MILLIS
-                    && rows.get(came[i]).keepsPaceWith(first));
+    long comingMillis = 0;
+    long takingMillis = 0;
+    for (int count = 1; count < MOST_PACERS; count++) {
+      int at = from + direction * count;
+      if (at < 0 || at == came.length) {
+        return direction > 0 && comingMillis > 0 && 2 * comingMillis > takingMillis;
+      }
+      SavedRow row = rows.get(came[at]);
+      if (!row.keepsPaceWith(first)) {
+        return false;
+      }
+      comingMillis = Math.abs(row.arrivalMillis() - first.arrivalMillis());
+      takingMillis = Math.abs(row.timeMillis() - first.timeMillis());
+      if (count + 1 >= PACERS && comingMillis > 2 * SavedRow.JITTER_MILLIS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean cameAsNext(int[] came, int at) {

@@ -63,7 +63,7 @@ final class SoundStretches {
   }
 
   private static List<SavedRow> live(Window window) {
-    return sorted(LoneTimes.mended(window.positions(false)));
+    return sorted(LoneTimes.mended(SecondClock.leftOut(window.positions(false))));
   }
 
   private static List<SavedRow> sorted(List<SavedRow> rows) {

@@ -438,15 +438,8 @@ class ReviewsKeepRightVisitsTest extends WithVan {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {17, 20})
-  void aRebootThatSetsTheClockBackAfterAnExitKeepsTheVisit(int reboot) throws IOException {
-    driveThroughTheDock(reboot);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {13, 15, 16})
-  @KnownBug("exit-at-a-reboot-loses-its-visit")
-  void andSoDoesOneAtTheExit(int reboot) throws IOException {
+  @ValueSource(ints = {13, 15, 16, 17, 20})
+  void aRebootThatSetsTheClockBackAtAnExitKeepsTheVisit(int reboot) throws IOException {
     driveThroughTheDock(reboot);
   }
 
