@@ -196,7 +196,7 @@ public final class Dossiers {
         && (isPresumed(item.flags()) || (item.flags() & Alert.LATE) != 0);
   }
 
-  private static boolean isPresumed(int flags) {
+  static boolean isPresumed(int flags) {
     return (flags & (Alert.PRESUMED | Alert.ZONE_EDIT)) == Alert.PRESUMED;
   }
 

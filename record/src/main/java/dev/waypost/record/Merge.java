@@ -38,6 +38,14 @@ final class Merge {
   /// A period in which the new input changes an enter or exit that the runs misjudge without it.
   record Guess(long fromMillis, long toMillis) {}
 
+  /// Tells the periods in which the run with all input is to be taken at its word.
+  @FunctionalInterface
+  interface Trust {
+    Trust NONE = (_, _) -> false;
+
+    boolean covers(long fromMillis, long toMillis);
+  }
+
   /// An enter or an exit. A visit that goes on has its exit at the end of time.
   private record Edge(Side side, Visit visit, boolean enters) {
     long millis() {
@@ -104,6 +112,12 @@ final class Merge {
           && apartMillis(Side.PUBLISHED, Side.FOUND) < apartMillis(Side.PUBLISHED, Side.CONTROL);
     }
 
+    /// Whether the live engine drew an exit from a silence, which the track has since filled.
+    boolean isPresumed() {
+      return of(Side.PUBLISHED).stream()
+          .anyMatch(edge -> !edge.enters && Dossiers.isPresumed(edge.visit.flags()));
+    }
+
     int lastRevision(Side side) {
       return of(side).stream().mapToInt(edge -> edge.visit.revision()).max().orElse(0);
     }
@@ -111,17 +125,16 @@ final class Merge {
 
   private final Map<Side, Map<String, List<Visit>>> sides = new EnumMap<>(Side.class);
   private final long firstMillis;
-  private final long sureMillis;
+  private final Trust trust;
   private final UnobservedTime unobserved;
   private final List<Guess> guesses = new ArrayList<>();
   private boolean hasRecounted;
 
   /// @param firstMillis the time of the runs' first position
-  /// @param sureMillis after this the runs judge as the live engine would have
   Merge(
-      Map<Side, List<Visit>> visits, long firstMillis, long sureMillis, UnobservedTime unobserved) {
+      Map<Side, List<Visit>> visits, long firstMillis, Trust trust, UnobservedTime unobserved) {
     this.firstMillis = firstMillis;
-    this.sureMillis = sureMillis;
+    this.trust = trust;
     this.unobserved = unobserved;
     visits.forEach((side, all) -> sides.put(side, Review.byZone(all)));
   }
@@ -200,7 +213,7 @@ final class Merge {
     if (hunk.areAlike(Side.FOUND, Side.PUBLISHED)) {
       return Side.PUBLISHED;
     }
-    if (hunk.fromMillis() > sureMillis) {
+    if (trust.covers(hunk.fromMillis(), hunk.toMillis()) || hunk.isPresumed()) {
       return Side.FOUND;
     }
     boolean hasNews = !hunk.areAlike(Side.FOUND, Side.EARLIER);
@@ -268,6 +281,12 @@ final class Merge {
   private Stream<Visit> overlapping(Side side, Visit visit) {
     return requireNonNull(sides.get(side)).getOrDefault(visit.zone(), List.of()).stream()
         .filter(other -> overlapMillis(other, visit) >= 0);
+  }
+
+  /// Whether none of the published visits to its zone overlaps it.
+  static boolean isNew(Visit visit, List<Visit> published) {
+    return published.stream()
+        .noneMatch(other -> other.zone().equals(visit.zone()) && overlapMillis(other, visit) >= 0);
   }
 
   private static long overlapMillis(Visit one, Visit other) {

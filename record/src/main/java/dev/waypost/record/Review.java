@@ -11,7 +11,6 @@ import dev.waypost.model.FilterState;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Provision;
 import dev.waypost.record.Dossier.Need;
-import dev.waypost.record.Merge.Side;
 import dev.waypost.record.TimelyRun.Ending;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
@@ -329,28 +328,18 @@ final class Review {
     List<Visit> standing = erased.without(published(archive, present, window.period(), versions));
     Map<String, List<Visit>> published = byZone(standing);
     List<Visit> found = erased.restOf(run.visits(), standing, archive, present);
-    Merge merge = null;
     boolean hasOtherRules = track.hasOlderRules() || (track.hasTies() && !hasAllPast);
-    if (lacksPast || hasOtherRules) {
+    var merging =
+        new ReviewMerge(archive, present, track, erased, lacksPast, state, hasOtherRules, standing);
+    Merge merge = null;
+    long settled = after;
+    if (merging.isNeededAfter(after)) {
       List<Visit> earlier = runs.of(uncorrected(Set.of())).visits();
-      merge =
-          new Merge(
-              Map.of(
-                  Side.PUBLISHED,
-                  standing,
-                  Side.FOUND,
-                  found,
-                  Side.EARLIER,
-                  erased.restOf(earlier, standing, archive, present),
-                  Side.CONTROL,
-                  erased.restOf(runs.controlOf(track), standing, archive, present)),
-              rows.getFirst().timeMillis(),
-              state == null || hasOtherRules ? Long.MAX_VALUE : state.timeMillis(),
-              new UnobservedTime(archive, present));
+      merge = merging.of(found, earlier, runs.controlOf(track));
       found = merge.visits();
+      settled = lacksPast ? Math.max(after, lastSettled(run.visits(), earlier)) : after;
     }
-    long settled = lacksPast ? Math.max(after, lastSettled(runs, run)) : after;
-    List<Visit> awaited = awaited(found, published);
+    List<Visit> awaited = awaited(found, standing);
     Map<String, List<Visit>> truth =
         byZone(found.stream().filter(visit -> !awaited.contains(visit)).toList());
     var zones = new TreeSet<>(published.keySet());
@@ -420,20 +409,14 @@ final class Review {
 
   /// The new visits that the engine may yet log as late, and that would then be there twice. They
   /// are left to the next review.
-  private List<Visit> awaited(List<Visit> found, Map<String, List<Visit>> published) {
+  private List<Visit> awaited(List<Visit> found, List<Visit> published) {
     if (!present.awaitsBacklog()) {
       return List.of();
     }
     LongPredicate isUnread = track.inGapsFilledSince(present.nowMillis() - UNREAD_MILLIS);
     return found.stream()
         .filter(visit -> visit.exitedAtMillis() != null && isUnread.test(visit.enteredAtMillis()))
-        .filter(
-            visit ->
-                published.getOrDefault(visit.zone(), List.of()).stream()
-                    .noneMatch(
-                        other ->
-                            other.enteredAtMillis() <= visit.endMillis()
-                                && other.endMillis() >= visit.enteredAtMillis()))
+        .filter(visit -> Merge.isNew(visit, published))
         .toList();
   }
 
@@ -449,10 +432,8 @@ final class Review {
 
   /// Up to when the late positions change nothing. Earlier reviews knew more of the past than a
   /// cold run does, so what they have settled before then stands.
-  private long lastSettled(ReviewRuns runs, TimelyRun run)
-      throws IOException, UnreviewableException {
-    List<Visit> earlier = runs.of(uncorrected(Set.of())).visits();
-    return Math.min(Control.lastAgreedMillis(run.visits(), earlier), justBeforeStretch());
+  private long lastSettled(List<Visit> found, List<Visit> earlier) {
+    return Math.min(Control.lastAgreedMillis(found, earlier), justBeforeStretch());
   }
 
   private long justBeforeStretch() {

@@ -138,6 +138,11 @@ record SavedTrack(
         .count();
   }
 
+  /// The time of the position that lies so many after a time, or before it.
+  long millisBeside(long millis, int positions) {
+    return rows.get(Math.clamp(countBefore(millis) + positions, 0, rows.size() - 1)).timeMillis();
+  }
+
   /// How many positions were taken before a time.
   int countBefore(long millis) {
     int low = 0;

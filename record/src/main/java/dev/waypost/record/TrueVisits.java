@@ -262,7 +262,7 @@ record TrueVisits(
                   Side.CONTROL,
                   without),
               stretches.getFirst().firstMillis,
-              Long.MAX_VALUE,
+              Merge.Trust.NONE,
               new UnobservedTime(archive, present));
       List<Visit> merged = merge.visits();
       merge.guesses().forEach(guessed);

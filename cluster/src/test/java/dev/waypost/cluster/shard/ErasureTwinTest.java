@@ -14,7 +14,6 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.store.Visit;
-import dev.waypost.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -154,9 +153,26 @@ class ErasureTwinTest {
   }
 
   @Test
-  @KnownBug("erasure-changes-later-filtered-visits")
   void alsoBehindTheTrackFilter() throws IOException {
     compareWithTwin(56, 0);
+  }
+
+  /// The erased positions are those that had overtaken the backlog, so no run finds it late. An
+  /// earlier erasure keeps the review from knowing all that the live engine did.
+  @Test
+  void aVisitThatWasCorrectedOutOfThePeriodComesBack() throws IOException {
+    var shard = new VanShard(folder, 1);
+    shard.erase(new Erasure("0", OPERATOR, "van", timeOf(1), timeOf(2), shard.nowMillis));
+    shard.log(List.of(), IntStream.concat(IntStream.rangeClosed(1, 6), IntStream.of(18, 19, 20)));
+    shard.log(List.of(), IntStream.rangeClosed(7, 12));
+    shard.settle();
+    assertThat(spansOf(shard.closedVisits())).contains("depot-0 5-10");
+
+    shard.erase(new Erasure("1", OPERATOR, "van", timeOf(17), timeOf(21), shard.nowMillis));
+    shard.log(List.of(), IntStream.rangeClosed(21, 24));
+    shard.settle();
+
+    assertThat(spansOf(shard.closedVisits())).containsExactly("depot-0 5-10");
   }
 
   /// A shard that erases the period before it comes cannot tell these trips apart.
