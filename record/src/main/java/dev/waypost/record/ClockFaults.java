@@ -30,6 +30,7 @@ final class ClockFaults {
   /// So many positions in a row with one delay show a clock.
   private static final int PACERS = 3;
 
+  /// Beyond so many, they are a burst.
   private static final int MOST_PACERS = 64;
 
   /// The times, both included, that a fault touches.
@@ -258,7 +259,9 @@ final class ClockFaults {
     for (int i = PACERS; i + 1 < came.length; i++) {
       SavedRow end = rows.get(came[i - 1]);
       SavedRow start = rows.get(came[i]);
+      // A position that is only just late keeps pace with those on both sides.
       if (start.timeMillis() < end.timeMillis()
+          && end.leadMillis() - start.leadMillis() > 2 * SavedRow.JITTER_MILLIS
           && keepPace(came, i - 1, -1)
           && keepPace(came, i, 1)) {
         found(end, start);

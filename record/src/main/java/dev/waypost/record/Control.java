@@ -104,10 +104,12 @@ final class Control {
 
   /// Adds what the new input changes to `findings`. Returns false if neither run has the published
   /// visits there, or anywhere in a period.
-  boolean confirm(long fromMillis, long toMillis, Findings findings) {
+  ///
+  /// @param isSure whether the run with the new input is right even then
+  boolean confirm(long fromMillis, long toMillis, boolean isSure, Findings findings) {
     for (Group group : groups()) {
       if (group.hasNews() || group.overlaps(fromMillis, toMillis)) {
-        if (!areAlike(group.control, group.published) && !areAlike(group.found, group.published)) {
+        if (!isSure && !areAlike(group.control, group.published) && !areAlike(group.found, group.published)) {
           return false;
         }
         findings.replace(group.published, group.found);

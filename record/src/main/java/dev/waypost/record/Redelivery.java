@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import static java.util.stream.Collectors.toSet;
 import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.tick.Limits;
@@ -95,6 +96,7 @@ final class Redelivery {
   private final List<SavedRow> came = new ArrayList<>();
   private final Map<SavedRow, Gap> gaps = new HashMap<>();
   private final NavigableMap<Long, Gap> byCounter = new TreeMap<>();
+  private final Map<SavedRow, ArrivalClock.Place> timed;
   private final Set<SavedRow> placed = new HashSet<>();
 
   /// It leaves out repeats, which only a look-up could tell from new positions, and all that came
@@ -103,16 +105,19 @@ final class Redelivery {
     catalog = archive.edits().catalog();
     Map<SavedRow, SavedRow> leaders = leaders(SoundStretches.of(archive, window, null));
     Set<Identity> seen = new HashSet<>();
-    Gap open = null;
     for (SavedRow row : window.rows()) {
       Position sent = row.position();
       var identity = new Identity(sent.seq(), sent.timeMillis(), sent.latE7(), sent.lonE7());
-      if (row.isImported()
-          || row.arrivalMillis() > nowMillis
-          || (row.isPosition() && !seen.add(identity))) {
-        continue;
+      if (!row.isImported()
+          && row.arrivalMillis() <= nowMillis
+          && (!row.isPosition() || seen.add(identity))) {
+        came.add(row);
       }
-      came.add(row);
+    }
+    timed = new ArrivalClock(came).places();
+    timed.forEach((row, place) -> leaders.put(row, place.before()));
+    Gap open = null;
+    for (SavedRow row : came) {
       Gap gap = leaders.containsKey(row) ? gaps.get(leaders.get(row)) : counting(row);
       if (gap != null) {
         gap.filling.add(row);
@@ -170,11 +175,17 @@ final class Redelivery {
     return placed.contains(row);
   }
 
+  /// Whether an [ArrivalClock] has placed all that have places.
+  boolean isTimedByOurClock() {
+    return timed.keySet().containsAll(placed);
+  }
+
   /// Whether some of these rows, which all have places, may belong to either of two clocks.
   boolean guessesTheClockOf(List<SavedRow> rows) {
-    Set<SavedRow> asked = Set.copyOf(rows);
-    return gaps.values().stream()
-        .anyMatch(gap -> gap.filling.stream().anyMatch(asked::contains) && gap.hidesALeap());
+    Set<SavedRow> untimed = rows.stream().filter(row -> !timed.containsKey(row)).collect(toSet());
+    return rows.stream().map(timed::get).anyMatch(place -> place != null && place.isGuess())
+        || gaps.values().stream()
+            .anyMatch(gap -> gap.filling.stream().anyMatch(untimed::contains) && gap.hidesALeap());
   }
 
   /// All rows, of which the overtaken ones come in their turn unless they are to be `late`.
@@ -188,15 +199,23 @@ final class Redelivery {
       if (gap != null) {
         gap.filling.stream()
             .filter(late.negate())
-            .sorted(gap.order())
+            .sorted(
+                timed.keySet().containsAll(gap.filling)
+                    ? Comparator.comparingLong(each -> arrivalOf(each, gap))
+                    : gap.order())
             .forEach(each -> rows.add(inTurn(each, gap)));
       }
     }
     return rows;
   }
 
+  private long arrivalOf(SavedRow row, Gap gap) {
+    ArrivalClock.Place place = timed.get(row);
+    return place == null ? gap.arrivalOf(row) : place.millis();
+  }
+
   private SavedRow inTurn(SavedRow row, Gap gap) {
-    long millis = gap.arrivalOf(row);
+    long millis = arrivalOf(row, gap);
     return row.cameAt(
         millis, Math.max(gap.before.version(), catalog.versionAt(millis, gap.after.version())));
   }

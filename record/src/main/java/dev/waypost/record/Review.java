@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import java.util.Optional;
 import static dev.waypost.engine.tick.Limits.HOUR;
 import static dev.waypost.engine.tick.Limits.MINUTE;
 import static java.util.stream.Collectors.groupingBy;
@@ -52,6 +53,12 @@ final class Review {
   /// So long after its last position, the engine has read a backlog that is not whole.
   private static final long UNREAD_MILLIS = Limits.OUTAGE_WAIT_MILLIS + 10 * Limits.SECOND;
 
+  /// What the first window may show to be a better way.
+  @FunctionalInterface
+  private interface Shortcut {
+    Optional<ReviewVerdict> of(Window window) throws IOException, UnreviewableException;
+  }
+
   private final Archive archive;
   private final Present present;
   private final Dossier dossier;
@@ -83,13 +90,13 @@ final class Review {
     try {
       ReviewVerdict verdict = inParts(archive, present, defer);
       return doubt != null || verdict.blamesTheClock()
-          ? ReviewAcrossFaults.of(archive, present).orElse(verdict)
+          ? ReviewAcrossFaults.of(archive, present, defer).orElse(verdict)
           : verdict;
     } catch (UnreviewableException e) {
       if (e.why != Unjudged.Cause.CLOCK) {
         throw e;
       }
-      return ReviewAcrossFaults.of(archive, present).orElseThrow(() -> e);
+      return ReviewAcrossFaults.of(archive, present, defer).orElseThrow(() -> e);
     }
   }
 
@@ -103,7 +110,7 @@ final class Review {
     }
     try {
       Present sound = present.overruling(doubt);
-      ReviewVerdict verdict = widening(archive, sound, sound.dossier().toMillis(), defer);
+      ReviewVerdict verdict = widening(archive, sound, sound.dossier().toMillis(), defer, Review::unlessSetBack);
       if (verdict.leavesUnjudged()) {
         return null;
       }
@@ -115,13 +122,22 @@ final class Review {
     }
   }
 
+  /// A clock that goes back into a sleep leaves a track that joins up all the same.
+  private static Optional<ReviewVerdict> unlessSetBack(Window window) throws UnreviewableException {
+    if (new ArrivalClock(window.positions(false)).wasSetBack()) {
+      throw new UnreviewableException(Unjudged.Cause.CLOCK);
+    }
+    return Optional.empty();
+  }
+
   /// Judges as much of the stretch as fits in memory. The next review goes on from there.
   private static ReviewVerdict inParts(Archive archive, Present present, BooleanSupplier defer)
       throws IOException, UnreviewableException {
     long fromMillis = present.dossier().fromMillis();
     for (long span = present.dossier().toMillis() - fromMillis; ; span /= 2) {
       try {
-        return widening(archive, present, fromMillis + span, defer);
+        return widening(archive, present, fromMillis + span, defer,
+ window -> ReviewAcrossFaults.ofAHiddenStep(archive, present, window, defer));
       } catch (UnreviewableException.TooLong e) {
         if (span < WARM_UP_MILLIS || span > Times.LONGEST_SILENCE_MILLIS) {
           throw e;
@@ -139,7 +155,7 @@ final class Review {
 
   /// Widens the window until the stretch can be spliced in, up to `toMillis`.
   private static ReviewVerdict widening(
-      Archive archive, Present present, long toMillis, BooleanSupplier defer)
+      Archive archive, Present present, long toMillis, BooleanSupplier defer, Shortcut shortcut)
       throws IOException, UnreviewableException {
     Dossier dossier = present.dossier();
     DeviceStatus status = present.status();
@@ -187,6 +203,10 @@ final class Review {
       }
       if (window.endsInQuestion() && defer.getAsBoolean()) {
         return ReviewVerdict.of(dossier, List.of());
+      }
+      Optional<ReviewVerdict> other = last == null ? shortcut.of(window) : Optional.empty();
+      if (other.isPresent()) {
+        return other.get();
       }
       last = mayGoBack ? window : window.asLongest();
       reachBack = back;
@@ -287,7 +307,8 @@ final class Review {
           && !ErasedStretches.in(archive, window.period()).holes().isEmpty()) {
         return ReviewVerdict.of(dossier.done(), List.of()); // Its late positions have been erased.
       }
-      throw new UnreviewableException(isSound ? Unjudged.Cause.NOT_KEPT : Unjudged.Cause.CLOCK);
+      throw new UnreviewableException(
+          isSound && !window.isFromFirstPosition() ? Unjudged.Cause.NOT_KEPT : Unjudged.Cause.CLOCK);
     }
     if (track.endsAtFault() && !track.hasDelays()) {
       throw new UnreviewableException.InPart(Unjudged.Cause.CLOCK, track.soundUntilMillis());

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import java.util.function.BooleanSupplier;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
@@ -12,15 +13,33 @@ import org.jspecify.annotations.Nullable;
 ///
 /// An engine meets the fault as the live one did if it gets the positions as they came. A second
 /// gets the late ones in their turn. What that changes is published only if the first has given
-/// just the published visits there.
+/// just the published visits there, or if an [ArrivalClock] has given the late ones their turns.
 final class ReviewAcrossFaults {
   private ReviewAcrossFaults() {}
 
   /// Empty if that cannot be done.
-  static Optional<ReviewVerdict> of(Archive archive, Present present) throws IOException {
-    return present.dossier().latecomers().equals(Latecomers.NONE)
-        ? Optional.empty()
+  ///
+  /// @param defer see [Review#of]
+  static Optional<ReviewVerdict> of(Archive archive, Present present, BooleanSupplier defer)
+      throws IOException {
+    if (present.dossier().latecomers().equals(Latecomers.NONE)) {
+      return Optional.empty();
+    }
+    // The engine would log some of the new visits a second time.
+    return present.awaitsBacklog() && defer.getAsBoolean()
+        ? Optional.of(ReviewVerdict.of(present.dossier(), List.of()))
         : Optional.ofNullable(widening(archive, present));
+  }
+
+  /// The same if the clock has stepped within a gap that late positions fill, and else empty. In
+  /// the order of its times, such a track shows only a silence.
+  static Optional<ReviewVerdict> ofAHiddenStep(
+      Archive archive, Present present, Window window, BooleanSupplier defer) throws IOException {
+    boolean hasStep =
+        new ArrivalClock(window.positions(false))
+            .places().entrySet().stream()
+                .anyMatch(each -> each.getValue().spansAStep() && present.dossier().cameLate(each.getKey()));
+    return hasStep ? of(archive, present, defer) : Optional.empty();
   }
 
   private static @Nullable ReviewVerdict widening(Archive archive, Present present)
@@ -71,11 +90,11 @@ final class ReviewAcrossFaults {
     var control =
         new Control(
             runs.asTheyCame(rows.with(_ -> false)),
-            runs.asTheyCame(rows.with(dossier::cameLate)),
+            runs.asTheyCame(rows.with(row -> dossier.cameLate(row) || row.arrivalMillis() >= dossier.latecomers().firstCameMillis())),
             published,
             versions);
     var findings = new Findings(present, versions);
-    if (!control.confirm(dossier.fromMillis(), dossier.toMillis(), findings)
+    if (!control.confirm(dossier.fromMillis(), dossier.toMillis(), rows.isTimedByOurClock(), findings)
         || Dossier.diverge(findings.stays())
         || window.period().fromMillis() > dossier.fromMillis()) {
       return null;

@@ -1,5 +1,7 @@
 package dev.waypost.record;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.waypost.engine.tick.Limits.DAY;
 import static dev.waypost.engine.tick.Limits.HOUR;
 import static dev.waypost.engine.tick.Limits.MINUTE;
@@ -47,7 +49,7 @@ class TwinsTest {
   /// learnt its noise before a night, or an import fills a gap that reaches beyond a job's period.
   private static final int[] RAREST = {
     11_116, 20_365, 21_238, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080,
-    100_341
+    100_341, 21_814
   };
 
   @TempDir Path folder;
@@ -96,22 +98,25 @@ class TwinsTest {
     assertThat(namedAfterAStep).hasValueLessThanOrEqualTo(2);
   }
 
-  @Test
-  void alsoIfTheCounterRestartsAmidThemOrTheClockGoesBackIntoASleep() {
-    hold("restarted", IntStream.of(84, 114, 270), (story, _) -> afterStep(story));
+  /// In these the step lies amid the late positions, the counter restarts there, the clock goes back
+  /// into a sleep, or it passes a late position's time twice.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 74, 83, 84, 110, 114, 139, 167, 187, 198, 217, 232, 269, 270, 274, 278, 339, 380})
+  void ourOwnClockTellsWhereTheyBelong(int seed) {
+    hold("placed", IntStream.of(seed), (story, _) -> afterStep(story));
     assertThat(namedAfterAStep).hasValue(0);
   }
 
   @Test
   void aStepThatMayLieInEitherOfTwoSleepsIsNamed() {
-    hold("hidden", IntStream.of(74, 83), (story, _) -> afterStep(story));
-    assertThat(namedAfterAStep).hasValue(2);
+    hold("hidden", IntStream.of(197), (story, _) -> afterStep(story));
+    assertThat(namedAfterAStep).hasValue(1);
   }
 
   @Test
   @KnownBug("clock-steps-amid-late-positions")
-  void alsoIfItStepsAmidThem() {
-    hold("amid", IntStream.of(1, 134, 167), (story, _) -> afterStep(story));
+  void alsoIfTheEngineTakesThemForARestart() {
+    hold("amid", IntStream.of(134), (story, _) -> afterStep(story));
   }
 
   private List<String> afterStep(Story story) throws IOException {
@@ -250,10 +255,11 @@ class TwinsTest {
         });
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {661})
   @KnownBug("rare-stories-differ-from-their-twins")
-  void alsoInTheRarestStories() {
-    hold("rarest", IntStream.of(661, 21_814), this::afterImport);
+  void alsoInTheRarestStories(int seed) {
+    hold("rarest", IntStream.of(seed), this::afterImport);
   }
 
   private List<String> afterImport(Story story, LoneShard twin) throws IOException {
