@@ -1,5 +1,8 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.sequence.Times;
+import dev.waypost.record.ClockFaults.Fault;
+import static java.util.stream.Collectors.groupingBy;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import dev.waypost.engine.tick.Limits;
@@ -20,9 +23,8 @@ final class ArrivalClock {
 
   /// @param before the live position that begins its gap
   /// @param millis when it would have come
-  /// @param spansAStep whether the clock has stepped within that gap
   /// @param isGuess whether it fits elsewhere as well
-  record Place(SavedRow before, long millis, boolean spansAStep, boolean isGuess) {}
+  record Place(SavedRow before, long millis, boolean isGuess) {}
 
   /// A way to fit a chain, which is a backlog's positions that follow each other, into a gap.
   ///
@@ -33,11 +35,7 @@ final class ArrivalClock {
     }
   }
 
-  private record Gap(SavedRow before, SavedRow after) {
-    boolean hasStep() {
-      return Math.abs(after.leadMillis() - before.leadMillis()) > Limits.CLOCK_TOLERANCE_MILLIS;
-    }
-  }
+  private record Gap(SavedRow before, SavedRow after) {}
 
   private final List<SavedRow> live = new ArrayList<>();
   private final List<SavedRow> others = new ArrayList<>();
@@ -57,17 +55,8 @@ final class ArrivalClock {
     usualMillis = steps.length == 0 ? 0 : steps[steps.length / 2];
   }
 
-  /// Whether a position came as long after the last as it was taken.
   private static boolean isPaced(List<SavedRow> rows, int at) {
-    if (at == 0 || at == rows.size()) {
-      return false;
-    }
-    SavedRow last = rows.get(at - 1);
-    SavedRow row = rows.get(at);
-    long takenMillis = row.timeMillis() - last.timeMillis();
-    return row.keepsPaceWith(last)
-        && takenMillis > 0
-        && 2 * (row.arrivalMillis() - last.arrivalMillis()) > takenMillis;
+    return at > 0 && at < rows.size() && rows.get(at).cameAtPaceAfter(rows.get(at - 1));
   }
 
   /// Whether the live positions have more than one clock.
@@ -76,13 +65,28 @@ final class ArrivalClock {
     return !live.isEmpty() && leads.getMax() - leads.getMin() > Limits.CLOCK_TOLERANCE_MILLIS;
   }
 
-  /// Whether one live position is timed well before the last.
-  boolean wasSetBack() {
-    return IntStream.range(1, live.size())
-        .anyMatch(
-            i ->
-                live.get(i).timeMillis()
-                    < live.get(i - 1).timeMillis() - Limits.CLOCK_TOLERANCE_MILLIS);
+  /// The steps that a track may not show once it is sorted by time: one back into a sleep, and one
+  /// amid a backlog.
+  List<Fault> faults() {
+    List<Fault> faults = new ArrayList<>();
+    for (int i = 1; i < live.size(); i++) {
+      long lastMillis = live.get(i - 1).timeMillis();
+      long millis = live.get(i).timeMillis();
+      if (millis < lastMillis - Limits.CLOCK_TOLERANCE_MILLIS && !Times.isWild(millis, lastMillis)) {
+        faults.add(new Fault(millis, lastMillis));
+      }
+    }
+    Map<SavedRow, Place> places = places();
+    for (List<SavedRow> filling :
+        places.keySet().stream().collect(groupingBy(row -> places.get(row).before)).values()) {
+      LongSummaryStatistics leads =
+          filling.stream().mapToLong(row -> row.timeMillis() - places.get(row).millis).summaryStatistics();
+      LongSummaryStatistics times = filling.stream().mapToLong(SavedRow::timeMillis).summaryStatistics();
+      if (leads.getMax() - leads.getMin() > Limits.CLOCK_TOLERANCE_MILLIS) {
+        faults.add(new Fault(times.getMin(), times.getMax()));
+      }
+    }
+    return faults;
   }
 
   /// Those of the positions that did not come live, as far as any gap fits them.
@@ -105,7 +109,7 @@ final class ArrivalClock {
       Fit fit = best.getFirst();
       for (SavedRow row : fit.chain) {
         places.put(
-            row, new Place(fit.gap.before, fit.millisOf(row), fit.gap.hasStep(), best.size() > 1));
+            row, new Place(fit.gap.before, fit.millisOf(row), best.size() > 1));
       }
     }
     return places;

@@ -274,20 +274,20 @@ final class ClockFaults {
   /// come before the rest.
   private boolean keepPace(int[] came, int from, int direction) {
     SavedRow first = rows.get(came[from]);
-    long comingMillis = 0;
-    long takingMillis = 0;
+    int paced = 0;
     for (int count = 1; count < MOST_PACERS; count++) {
       int at = from + direction * count;
       if (at < 0 || at == came.length) {
-        return direction > 0 && comingMillis > 0 && 2 * comingMillis > takingMillis;
+        return direction > 0 && paced > 0 && paced == count - 1;
       }
       SavedRow row = rows.get(came[at]);
+      SavedRow beside = rows.get(came[at - direction]);
       if (!row.keepsPaceWith(first)) {
         return false;
       }
-      comingMillis = Math.abs(row.arrivalMillis() - first.arrivalMillis());
-      takingMillis = Math.abs(row.timeMillis() - first.timeMillis());
-      if (count + 1 >= PACERS && comingMillis > 2 * SavedRow.JITTER_MILLIS) {
+      paced += (direction > 0 ? row.cameAtPaceAfter(beside) : beside.cameAtPaceAfter(row)) ? 1 : 0;
+      if (paced + 1 >= PACERS
+          && Math.abs(row.arrivalMillis() - first.arrivalMillis()) > 2 * SavedRow.JITTER_MILLIS) {
         return true;
       }
     }

@@ -96,7 +96,11 @@ final class Joinery {
       uncorrectedRuns.put(counted, earlier);
     }
     Visit part = Splice.at(earlier.byZone.getOrDefault(published.zone(), List.of()), jointMillis);
-    if (part == null) {
+    // A run that ends with a gap may still doubt the positions after it.
+    if (part == null
+        || (part.exitedAtMillis() == null
+            && earlier.run.awaitedIn(part) == 0
+            && part.lastInsideAtMillis() < Math.min(dossier.toMillis(), lastMillis(published)))) {
       return UNKNOWN;
     }
     long inside = part.unobservedMillis() + earlier.run.awaitedIn(part);

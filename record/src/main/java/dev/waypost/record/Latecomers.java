@@ -32,6 +32,16 @@ record Latecomers(long stamp, List<Span> spans) {
             : Stream.concat(spans.stream(), Stream.of(new Span(fromMillis, toMillis))).toList());
   }
 
+  /// Those that were taken after a time.
+  Latecomers after(long millis) {
+    List<Span> later =
+        spans.stream()
+            .filter(span -> span.toMillis > millis)
+            .map(span -> new Span(Math.max(span.fromMillis, millis + 1), span.toMillis))
+            .toList();
+    return later.isEmpty() ? NONE : new Latecomers(stamp, later);
+  }
+
   /// When the first came, or `Long.MAX_VALUE` if a review has seen them all.
   long firstCameMillis() {
     return stamp == Dossier.NONE || stamp <= LEFT_OUT.stamp ? Long.MAX_VALUE : stamp / 1000;

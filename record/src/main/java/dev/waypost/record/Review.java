@@ -1,6 +1,7 @@
 package dev.waypost.record;
 
-import java.util.Optional;
+import static java.util.stream.Collectors.toSet;
+import java.util.stream.Stream;
 import static dev.waypost.engine.tick.Limits.HOUR;
 import static dev.waypost.engine.tick.Limits.MINUTE;
 import static java.util.stream.Collectors.groupingBy;
@@ -53,12 +54,6 @@ final class Review {
   /// So long after its last position, the engine has read a backlog that is not whole.
   private static final long UNREAD_MILLIS = Limits.OUTAGE_WAIT_MILLIS + 10 * Limits.SECOND;
 
-  /// What the first window may show to be a better way.
-  @FunctionalInterface
-  private interface Shortcut {
-    Optional<ReviewVerdict> of(Window window) throws IOException, UnreviewableException;
-  }
-
   private final Archive archive;
   private final Present present;
   private final Dossier dossier;
@@ -110,7 +105,7 @@ final class Review {
     }
     try {
       Present sound = present.overruling(doubt);
-      ReviewVerdict verdict = widening(archive, sound, sound.dossier().toMillis(), defer, Review::unlessSetBack);
+      ReviewVerdict verdict = widening(archive, sound, sound.dossier().toMillis(), defer);
       if (verdict.leavesUnjudged()) {
         return null;
       }
@@ -122,22 +117,13 @@ final class Review {
     }
   }
 
-  /// A clock that goes back into a sleep leaves a track that joins up all the same.
-  private static Optional<ReviewVerdict> unlessSetBack(Window window) throws UnreviewableException {
-    if (new ArrivalClock(window.positions(false)).wasSetBack()) {
-      throw new UnreviewableException(Unjudged.Cause.CLOCK);
-    }
-    return Optional.empty();
-  }
-
   /// Judges as much of the stretch as fits in memory. The next review goes on from there.
   private static ReviewVerdict inParts(Archive archive, Present present, BooleanSupplier defer)
       throws IOException, UnreviewableException {
     long fromMillis = present.dossier().fromMillis();
     for (long span = present.dossier().toMillis() - fromMillis; ; span /= 2) {
       try {
-        return widening(archive, present, fromMillis + span, defer,
- window -> ReviewAcrossFaults.ofAHiddenStep(archive, present, window, defer));
+        return widening(archive, present, fromMillis + span, defer);
       } catch (UnreviewableException.TooLong e) {
         if (span < WARM_UP_MILLIS || span > Times.LONGEST_SILENCE_MILLIS) {
           throw e;
@@ -155,7 +141,7 @@ final class Review {
 
   /// Widens the window until the stretch can be spliced in, up to `toMillis`.
   private static ReviewVerdict widening(
-      Archive archive, Present present, long toMillis, BooleanSupplier defer, Shortcut shortcut)
+      Archive archive, Present present, long toMillis, BooleanSupplier defer)
       throws IOException, UnreviewableException {
     Dossier dossier = present.dossier();
     DeviceStatus status = present.status();
@@ -203,10 +189,6 @@ final class Review {
       }
       if (window.endsInQuestion() && defer.getAsBoolean()) {
         return ReviewVerdict.of(dossier, List.of());
-      }
-      Optional<ReviewVerdict> other = last == null ? shortcut.of(window) : Optional.empty();
-      if (other.isPresent()) {
-        return other.get();
       }
       last = mayGoBack ? window : window.asLongest();
       reachBack = back;
@@ -328,7 +310,7 @@ final class Review {
     var runs = new ReviewRuns(archive, present, window, ending);
     if (track.isLive() && !runs.isRecomputed() && !Dossier.diverge(dossier.stays())) {
       long until = ending == Ending.CUT ? liveMillis : Splice.PRESENT;
-      return conclude(new Findings(present, List.of()), since, until, until);
+      return conclude(new Findings(present, List.of()), since, until, until, Latecomers.NONE);
     }
     boolean hasAllPast = isSound && window.isFromFirstPosition();
     boolean lacksPast = !isWarm && !canGoBack && !hasAllPast;
@@ -349,6 +331,9 @@ final class Review {
     List<Visit> standing = erased.without(published(archive, present, window.period(), versions));
     Map<String, List<Visit>> published = byZone(standing);
     List<Visit> found = erased.restOf(run.visits(), standing, archive, present);
+    if (isTooSoonToSubtract(standing, found)) {
+      return ReviewVerdict.of(dossier, List.of());
+    }
     boolean hasOtherRules = track.hasOlderRules() || (track.hasTies() && !hasAllPast);
     var merging =
         new ReviewMerge(archive, present, track, erased, lacksPast, state, hasOtherRules, standing);
@@ -398,11 +383,39 @@ final class Review {
     if (canGoBack && (reachMillis < WARM_UP_MILLIS || !isWarm) && findings.movesAnyVisit()) {
       return null; // Few reviews get here, so these can afford to be surer of the filter's state.
     }
+    // The next review takes off the gaps that such stays have yet to be given.
+    long countedMillis =
+        openFromBefore(standing).mapToLong(Visit::lastInsideAtMillis).max().orElse(Long.MAX_VALUE);
+    Latecomers uncounted = dossier.latecomers().after(countedMillis);
+    rightUntil = uncounted.equals(Latecomers.NONE) ? rightUntil : Math.min(rightUntil, countedMillis);
     ReviewVerdict verdict =
-        conclude(findings, since, until, rightUntil).withFilter(course.passed());
+        conclude(findings, since, until, rightUntil, uncounted).withFilter(course.passed());
     return lacksPast && merge != null && findings.movesAnyVisit()
         ? naming(merge.guesses(), settled, until, verdict)
         : verdict;
+  }
+
+  /// A stay that began before the track has its filled gaps taken off what was published. An engine
+  /// adds a gap to a stay only with a position inside after it, so that is worth a short wait.
+  private boolean isTooSoonToSubtract(List<Visit> published, List<Visit> found) {
+    DeviceStatus status = present.status();
+    long waitedMillis = present.nowMillis() - dossier.latecomers().firstCameMillis();
+    if (status == null
+        || present.isEnd()
+        || dossier.latecomers().firstCameMillis() == Long.MAX_VALUE
+        || waitedMillis > Math.min(MINUTE, MINUTE / 2 + 2 * status.usualIntervalMillis())) {
+      return false;
+    }
+    Set<String> zones = openFromBefore(published).map(Visit::zone).collect(toSet());
+    return Stream.concat(published.stream(), found.stream())
+        .filter(visit -> visit.exitedAtMillis() == null && zones.contains(visit.zone()))
+        .anyMatch(visit -> visit.lastInsideAtMillis() <= dossier.toMillis());
+  }
+
+  private Stream<Visit> openFromBefore(List<Visit> published) {
+    long firstMillis = track.rows().getFirst().timeMillis();
+    return published.stream()
+        .filter(visit -> visit.enteredAtMillis() < firstMillis && visit.exitedAtMillis() == null);
   }
 
   /// Whether the next review may lack this one's first positions. Older rules cannot log states.
@@ -574,7 +587,7 @@ final class Review {
             Unjudged.Cause.CLOCK);
   }
 
-  private ReviewVerdict conclude(Findings findings, int positionsSince, long until, long rightUntil)
+  private ReviewVerdict conclude(Findings findings, int positionsSince, long until, long rightUntil, Latecomers uncounted)
       throws UnreviewableException {
     if (track.endsAtFault()) {
       return concludeAtFault(findings, rightUntil);
@@ -606,7 +619,7 @@ final class Review {
         dossier.reviewed(
             need,
             Math.clamp(rightUntil, Math.min(dossier.fromMillis(), lastMillis), lastMillis),
-            leavesSomeOut ? Latecomers.LEFT_OUT : Latecomers.NONE,
+            leavesSomeOut ? Latecomers.LEFT_OUT : uncounted,
             isOvertaken ? Dossier.NONE : Present.progressOf(status),
             findings.stays()),
         findings.corrections());

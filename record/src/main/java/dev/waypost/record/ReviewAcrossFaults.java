@@ -31,17 +31,6 @@ final class ReviewAcrossFaults {
         : Optional.ofNullable(widening(archive, present));
   }
 
-  /// The same if the clock has stepped within a gap that late positions fill, and else empty. In
-  /// the order of its times, such a track shows only a silence.
-  static Optional<ReviewVerdict> ofAHiddenStep(
-      Archive archive, Present present, Window window, BooleanSupplier defer) throws IOException {
-    boolean hasStep =
-        new ArrivalClock(window.positions(false))
-            .places().entrySet().stream()
-                .anyMatch(each -> each.getValue().spansAStep() && present.dossier().cameLate(each.getKey()));
-    return hasStep ? of(archive, present, defer) : Optional.empty();
-  }
-
   private static @Nullable ReviewVerdict widening(Archive archive, Present present)
       throws IOException {
     Dossier dossier = present.dossier();

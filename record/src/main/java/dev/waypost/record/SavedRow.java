@@ -126,6 +126,14 @@ record SavedRow(
     return Math.abs(leadMillis() - other.leadMillis()) <= JITTER_MILLIS;
   }
 
+  /// Whether it came about as long after another as it was taken, and not in one burst with it.
+  boolean cameAtPaceAfter(SavedRow last) {
+    long takenMillis = timeMillis - last.timeMillis;
+    return keepsPaceWith(last)
+        && takenMillis > 0
+        && 2 * (arrivalMillis - last.arrivalMillis) > takenMillis;
+  }
+
   /// A receiver with no fix may give any time.
   boolean hasFix() {
     return isPosition()

@@ -32,6 +32,10 @@ final class SoundStretches {
     List<Fault> faults = new ArrayList<>(ClockFaults.in(imported, window::holds));
     if (live.stream().anyMatch(SavedRow::isTimed)) {
       faults.addAll(ClockFaults.in(live, window::holds));
+      new ArrivalClock(SecondClock.leftOut(window.positions(false)))
+          .faults().stream()
+              .filter(fault -> window.period().overlaps(fault.fromMillis(), fault.toMillis()))
+              .forEach(faults::add);
     }
     live.removeIf(row -> !window.holds(row));
     if (doubt != null) {

@@ -133,8 +133,7 @@ class ReviewsWithoutThePastTest {
     }
     LoneShard twin =
         Story.shardWith(folder, Shuttle.zones()).deliver(Delivery.timely(truck.positions));
-    assertThat(shard.settle().visits().stream().map(Trial::times))
-        .containsExactlyElementsOf(twin.settle().visits().stream().map(Trial::times).toList());
+    assertThat(billOf(shard)).isEqualTo(billOf(twin));
     assertThat(Unjudged.since(shard.record.notes, null, 0)).isEmpty();
   }
 
