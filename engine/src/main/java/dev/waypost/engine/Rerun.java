@@ -259,6 +259,12 @@ public final class Rerun {
     return engine.queries().unobservedMillis(operator, device);
   }
 
+  /// The same up to its last position, though that may be in doubt.
+  public long allUnobservedMillis() {
+    Device known = find();
+    return known == null ? 0 : 100L * known.unobservedDs();
+  }
+
   public ShardEngine engine() {
     return engine;
   }

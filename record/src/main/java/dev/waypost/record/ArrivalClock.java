@@ -1,17 +1,18 @@
 package dev.waypost.record;
 
-import dev.waypost.engine.sequence.Times;
-import dev.waypost.record.ClockFaults.Fault;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.function.IntUnaryOperator;
-import java.util.function.ToIntFunction;
+
+import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.record.ClockFaults.Fault;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -72,7 +73,8 @@ final class ArrivalClock {
     for (int i = 1; i < live.size(); i++) {
       long lastMillis = live.get(i - 1).timeMillis();
       long millis = live.get(i).timeMillis();
-      if (millis < lastMillis - Limits.CLOCK_TOLERANCE_MILLIS && !Times.isWild(millis, lastMillis)) {
+      if (millis < lastMillis - Limits.CLOCK_TOLERANCE_MILLIS
+          && !Times.isWild(millis, lastMillis)) {
         faults.add(new Fault(millis, lastMillis));
       }
     }
@@ -80,8 +82,11 @@ final class ArrivalClock {
     for (List<SavedRow> filling :
         places.keySet().stream().collect(groupingBy(row -> places.get(row).before)).values()) {
       LongSummaryStatistics leads =
-          filling.stream().mapToLong(row -> row.timeMillis() - places.get(row).millis).summaryStatistics();
-      LongSummaryStatistics times = filling.stream().mapToLong(SavedRow::timeMillis).summaryStatistics();
+          filling.stream()
+              .mapToLong(row -> row.timeMillis() - places.get(row).millis)
+              .summaryStatistics();
+      LongSummaryStatistics times =
+          filling.stream().mapToLong(SavedRow::timeMillis).summaryStatistics();
       if (leads.getMax() - leads.getMin() > Limits.CLOCK_TOLERANCE_MILLIS) {
         faults.add(new Fault(times.getMin(), times.getMax()));
       }
@@ -108,8 +113,7 @@ final class ArrivalClock {
       List<Fit> best = best(fits.get(i), up.get(i), down.get(i));
       Fit fit = best.getFirst();
       for (SavedRow row : fit.chain) {
-        places.put(
-            row, new Place(fit.gap.before, fit.millisOf(row), best.size() > 1));
+        places.put(row, new Place(fit.gap.before, fit.millisOf(row), best.size() > 1));
       }
     }
     return places;
@@ -175,9 +179,11 @@ final class ArrivalClock {
           lead -> {
             long since = first.timeMillis() - lead - gap.before.arrivalMillis();
             long until = gap.after.arrivalMillis() - (last.timeMillis() - lead);
-            if (Math.min(since, until) > usualMillis / 2
-                && gap.after.number() < first.number()) {
-              int signs = signs(gap.before, first, since) + signs(last, gap.after, until) + (counts(gap, first) ? 1 : 0);
+            if (Math.min(since, until) > usualMillis / 2 && gap.after.number() < first.number()) {
+              int signs =
+                  signs(gap.before, first, since)
+                      + signs(last, gap.after, until)
+                      + (counts(gap, first) ? 1 : 0);
               fits.add(new Fit(chain, gap, lead, signs));
             }
           });

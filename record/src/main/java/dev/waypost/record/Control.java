@@ -1,7 +1,6 @@
 package dev.waypost.record;
 
 import dev.waypost.engine.tick.Limits;
-import dev.waypost.model.Alert;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Visit;
 import java.util.ArrayList;
@@ -51,9 +50,7 @@ final class Control {
     }
 
     boolean isAsJudgedLive() {
-      return removed.isEmpty()
-          && published.stream()
-              .noneMatch(visit -> visit.amended() || (visit.flags() & Alert.LATE) != 0);
+      return removed.isEmpty() && published.stream().noneMatch(Merge::isCorrected);
     }
 
     /// Whether the runs have a stay here that the live engine may have put in the next bay.
@@ -109,7 +106,9 @@ final class Control {
   boolean confirm(long fromMillis, long toMillis, boolean isSure, Findings findings) {
     for (Group group : groups()) {
       if (group.hasNews() || group.overlaps(fromMillis, toMillis)) {
-        if (!isSure && !areAlike(group.control, group.published) && !areAlike(group.found, group.published)) {
+        if (!isSure
+            && !areAlike(group.control, group.published)
+            && !areAlike(group.found, group.published)) {
           return false;
         }
         findings.replace(group.published, group.found);

@@ -43,6 +43,12 @@ final class Merge {
   interface Trust {
     Trust NONE = (_, _) -> false;
 
+    static Trust over(List<Visit> visits) {
+      return (from, to) ->
+          visits.stream()
+              .anyMatch(each -> each.enteredAtMillis() <= to && each.endMillis() >= from);
+    }
+
     boolean covers(long fromMillis, long toMillis);
   }
 
@@ -59,10 +65,6 @@ final class Merge {
               || visit.exitedAtMillis() == null
               || (visit.lastInsideAtMillis() == other.visit.lastInsideAtMillis()
                   && visit.revision() == other.visit.revision()));
-    }
-
-    boolean isCorrected() {
-      return visit.amended() || (visit.flags() & Alert.LATE) != 0;
     }
   }
 
@@ -106,7 +108,8 @@ final class Merge {
     /// Whether the record already has what late positions have changed here.
     boolean isCorrected() {
       List<Edge> published = of(Side.PUBLISHED);
-      return (published.isEmpty() || published.stream().anyMatch(Edge::isCorrected))
+      return (published.isEmpty()
+              || published.stream().map(Edge::visit).anyMatch(Merge::isCorrected))
           && lastRevision(Side.FOUND)
               <= Math.max(lastRevision(Side.PUBLISHED), lastRevision(Side.CONTROL))
           && apartMillis(Side.PUBLISHED, Side.FOUND) < apartMillis(Side.PUBLISHED, Side.CONTROL);
@@ -131,8 +134,7 @@ final class Merge {
   private boolean hasRecounted;
 
   /// @param firstMillis the time of the runs' first position
-  Merge(
-      Map<Side, List<Visit>> visits, long firstMillis, Trust trust, UnobservedTime unobserved) {
+  Merge(Map<Side, List<Visit>> visits, long firstMillis, Trust trust, UnobservedTime unobserved) {
     this.firstMillis = firstMillis;
     this.trust = trust;
     this.unobserved = unobserved;
@@ -281,6 +283,10 @@ final class Merge {
   private Stream<Visit> overlapping(Side side, Visit visit) {
     return requireNonNull(sides.get(side)).getOrDefault(visit.zone(), List.of()).stream()
         .filter(other -> overlapMillis(other, visit) >= 0);
+  }
+
+  static boolean isCorrected(Visit visit) {
+    return visit.amended() || (visit.flags() & Alert.LATE) != 0;
   }
 
   /// Whether none of the published visits to its zone overlaps it.

@@ -1,7 +1,7 @@
 package dev.waypost.record;
 
-import static java.util.stream.Collectors.toSet;
 import static dev.waypost.model.Position.ABSENT;
+import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;

@@ -1,10 +1,9 @@
 package dev.waypost.record;
 
-import static java.util.stream.Collectors.toSet;
-import java.util.stream.Stream;
 import static dev.waypost.engine.tick.Limits.HOUR;
 import static dev.waypost.engine.tick.Limits.MINUTE;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.sequence.Times;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// One attempt to judge a dossier's stretch again, within a [Window] round it.
@@ -290,7 +290,9 @@ final class Review {
         return ReviewVerdict.of(dossier.done(), List.of()); // Its late positions have been erased.
       }
       throw new UnreviewableException(
-          isSound && !window.isFromFirstPosition() ? Unjudged.Cause.NOT_KEPT : Unjudged.Cause.CLOCK);
+          isSound && !window.isFromFirstPosition()
+              ? Unjudged.Cause.NOT_KEPT
+              : Unjudged.Cause.CLOCK);
     }
     if (track.endsAtFault() && !track.hasDelays()) {
       throw new UnreviewableException.InPart(Unjudged.Cause.CLOCK, track.soundUntilMillis());
@@ -383,11 +385,10 @@ final class Review {
     if (canGoBack && (reachMillis < WARM_UP_MILLIS || !isWarm) && findings.movesAnyVisit()) {
       return null; // Few reviews get here, so these can afford to be surer of the filter's state.
     }
-    // The next review takes off the gaps that such stays have yet to be given.
-    long countedMillis =
-        openFromBefore(standing).mapToLong(Visit::lastInsideAtMillis).max().orElse(Long.MAX_VALUE);
+    long countedMillis = countedMillis(standing);
     Latecomers uncounted = dossier.latecomers().after(countedMillis);
-    rightUntil = uncounted.equals(Latecomers.NONE) ? rightUntil : Math.min(rightUntil, countedMillis);
+    rightUntil =
+        uncounted.equals(Latecomers.NONE) ? rightUntil : Math.min(rightUntil, countedMillis);
     ReviewVerdict verdict =
         conclude(findings, since, until, rightUntil, uncounted).withFilter(course.passed());
     return lacksPast && merge != null && findings.movesAnyVisit()
@@ -410,6 +411,20 @@ final class Review {
     return Stream.concat(published.stream(), found.stream())
         .filter(visit -> visit.exitedAtMillis() == null && zones.contains(visit.zone()))
         .anyMatch(visit -> visit.lastInsideAtMillis() <= dossier.toMillis());
+  }
+
+  /// Up to when the engine has added gaps to the open stays whose start the next review may lack.
+  /// That review takes off the later ones, unless the device has stood in a margin for long.
+  private long countedMillis(List<Visit> published) {
+    if (present.nowMillis() - Limits.LONGEST_WAIT_MILLIS > dossier.latecomers().firstCameMillis()) {
+      return Long.MAX_VALUE;
+    }
+    return (present.hasRetention()
+            ? published.stream().filter(visit -> visit.exitedAtMillis() == null)
+            : openFromBefore(published))
+        .mapToLong(Visit::lastInsideAtMillis)
+        .max()
+        .orElse(Long.MAX_VALUE);
   }
 
   private Stream<Visit> openFromBefore(List<Visit> published) {
@@ -587,7 +602,8 @@ final class Review {
             Unjudged.Cause.CLOCK);
   }
 
-  private ReviewVerdict conclude(Findings findings, int positionsSince, long until, long rightUntil, Latecomers uncounted)
+  private ReviewVerdict conclude(
+      Findings findings, int positionsSince, long until, long rightUntil, Latecomers uncounted)
       throws UnreviewableException {
     if (track.endsAtFault()) {
       return concludeAtFault(findings, rightUntil);

@@ -1,12 +1,12 @@
 package dev.waypost.record;
 
-import java.util.function.BooleanSupplier;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Corrects the stays that a fault of the clock keeps a [Review] from judging.
@@ -79,11 +79,16 @@ final class ReviewAcrossFaults {
     var control =
         new Control(
             runs.asTheyCame(rows.with(_ -> false)),
-            runs.asTheyCame(rows.with(row -> dossier.cameLate(row) || row.arrivalMillis() >= dossier.latecomers().firstCameMillis())),
+            runs.asTheyCame(
+                rows.with(
+                    row ->
+                        dossier.cameLate(row)
+                            || row.arrivalMillis() >= dossier.latecomers().firstCameMillis())),
             published,
             versions);
     var findings = new Findings(present, versions);
-    if (!control.confirm(dossier.fromMillis(), dossier.toMillis(), rows.isTimedByOurClock(), findings)
+    if (!control.confirm(
+            dossier.fromMillis(), dossier.toMillis(), rows.isTimedByOurClock(), findings)
         || Dossier.diverge(findings.stays())
         || window.period().fromMillis() > dossier.fromMillis()) {
       return null;

@@ -40,18 +40,19 @@ record ReviewMerge(
   Merge of(List<Visit> found, List<Visit> earlier, List<Visit> control)
       throws IOException, UnreviewableException {
     Trust trust = hasOtherRules || (lacksPast && state == null) ? Trust.NONE : trust();
-    List<Visit> spared = erased.holes().isEmpty() ? List.of() : spared(found);
+    Trust spared = Trust.over(erased.holes().isEmpty() ? List.of() : spared(found));
     return new Merge(
         Map.of(
-            Side.PUBLISHED, published,
-            Side.FOUND, found,
-            Side.EARLIER, erased.restOf(earlier, published, archive, present),
-            Side.CONTROL, erased.restOf(control, published, archive, present)),
+            Side.PUBLISHED,
+            published,
+            Side.FOUND,
+            found,
+            Side.EARLIER,
+            erased.restOf(earlier, published, archive, present),
+            Side.CONTROL,
+            erased.restOf(control, published, archive, present)),
         track.rows().getFirst().timeMillis(),
-        (from, to) ->
-            trust.covers(from, to)
-                || spared.stream()
-                    .anyMatch(each -> each.enteredAtMillis() <= to && each.endMillis() >= from),
+        (from, to) -> trust.covers(from, to) || spared.covers(from, to),
         new UnobservedTime(archive, present));
   }
 

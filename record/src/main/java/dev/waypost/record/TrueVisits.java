@@ -190,6 +190,15 @@ record TrueVisits(
         sifted(
             standing.stream().filter(visit -> job.hasZone(visit.zone())).toList(),
             versions,
+            first.hasImports
+                || archive
+                    .edits()
+                    .hasBackdated(
+                        job.operator(),
+                        device,
+                        job.catalogVersion(),
+                        job.fromMillis(),
+                        job.toMillis()),
             archive,
             present,
             guess -> {
@@ -236,10 +245,26 @@ record TrueVisits(
     return outcome;
   }
 
+  /// What another recomputation has made differs from the control, though the run misjudges
+  /// nothing.
+  private static Merge.Trust correctedAmong(List<Visit> standing, List<Correction> versions) {
+    List<Visit> corrected =
+        Stream.concat(
+                standing.stream().filter(Merge::isCorrected),
+                versions.stream()
+                    .filter(version -> version.kind() == Correction.Kind.REMOVED)
+                    .map(Correction::visit))
+            .toList();
+    return Merge.Trust.over(corrected);
+  }
+
   /// Null if there has been no control run.
+  ///
+  /// @param mayBeRecomputed whether there is input that another job may have applied
   private @Nullable List<Visit> sifted(
       List<Visit> standing,
       List<Correction> versions,
+      boolean mayBeRecomputed,
       Archive archive,
       Present present,
       Consumer<Merge.Guess> guessed)
@@ -262,7 +287,7 @@ record TrueVisits(
                   Side.CONTROL,
                   without),
               stretches.getFirst().firstMillis,
-              Merge.Trust.NONE,
+              mayBeRecomputed ? correctedAmong(standing, versions) : Merge.Trust.NONE,
               new UnobservedTime(archive, present));
       List<Visit> merged = merge.visits();
       merge.guesses().forEach(guessed);

@@ -130,7 +130,7 @@ final class UnobservedTime {
       }
     }
     pass.run.engine().finish(pass.run.alerts());
-    pass.millis = pass.run.unobservedMillis();
+    pass.millis = pass.run.allUnobservedMillis();
     return pass;
   }
 

@@ -101,6 +101,18 @@ class ReviewsWithoutThePastTest {
     assertThat(billOf(shard)).containsExactly(Trial.times(before) + " less 0");
   }
 
+  @Test
+  void aRecomputationStillUndoesWhatAnEarlierOneAdded() throws IOException {
+    LoneShard shard = afterRetention(call);
+    for (int west : new int[] {150, 900}) {
+      shard.edit(
+          Zone.of(OPERATOR, "gate", Town.box(west, 5_000, west + 50, 6_000))
+              .withEffectiveAt(CALL_MILLIS));
+      Jobs.apply(shard, Jobs.begin(shard, CALL_MILLIS, shard.nowMillis()));
+      assertThat(shard.visits()).hasSize(west == 150 ? 2 : 1);
+    }
+  }
+
   private LoneShard afterRetention(List<Position> heard) throws IOException {
     LoneShard shard = Story.shardWith(folder, DOCK).deliver(Delivery.timely(noisy)).settle();
     shard.history().cut();

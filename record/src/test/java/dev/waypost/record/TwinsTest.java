@@ -1,7 +1,5 @@
 package dev.waypost.record;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.waypost.engine.tick.Limits.DAY;
 import static dev.waypost.engine.tick.Limits.HOUR;
 import static dev.waypost.engine.tick.Limits.MINUTE;
@@ -26,6 +24,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Holds reviews, recomputations and imports to the visits of a twin, which is told the same
 /// [Story] with every dated revision beforehand and every position in time.
@@ -98,10 +98,11 @@ class TwinsTest {
     assertThat(namedAfterAStep).hasValueLessThanOrEqualTo(2);
   }
 
-  /// In these the step lies amid the late positions, the counter restarts there, the clock goes back
-  /// into a sleep, or it passes a late position's time twice.
+  /// In these the step lies amid the late positions, the counter restarts there, the clock goes
+  /// back into a sleep, or it passes a late position's time twice.
   @ParameterizedTest
-  @ValueSource(ints = {1, 74, 83, 84, 110, 114, 139, 167, 187, 198, 217, 232, 269, 270, 274, 278, 339, 380})
+  @ValueSource(
+      ints = {1, 74, 83, 84, 110, 114, 139, 167, 187, 198, 217, 232, 269, 270, 274, 278, 339, 380})
   void ourOwnClockTellsWhereTheyBelong(int seed) {
     hold("placed", IntStream.of(seed), (story, _) -> afterStep(story));
     assertThat(namedAfterAStep).hasValue(0);
