@@ -36,6 +36,7 @@ import dev.waypost.cluster.restore.Restore;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.cluster.upkeep.Recaller;
+import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.cluster.upkeep.UnconfirmedHistory;
 import dev.waypost.cluster.usage.UsageWatch;
@@ -91,7 +92,11 @@ public final class Node implements AutoCloseable {
             shards, shares.turns(), catalog::clockCorrectionMillis, Restores.in(control().view()));
     var corrector =
         new Corrector(
-            shards::local, shares.turns(), () -> System.nanoTime() / 1_000_000, registry());
+            shards::local,
+            () -> RetentionPolicy.in(control().view()),
+            shares.turns(),
+            () -> System.nanoTime() / 1_000_000,
+            registry());
     queries = new ClusterQueries(shards, shares, control(), parts.add(corrector.start()));
     var recaller = new Recaller(shards::local, shares.turns(), () -> System.nanoTime() / 1_000_000);
     parts.add(new Chore("look up held positions", Recaller.PAUSE, recaller));

@@ -68,6 +68,7 @@ public final class Corrector implements AutoCloseable {
   private record Job(Subject subject, Reviewer reviewer, Reviewer.Case device) {}
 
   private final Supplier<? extends Collection<Shard>> local;
+  private final Supplier<RetentionPolicy> retention;
   private final ReadTurns turns;
   private final LongSupplier steadyMillis;
   private final Map<Subject, Reviewer> reviewers = new ConcurrentHashMap<>();
@@ -87,10 +88,12 @@ public final class Corrector implements AutoCloseable {
   /// @param local gives the node's replicas
   public Corrector(
       Supplier<? extends Collection<Shard>> local,
+      Supplier<RetentionPolicy> retention,
       ReadTurns turns,
       LongSupplier steadyMillis,
       MeterRegistry registry) {
     this.local = local;
+    this.retention = retention;
     this.turns = turns;
     this.steadyMillis = steadyMillis;
     roundMillis = steadyMillis.getAsLong();
@@ -139,7 +142,10 @@ public final class Corrector implements AutoCloseable {
         new Subject(shard),
         subject ->
             new Reviewer(
-                new ShardHost(shard, edits.computeIfAbsent(subject.zones, EditIndex::new))));
+                new ShardHost(
+                    shard,
+                    edits.computeIfAbsent(subject.zones, EditIndex::new),
+                    () -> retention.get().dropsHistory())));
   }
 
   /// Works for about a second at most, and returns whether anything is still due.

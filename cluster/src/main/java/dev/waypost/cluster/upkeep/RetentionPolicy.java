@@ -37,7 +37,7 @@ public record RetentionPolicy(
   public static final Table<RetentionPolicy> TABLE =
       new Table<>("retention", RetentionPolicy.class);
 
-  private static final RetentionPolicy NONE =
+  public static final RetentionPolicy NONE =
       new RetentionPolicy(null, null, null, null, null, null, null);
   private static final String KEY = "cluster";
   private static final long DEFAULT_SPOOL_BYTES = 1L << 30;
@@ -46,6 +46,10 @@ public record RetentionPolicy(
 
   public static RetentionPolicy in(ControlView view) {
     return view.get(TABLE, KEY).orElse(NONE);
+  }
+
+  boolean dropsHistory() {
+    return positionsS != null || alertsS != null || maxBytes != null;
   }
 
   public void saveTo(Control control) {

@@ -16,6 +16,7 @@ import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.cluster.upkeep.Recaller;
+import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.usage.UsageWatch;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.state.Usage;
@@ -83,7 +84,9 @@ class OwnersChoresTest {
 
   private ClusterQueries queriesOn(TestShards.Node node) {
     var shares = Shares.of(cluster.control);
-    var corrector = new Corrector(List::of, shares.turns(), () -> 0, node.metrics());
+    var corrector =
+        new Corrector(
+            List::of, () -> RetentionPolicy.NONE, shares.turns(), () -> 0, node.metrics());
     return new ClusterQueries(node.shards(), shares, cluster.control, corrector);
   }
 

@@ -14,7 +14,12 @@ class CorrectorTest {
   private boolean looked;
 
   private final Corrector corrector =
-      new Corrector(this::shards, new ReadTurns(1), () -> nowMillis, new SimpleMeterRegistry());
+      new Corrector(
+          this::shards,
+          () -> RetentionPolicy.NONE,
+          new ReadTurns(1),
+          () -> nowMillis,
+          new SimpleMeterRegistry());
 
   @Test
   void aNodeThatStallsWhileItLooksForWorkGoesOnAtOnce() throws Exception {
