@@ -1,6 +1,8 @@
 package dev.waypost.record;
 
 import dev.waypost.engine.query.DeviceStatus;
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.record.Merge.Side;
@@ -190,15 +192,7 @@ record TrueVisits(
         sifted(
             standing.stream().filter(visit -> job.hasZone(visit.zone())).toList(),
             versions,
-            first.hasImports
-                || archive
-                    .edits()
-                    .hasBackdated(
-                        job.operator(),
-                        device,
-                        job.catalogVersion(),
-                        job.fromMillis(),
-                        job.toMillis()),
+            outdated(job, archive, standing, versions),
             archive,
             present,
             guess -> {
@@ -245,26 +239,37 @@ record TrueVisits(
     return outcome;
   }
 
-  /// What another recomputation has made differs from the control, though the run misjudges
-  /// nothing.
-  private static Merge.Trust correctedAmong(List<Visit> standing, List<Correction> versions) {
-    List<Visit> corrected =
-        Stream.concat(
-                standing.stream().filter(Merge::isCorrected),
-                versions.stream()
-                    .filter(version -> version.kind() == Correction.Kind.REMOVED)
-                    .map(Correction::visit))
-            .toList();
-    return Merge.Trust.over(corrected);
+  /// The corrections that another job may have made by a revision which has since been replaced.
+  /// They differ from the control, though the run misjudges nothing.
+  private List<Visit> outdated(
+      Recomputation job, Archive archive, List<Visit> standing, List<Correction> versions) {
+    if (!archive
+        .edits()
+        .hasBackdated(
+            job.operator(), device, job.catalogVersion(), job.fromMillis(), job.toMillis())) {
+      return List.of();
+    }
+    ZoneCatalog catalog = archive.edits().catalog();
+    Revisions revisions = catalog.revisions();
+    return Stream.concat(
+            standing.stream().filter(Merge::isCorrected),
+            versions.stream()
+                .filter(version -> version.kind() == Correction.Kind.REMOVED)
+                .map(Correction::visit))
+        .filter(
+            visit -> {
+              int zone = revisions.find(catalog.operator(job.operator()), visit.zone());
+              return zone != Revisions.NONE
+                  && visit.revision() < revisions.number(revisions.latest(zone));
+            })
+        .toList();
   }
 
   /// Null if there has been no control run.
-  ///
-  /// @param mayBeRecomputed whether there is input that another job may have applied
   private @Nullable List<Visit> sifted(
       List<Visit> standing,
       List<Correction> versions,
-      boolean mayBeRecomputed,
+      List<Visit> outdated,
       Archive archive,
       Present present,
       Consumer<Merge.Guess> guessed)
@@ -287,7 +292,7 @@ record TrueVisits(
                   Side.CONTROL,
                   without),
               stretches.getFirst().firstMillis,
-              mayBeRecomputed ? correctedAmong(standing, versions) : Merge.Trust.NONE,
+              Merge.Trust.over(outdated),
               new UnobservedTime(archive, present));
       List<Visit> merged = merge.visits();
       merge.guesses().forEach(guessed);
