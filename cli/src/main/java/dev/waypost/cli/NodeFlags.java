@@ -6,7 +6,6 @@ import dev.waypost.cluster.objects.BucketStore;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -63,13 +62,6 @@ final class NodeFlags {
       paramLabel = "DURATION",
       description = "How long a node may be silent before its replicas are rebuilt. Default: 60s.")
   private Duration rebuildAfter = NodeConfig.DEFAULT_REBUILD_AFTER;
-
-  @Option(
-      names = "--rest",
-      paramLabel = "WHEN",
-      description =
-          "When a standby copies its owner's state in place of judging: never (the default), auto (where that is cheaper), or always (for tests).")
-  private Rest rest = Rest.NEVER;
 
   @Option(
       names = "--initial-nodes",
@@ -141,7 +133,6 @@ final class NodeFlags {
         initialNodes,
         initialShards,
         rebuildAfter,
-        rest,
         restore,
         erasures,
         restoreArchive == null ? null : new BucketStore(restoreArchive).toString(),

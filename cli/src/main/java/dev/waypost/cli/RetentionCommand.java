@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.client.HttpApi;
-import dev.waypost.client.WaypostException;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
@@ -94,20 +92,8 @@ final class RetentionCommand implements Callable<Integer> {
   }
 
   /// Returns all the limits.
-  private static String save(HttpApi http, ObjectNode changes) throws IOException {
-    try {
-      return send(http, "PATCH", changes);
-    } catch (WaypostException e) {
-      if (e.status() != HttpURLConnection.HTTP_BAD_METHOD) {
-        throw e;
-      }
-      // In a rolling upgrade, a node of release 0.4.0 can only replace them all.
-      return send(http, "PUT", ((ObjectNode) Answers.parse(http.get(PATH))).setAll(changes));
-    }
-  }
-
-  private static String send(HttpApi http, String method, ObjectNode body) {
-    return http.send(method, PATH, "application/json", body.toString().getBytes(UTF_8)).body();
+  private static String save(HttpApi http, ObjectNode changes) {
+    return http.send("PATCH", PATH, "application/json", changes.toString().getBytes(UTF_8)).body();
   }
 
   private static void set(

@@ -14,7 +14,6 @@ import dev.waypost.cluster.membership.joining.NodeConfig;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.model.DeviceKey;
@@ -74,8 +73,7 @@ final class InProcessNodes implements AutoCloseable {
     for (Address own : all) {
       var config =
           new NodeConfig(
-              own, own, all, secret, "", count, shards, PATIENCE, Rest.AUTO, backup, null, null,
-              false);
+              own, own, all, secret, "", count, shards, PATIENCE, backup, null, null, false);
       starts.add(() -> start(root.resolve("node-" + own.port()), config));
     }
     try (var threads = Executors.newCachedThreadPool()) {

@@ -80,7 +80,6 @@ public final class Node implements AutoCloseable {
         parts.add(
             new Shards(
                 stateFolder().toFile(),
-                config.rest(),
                 raft(),
                 peers(),
                 control(),

@@ -93,7 +93,7 @@ class CompactionIT {
     Shell shell = new Shell(folder.resolve("shell"));
     try (var cluster =
             LocalCluster.onFreePorts(folder.resolve("first"), 4, 4)
-                .withNodeArguments(_ -> List.of("--rebuild-after", "5s", "--rest", "auto"))
+                .withNodeArguments(_ -> List.of("--rebuild-after", "5s"))
                 .start()
                 .awaitHealthy();
         var client =

@@ -189,7 +189,7 @@ class ErasureIT {
     try (var cluster =
             LocalCluster.onFreePorts(folder.resolve("cluster"), 3, 3)
                 .withJavaOptions(Administrator.SMALL_NODE)
-                .withNodeArguments(_ -> List.of("--initial-shards", "4", "--rest", "always"))
+                .withNodeArguments(_ -> List.of("--initial-shards", "4"))
                 .start()
                 .awaitHealthy();
         var shuttles = new Shuttles(cluster.clientOptions(), 50)) {

@@ -66,7 +66,7 @@ class TogetherIT {
             0,
             true,
             null,
-            List.of("--initial-shards", "8", "--rest", "auto"));
+            List.of("--initial-shards", "8"));
     try (var softly = new AutoCloseableSoftAssertions();
         var store = new FaultyStore(folder.resolve("store"));
         var bed = new TestBed(design)) {

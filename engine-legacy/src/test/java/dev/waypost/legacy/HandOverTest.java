@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.query.OpenEpisode;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.legacy.Replica.Erased;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Provision;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /// Hands over the untidy states that earlier releases saved. It looks only at what users see.
 class HandOverTest {
@@ -37,6 +40,21 @@ class HandOverTest {
       stays += open.size();
     }
     assertThat(stays).isGreaterThan(1_000);
+  }
+
+  /// Earlier releases began every shard in the frozen engine, and their replicas run beside ours.
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void aNewEngineIsLikeAnEmptyOneThatWasHandedOver(Rules rules) throws IOException {
+    var recital = new Recital(Recital.SEEDS_SINCE_V3);
+    var handedOver = new Replica(recital);
+    var fresh = new Replica(recital);
+    fresh.engine = new Engine(fresh.zones.at(0), Spill.HEAP, rules);
+
+    for (int tick : new int[] {1, 300}) {
+      assertThat(fresh.play(tick, rules).checkpoint())
+          .isEqualTo(handedOver.play(tick, rules).checkpoint());
+    }
   }
 
   private static List<OpenEpisode> openStays(ShardEngine engine) {

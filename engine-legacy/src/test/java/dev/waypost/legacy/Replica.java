@@ -31,7 +31,7 @@ final class Replica {
   ShardEngine engine;
 
   private final Recital recital;
-  private final Recital.Zones zones;
+  final Recital.Zones zones;
   private int next;
 
   Replica(Recital recital) {

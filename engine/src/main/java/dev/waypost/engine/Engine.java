@@ -64,6 +64,12 @@ public final class Engine implements ShardEngine {
     this(new Pipeline(catalog, spill));
   }
 
+  /// An empty one that later rules can follow.
+  public Engine(ZoneCatalog catalog, Spill spill, Rules rules) {
+    this(catalog, spill);
+    world.rules = rules;
+  }
+
   /// Goes on from whatever state the pipeline holds.
   public Engine(Pipeline pipeline) {
     this.pipeline = pipeline;

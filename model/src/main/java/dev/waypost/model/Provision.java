@@ -8,21 +8,11 @@ public enum Provision {
 
   // The zone catalog, its compaction, and repairs.
 
-  /// A compaction keeps traces of what it drops, by which an edit knows old history, and can leave
-  /// only stubs of an erased operator's zones.
-  ZONE_TRACES(Rules.V5),
-
-  /// An edit saves a state again if the zone's schedule cuts it short, and reads those traces.
-  WHOLE_SCHEDULES(Rules.V5),
-
   /// Saving a schedule again mends a later date of a shape that release 0.4.0 passed over.
   POSTPONED_SHAPES_ARE_MENDED(Rules.V6),
 
   /// A Kafka sink may name its compression, which earlier releases would drop from its row.
   SINKS_CHOOSE_COMPRESSION(Rules.V6),
-
-  /// Batches between nodes say when they were sent.
-  DATED_DELIVERIES(Rules.V5),
 
   /// A compaction also renumbers what is remembered of retired devices.
   RETIRED_ARE_RENUMBERED(Rules.V5),
@@ -85,8 +75,6 @@ public enum Provision {
   LATE_VISITS_HEED_PINS(Rules.V5),
   /// An edit's grace counts from when it was saved, which is all that an export says of it.
   GRACE_COUNTS_FROM_THE_EDIT(Rules.V5),
-  /// A row may have a [GuessedSpeed], which the track can overrule.
-  GUESSED_SPEEDS(Rules.V5),
   /// While positions that await the proof of a restart keep coming, their device is not silent.
   UNPROVEN_POSITIONS_ARE_NO_SILENCE(Rules.V6),
   /// A clock that nothing contradicts orders a device's uploads, whatever their places suggest.
@@ -158,9 +146,6 @@ public enum Provision {
   /// A snapshot may have a device's ledger and outages as a block, which stays off the heap.
   LONG_PASTS_ARE_STOWED(Rules.V5),
 
-  /// An entry may finish the open segments without ordering a checkpoint.
-  SEGMENTS_ARE_CUT_BETWEEN_CHECKPOINTS(Rules.V5),
-
   /// A late backlog that is whole is read at once, also while its operator's clock stands still.
   WHOLE_BACKLOG_IS_READ_AT_ONCE(Rules.V5),
 
@@ -186,15 +171,6 @@ public enum Provision {
 
   /// A dossier keeps states of the track filter, from which a review can go on.
   DOSSIERS_KEEP_FILTER_STATES(Rules.V6),
-
-  // Backups and the archive.
-
-  /// Before a sweep, the shards are asked which objects hold entries that they never had.
-  SHARDS_NAME_ORPHANS(Rules.V5),
-  /// A node that starts at a new address asks the others whether it has been moved or copied.
-  NEW_ADDRESS_MAY_BE_A_COPY(Rules.V5),
-  /// An archived object that an administrator has given up is replaced by an empty one.
-  LOST_OBJECTS_BECOME_HOLES(Rules.V5),
   ;
 
   final Rules since;

@@ -6,7 +6,6 @@ import dev.waypost.client.protocol.Message;
 import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
-import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.ingest.ShardAccess;
 import dev.waypost.server.problem.Problem;
@@ -42,8 +41,6 @@ public final class FakeShards implements ShardAccess {
 
   volatile Problem whileDown = new Problem(503, "the disk is nearly full", Duration.ofSeconds(30));
 
-  volatile Rules rules = Rules.CURRENT;
-
   /// Whether the last row that was saved had a [GuessedSpeed].
   volatile boolean guessedSpeed;
 
@@ -67,11 +64,6 @@ public final class FakeShards implements ShardAccess {
   @Override
   public synchronized List<SlotRange> ranges() {
     return ranges;
-  }
-
-  @Override
-  public Rules rules() {
-    return rules;
   }
 
   @Override

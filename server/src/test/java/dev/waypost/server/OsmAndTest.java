@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.model.Position;
-import dev.waypost.model.Rules;
 import dev.waypost.server.auth.Scope;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -77,15 +76,8 @@ class OsmAndTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "V5, speed=10.3&prov=gps, true",
-    "V5, speed=20, false",
-    "V5, speed_mps=10.3, false",
-    "V4, speed=10.3&prov=gps, false"
-  })
-  void aSpeedWithNoUnitIsMarkedOnceEveryNodeCanReadThat(Rules rules, String speed, boolean marked)
-      throws Exception {
-    nodes.shards.rules = rules;
+  @CsvSource({"speed=10.3&prov=gps, true", "speed=20, false", "speed_mps=10.3, false"})
+  void aSpeedWithNoUnitIsMarked(String speed, boolean marked) throws Exception {
     post("?id=van&lat=52&lon=21&timestamp=1772352000&" + speed, "");
     assertThat(nodes.shards.saved().getFirst().speedDmps()).isEqualTo(103);
     assertThat(nodes.shards.guessedSpeed).isEqualTo(marked);

@@ -2,13 +2,11 @@ package dev.waypost.cluster.archive;
 
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.DroppedPeriods;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
-import dev.waypost.model.Provision;
 import dev.waypost.store.Archiving;
 import dev.waypost.store.LostSegments;
 import dev.waypost.store.Retention;
@@ -74,9 +72,7 @@ final class Archiver {
         }
         cut = history.isChangedBy(new Retention(0, 0, dueStamp, Map.of()));
       }
-      if (Level.rules(control.view()).has(Provision.LOST_OBJECTS_BECOME_HOLES)) {
-        Chore.each(archiving.givenUp(), lost -> giveUp(shard, lost));
-      }
+      Chore.each(archiving.givenUp(), lost -> giveUp(shard, lost));
       var _ = archiving.purge(history, this::newUpload);
       history.spools().thin();
     } finally {

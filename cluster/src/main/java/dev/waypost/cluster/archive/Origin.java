@@ -3,13 +3,11 @@ package dev.waypost.cluster.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peer;
 import dev.waypost.model.DurableFiles;
-import dev.waypost.model.Provision;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,11 +41,10 @@ final class Origin implements Marks.Doubt {
     byte[] serials = volume.getBytes(UTF_8);
     byte[] lastVolume = Files.exists(volumeNote) ? Files.readAllBytes(volumeNote) : new byte[0];
     boolean isOnAnotherVolume = lastVolume.length > 0 && !Arrays.equals(lastVolume, serials);
-    if (Level.rules(view).has(Provision.NEW_ADDRESS_MAY_BE_A_COPY)
-        && (isOnAnotherVolume
-            || view.member(self.id())
-                .filter(was -> !was.address().equals(self.address()))
-                .isPresent())) {
+    if (isOnAnotherVolume
+        || view.member(self.id())
+            .filter(was -> !was.address().equals(self.address()))
+            .isPresent()) {
       DataFolder.noteCopy(stateFolder);
     }
     if (!Arrays.equals(lastVolume, serials)) {

@@ -1,7 +1,6 @@
 package dev.waypost.cluster.archive;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.query.Scatter;
 import dev.waypost.cluster.route.Shards;
@@ -9,7 +8,6 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.Expiry;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.SureTime;
-import dev.waypost.model.Provision;
 import dev.waypost.store.Retention;
 import dev.waypost.store.UnknownObjects;
 import java.time.Duration;
@@ -47,9 +45,6 @@ final class Orphans {
   }
 
   List<String> among(List<String> objects) {
-    if (!Level.rules(control.view()).has(Provision.SHARDS_NAME_ORPHANS)) {
-      return List.of();
-    }
     return scatter.all(METHOD, new NeededObjects.Names(objects)).stream()
         .flatMap(some -> some.names().stream())
         .distinct()

@@ -37,7 +37,6 @@ import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Provision;
-import dev.waypost.model.Rules;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -462,13 +461,10 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   private EditRules knownToAll(EditRules rules) {
-    Rules level = Level.rules(control.view());
-    if (rules != EditRules.SCHEDULE || level.has(Provision.POSTPONED_SHAPES_ARE_MENDED)) {
-      return rules;
-    }
-    return level.has(Provision.WHOLE_SCHEDULES)
+    return rules == EditRules.SCHEDULE
+            && !Level.rules(control.view()).has(Provision.POSTPONED_SHAPES_ARE_MENDED)
         ? EditRules.UNMENDED_SCHEDULE
-        : EditRules.LOOSE_SCHEDULE;
+        : rules;
   }
 
   private void requireCapacity(StagedZones zones) {

@@ -7,14 +7,12 @@ import dev.waypost.catalog.StagedZones;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.Zone;
-import dev.waypost.model.Provision;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.List;
@@ -94,7 +92,7 @@ final class CompactionLead {
       later = afterMoves(plan, store);
     } else if (plan.next() != null) {
       later = afterCopies(plan, plan.next(), store);
-    } else if (Level.rules(view).has(Provision.ZONE_TRACES)) {
+    } else {
       later = plan.copying(choose(plan, store).orElse(null));
     }
     if (!later.equals(plan)) {

@@ -6,7 +6,6 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
@@ -16,7 +15,6 @@ import dev.waypost.cluster.shard.ErasureNotes;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.model.Erasure;
-import dev.waypost.model.Provision;
 import dev.waypost.store.Erased;
 import java.io.IOException;
 import java.time.Duration;
@@ -77,7 +75,7 @@ public final class Erasures {
     this.leftovers = leftovers;
     shards = leftovers.shards();
     control = leftovers.control();
-    hiding = new Hiding(shards, control);
+    hiding = new Hiding(shards);
     shedding = new Shedding(shards, leftovers.raft());
     peers.register(HOLDINGS, this::holdings);
   }
@@ -191,9 +189,6 @@ public final class Erasures {
   /// A shard lacks erasures that are done if an override has started it empty, or from a replica
   /// that was behind.
   private static List<Erasure> withForgotten(List<Erasure> open, Shard shard, ControlView view) {
-    if (!Level.rules(view).has(Provision.EXACT_ERASURE)) {
-      return open;
-    }
     Erased erased = shard.history().erased();
     Stream<Erasure> forgotten =
         view.list(ErasureOrders.ALL).values().stream()

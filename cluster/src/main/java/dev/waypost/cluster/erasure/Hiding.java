@@ -2,8 +2,6 @@ package dev.waypost.cluster.erasure;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
@@ -14,7 +12,6 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
-import dev.waypost.model.Provision;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Echoes;
 import dev.waypost.store.Erased;
@@ -25,13 +22,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /// Logs erasures in the shards that this node owns. Every shard logs each one, since its files may
 /// hold any device from before a split. Safe for any thread.
@@ -41,7 +35,6 @@ final class Hiding {
   private static final int VISITS_PER_ENTRY = 2_000;
   private static final int ENTRIES_PER_TURN = 25;
 
-  private final Control control;
   private final Scatter scatter;
 
   /// Requests that are sent again take turns at a shard's visits, and do not all hold them at once.
@@ -52,8 +45,7 @@ final class Hiding {
 
   private volatile Consumer<Erasure> onHidden = _ -> {};
 
-  Hiding(Shards shards, Control control) {
-    this.control = control;
+  Hiding(Shards shards) {
     scatter = new Scatter(shards, Duration.ofSeconds(20));
     scatter.serve(HIDE, this::hideHere);
   }
@@ -126,8 +118,7 @@ final class Hiding {
   /// They are hidden first, so they have left the files by the time that their erasure has.
   private void hideEchoes(Shard shard, Erased.Logged erasure) throws IOException {
     String id = erasure.order().id();
-    if (!Level.rules(control.view()).has(Provision.EXACT_ERASURE)
-        || !ErasureNotes.unannounced(shard.notes(), id).equals(AlertPlace.START)) {
+    if (!ErasureNotes.unannounced(shard.notes(), id).equals(AlertPlace.START)) {
       return;
     }
     List<Erasure> echoes =
@@ -176,24 +167,6 @@ final class Hiding {
                 from,
                 VISITS_PER_ENTRY,
                 ENTRIES_PER_TURN);
-    return Level.rules(control.view()).has(Provision.EXACT_ERASURE)
-        ? pages.stream().<Command>map(page -> new Command.RemoveVisits(order.id(), page)).toList()
-        : inOrderOfEpisode(order.id(), pages);
-  }
-
-  /// What nodes of 0.4.0 can read. It needs all the visits at once.
-  private static List<Command> inOrderOfEpisode(String id, List<ErasedVisits.Page> pages) {
-    if (pages.getLast().next() != null || !pages.getFirst().from().equals(AlertPlace.START)) {
-      throw new IllegalStateException(
-          "an erasure of so many visits goes on once every node runs 0.5.0 or later");
-    }
-    Map<String, ErasedVisits.Removal> visits = new TreeMap<>();
-    pages.forEach(page -> page.visits().forEach(visit -> visits.put(visit.episode(), visit)));
-    return Stream.concat(
-            visits.values().stream()
-                .gather(Gatherers.windowFixed(VISITS_PER_ENTRY))
-                .<Command>map(some -> new Command.EraseVisits(id, some, false)),
-            Stream.of(new Command.EraseVisits(id, List.of(), true)))
-        .toList();
+    return pages.stream().<Command>map(page -> new Command.RemoveVisits(order.id(), page)).toList();
   }
 }

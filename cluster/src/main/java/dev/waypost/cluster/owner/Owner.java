@@ -27,7 +27,6 @@ import dev.waypost.cluster.shard.Surroundings;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
-import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
@@ -280,9 +279,7 @@ public final class Owner implements Ownership {
       return CLOCK_POLL.toNanos();
     }
 
-    if (cutting.isDone()
-        && machine.checkpoints().isOverfull()
-        && rules.has(Provision.SEGMENTS_ARE_CUT_BETWEEN_CHECKPOINTS)) {
+    if (cutting.isDone() && machine.checkpoints().isOverfull()) {
       cutting = log(new Command.Cut());
     }
     boolean refusalEnded = refusals.look(barred());
@@ -391,7 +388,7 @@ public final class Owner implements Ownership {
     LogClock.Date date = clock.date(System.nanoTime());
     List<Command> commands = new ArrayList<>(List.of(meter(batches, now)));
     Set<String> refused = refusals.take();
-    if (!refused.isEmpty() && rules.has(Provision.REFUSAL_IS_NO_SILENCE)) {
+    if (!refused.isEmpty()) {
       commands.add(new Command.Refused(refused));
     }
     date.notes().forEach((key, value) -> commands.add(new Command.Note(key, value)));

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /// The thread that reads a replica's committed entries from its log and applies them to the
 /// [Machine], and the checkpoints that it takes or is given. All that a replica has yet to apply is
-/// in the log, so lag costs no memory but that of the [Deferred]. Safe for any thread.
+/// in the log, so lag costs no memory. Safe for any thread.
 final class ApplyLoop {
   private static final Logger LOG = LoggerFactory.getLogger(ApplyLoop.class);
   private static final byte[] NO_REPLY = {};
@@ -39,17 +39,12 @@ final class ApplyLoop {
   /// lead.
   private static final Duration WAKEFUL = Duration.ofSeconds(10);
 
-  /// After this silence a follower that defers entries catches up, so that it has done much of that
-  /// by the time of the election.
-  private static final Duration OMINOUS_SILENCE = RatisSettings.HEARTBEAT.multipliedBy(2);
-
   /// A leader serves once it has applied the entry at `index`.
   private record Takeover(long term, long index, long startNanos) {}
 
   private final Replica replica;
   private final Machine machine;
   private final Thread thread;
-  private final Deferred deferred = new Deferred();
 
   /// By index: the machine's reply to an entry, or nothing if only the moment matters.
   private final ConcurrentSkipListMap<Long, CompletableFuture<byte[]>> waiting =
@@ -61,7 +56,6 @@ final class ApplyLoop {
   private volatile long committedIndex;
   private volatile long requiredIndex = -1;
   private volatile long wakefulUntilNanos = System.nanoTime();
-  private volatile long uneasyUntilNanos = System.nanoTime();
   private volatile boolean stopping;
 
   /// Held while the machine changes or is captured, and to change the fields below.
@@ -117,19 +111,8 @@ final class ApplyLoop {
     if (entry.hasStateMachineLogEntry() && machine.isRequired(dataOf(entry))) {
       requiredIndex = entry.getIndex();
     }
-    if (defers()) {
-      deferred.add(entry);
-    }
     committedIndex = entry.getIndex();
-    if (applies()) {
-      LockSupport.unpark(thread);
-    }
-  }
-
-  /// The leader has not been heard for so long.
-  void onLeaderSilent(long nanos) {
-    if (nanos >= OMINOUS_SILENCE.toNanos() && defers()) {
-      uneasyUntilNanos = System.nanoTime() + RatisSettings.ELECTION_MIN.toNanos();
+    if (isInStep()) {
       LockSupport.unpark(thread);
     }
   }
@@ -258,19 +241,6 @@ final class ApplyLoop {
     }
   }
 
-  private boolean applies() {
-    return isInStep() || isUneasy() || machine.pace() == Machine.Pace.TRAILING;
-  }
-
-  private boolean defers() {
-    Machine.Pace pace = machine.pace();
-    return pace == Machine.Pace.PAUSED || pace == Machine.Pace.TRAILING;
-  }
-
-  private boolean isUneasy() {
-    return System.nanoTime() - uneasyUntilNanos < 0;
-  }
-
   private boolean isInStep() {
     return leads()
         || machine.pace() == Machine.Pace.IN_STEP
@@ -308,7 +278,7 @@ final class ApplyLoop {
 
   private boolean hasWork() {
     return stopping
-        || (applies() && (!loaded || indexOf(state) < committedIndex))
+        || (isInStep() && (!loaded || indexOf(state) < committedIndex))
         || waiting.floorKey(indexOf(state)) != null
         || (leads() && !Objects.equals(takeover, served));
   }
@@ -316,17 +286,8 @@ final class ApplyLoop {
   /// Returns whether it did anything.
   private boolean step() throws IOException {
     Header checkpoint = saved;
-    if (defers() && !isInStep() && !isUneasy() && writing.isDone()) {
-      followShortcut();
-    }
-    if (!applies()) {
-      if (machine.pace() == Machine.Pace.UNLOADED) {
-        deferred.dropThrough(Long.MAX_VALUE);
-      }
-      if ((loaded || machine.canResumeFromMemory())
-          && machine.pace() == Machine.Pace.UNLOADED
-          && checkpoint != null
-          && writing.isDone()) {
+    if (!isInStep()) {
+      if (loaded && checkpoint != null && writing.isDone()) {
         CheckpointFile.verify(replica.folder().checkpoint());
         skipTo(checkpoint);
       }
@@ -337,7 +298,7 @@ final class ApplyLoop {
     }
     long index = indexOf(state) + 1;
     boolean behind = index <= committedIndex;
-    byte[] reply = behind ? apply(takeEntry(index)) : NO_REPLY;
+    byte[] reply = behind ? apply(readEntry(index)) : NO_REPLY;
     for (Map.Entry<Long, CompletableFuture<byte[]>> first = waiting.firstEntry();
         first != null && first.getKey() <= indexOf(state);
         first = waiting.firstEntry()) {
@@ -354,32 +315,8 @@ final class ApplyLoop {
     return behind;
   }
 
-  private void followShortcut() throws IOException {
-    Machine.Shortcut shortcut = machine.takeShortcut(committedIndex).orElse(null);
-    if (shortcut == null || shortcut.index() <= indexOf(state)) {
-      return;
-    }
-    boolean wasLoaded = loaded;
-    loaded = false;
-    Machine.Entries entries =
-        reader -> {
-          while (indexOf(state) < shortcut.index()) {
-            LogEntryProto entry = takeEntry(indexOf(state) + 1);
-            if (entry.hasStateMachineLogEntry()) {
-              reader.read(dataOf(entry));
-            }
-            pass(entry);
-          }
-        };
-    if (!shortcut.path().follow(entries)) {
-      loaded = wasLoaded;
-    }
-  }
-
   private void load() throws IOException {
-    if (machine.canResumeFromMemory()) {
-      machine.resumeFromMemory();
-    } else if (saved != null) {
+    if (saved != null) {
       // It may have lain on disk for weeks since it was last checked.
       CheckpointFile.verify(replica.folder().checkpoint());
       try (InputStream checkpoint = openCheckpoint()) {
@@ -389,9 +326,8 @@ final class ApplyLoop {
     loaded = true;
   }
 
-  private LogEntryProto takeEntry(long index) throws IOException {
-    LogEntryProto kept = deferred.dropThrough(index);
-    LogEntryProto entry = kept != null ? kept : replica.division().getRaftLog().get(index);
+  private LogEntryProto readEntry(long index) throws IOException {
+    LogEntryProto entry = replica.division().getRaftLog().get(index);
     if (entry == null) {
       throw new IOException("the log of " + replica.name() + " lacks a committed entry");
     }
@@ -401,11 +337,6 @@ final class ApplyLoop {
   private byte[] apply(LogEntryProto entry) throws IOException {
     byte[] reply =
         entry.hasStateMachineLogEntry() ? machine.apply(entry.getIndex(), dataOf(entry)) : NO_REPLY;
-    pass(entry);
-    return reply;
-  }
-
-  private void pass(LogEntryProto entry) {
     if (entry.hasStateMachineLogEntry()) {
       entriesSince++;
       bytesSince += dataOf(entry).remaining();
@@ -413,6 +344,7 @@ final class ApplyLoop {
     state =
         new Header(
             TermIndex.valueOf(entry), entry.hasConfigurationEntry() ? entry : state.membership());
+    return reply;
   }
 
   private void serveIfReady() {
@@ -438,7 +370,6 @@ final class ApplyLoop {
   private void skipTo(Header header) throws IOException {
     loaded = false;
     state = header;
-    deferred.dropThrough(indexOf(header));
     entriesSince = 0;
     bytesSince = 0;
     try (InputStream checkpoint = openCheckpoint()) {

@@ -48,7 +48,6 @@ final class LeaderWatch {
       share = 1 - ThreadLocalRandom.current().nextDouble(SPREAD);
     }
     silentNanos = Math.min(silentNanos + awakeNanos, byRatis);
-    replica.loop().onLeaderSilent(silentNanos);
     if (byRatis > ELECTION_MAX.toNanos() / 2 && replica.timeouts().isStretched()) {
       knock();
     }

@@ -38,24 +38,10 @@ public interface Machine {
     void forEach(Reader reader) throws IOException;
   }
 
-  /// A way to the state after a later entry that costs less than applying all up to there.
-  record Shortcut(long index, Path path) {
-    @FunctionalInterface
-    public interface Path {
-      /// `entries` are those from the present state up to the index. Returns false if it has
-      /// changed nothing. Otherwise the machine [#canResumeFromMemory], and must before it goes on.
-      boolean follow(Entries entries) throws IOException;
-    }
-  }
-
   /// What a follower does with its committed entries. Those that it leaves in the log are applied
   /// once it leads or must answer; or never, if the leader's checkpoint covers them first.
   enum Pace {
     IN_STEP,
-    /// It means to stay behind, but wants the next entry now.
-    TRAILING,
-    /// It keeps its state, and wants no entry while it hears its leader.
-    PAUSED,
     /// It keeps only its checkpoint.
     UNLOADED
   }
@@ -82,20 +68,6 @@ public interface Machine {
   /// Comes after [#restore] or [#skipTo] and before the next [#apply] or [#capture], with the same
   /// checkpoint.
   default void resume(InputStream checkpoint) throws IOException {}
-
-  /// Whether it holds in memory what [#resume] would read. Any thread may ask.
-  default boolean canResumeFromMemory() {
-    return false;
-  }
-
-  /// Takes the place of [#resume] while it [#canResumeFromMemory].
-  default void resumeFromMemory() throws IOException {}
-
-  /// Gives up a shortcut that ends at or before this index, if it has one. It is asked a few times
-  /// a second while entries are deferred.
-  default Optional<Shortcut> takeShortcut(long committedIndex) {
-    return Optional.empty();
-  }
 
   /// Any thread may ask.
   default Pace pace() {

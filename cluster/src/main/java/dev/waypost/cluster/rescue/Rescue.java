@@ -68,7 +68,6 @@ public final class Rescue {
             .description("Positions that were saved from the dropped end of a replica's log")
             .register(registry);
     shards.serve(Unsaved.QUESTION, Shards.Freshness.CURRENT, Unsaved::answer);
-    shards.serve(Unsaved.UNMARKED_QUESTION, Shards.Freshness.CURRENT, Unsaved::answer);
     shards.serve(LostRetirement.ORDER, Shards.Freshness.CURRENT, LostRetirement::obey);
   }
 

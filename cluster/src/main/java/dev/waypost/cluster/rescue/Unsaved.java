@@ -21,9 +21,6 @@ import java.util.Set;
 final class Unsaved {
   static final String QUESTION = "unsaved/2";
 
-  /// As release 0.4.0 asks it, with live rows that have no mark.
-  static final String UNMARKED_QUESTION = "unsaved/1";
-
   /// Allows for the clocks of two owners. Too little would only have a row saved twice.
   private static final long SLACK_MICROS = 60_000_000;
 

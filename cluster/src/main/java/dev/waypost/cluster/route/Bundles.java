@@ -203,11 +203,11 @@ final class Bundles implements AutoCloseable {
     }
     for (Bundle bundle : due) {
       ByteWriter request = new ByteWriter(Long.BYTES + bundle.bytes);
-      String method = postmarks.begin(request);
+      postmarks.begin(request);
       for (Sent sent : bundle.parcels) {
         sent.parcel.writeTo(request, NANOSECONDS.toMillis(nowNanos - sent.atNanos));
       }
-      ask(bundle, method, request.toByteArray());
+      ask(bundle, Deliveries.DELIVER, request.toByteArray());
     }
   }
 

@@ -23,15 +23,13 @@ import java.util.function.Function;
 /// to all others. It says that the parcel is still waiting, and the sender asks again by ticket.
 ///
 /// ```
-/// DELIVER:  parcel...
-/// DATED:    i64 the agreed time at which it was sent | parcel...
+/// DELIVER:  i64 the agreed time at which it was sent | parcel...
 /// OUTCOMES: i64 ticket
 /// reply:    i64 ticket | for each parcel, u8 SAVED, WAITING, or REFUSED | refusal | shard's slots
 ///           | for each refusal, a blob of the rows that it concerns (not from release 0.2.0)
 /// ```
 final class Deliveries {
-  static final String DELIVER = "shard.append";
-  static final String DATED = "shard.append/2";
+  static final String DELIVER = "shard.append/2";
   static final String OUTCOMES = "shard.outcomes";
   static final int SAVED = 0;
   static final int WAITING = 1;
@@ -64,9 +62,8 @@ final class Deliveries {
       Function<Parcel, SlotRange> slotsOfShard,
       Postmarks postmarks) {
     this.slotsOfShard = slotsOfShard;
-    peers.register(DELIVER, request -> deliver(new ByteReader(request), save));
     peers.register(
-        DATED,
+        DELIVER,
         request -> {
           var in = new ByteReader(request);
           return deliver(in, postmarks.guard(in.i64(), save));

@@ -2,12 +2,10 @@ package dev.waypost.cluster.route;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ErasureOrders;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.shard.ErasedRows;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.PositionCursor;
-import dev.waypost.model.Provision;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -20,13 +18,9 @@ record Postmarks(Control control, LongSupplier agreedMillis) {
   /// Above the most by which two nodes' agreed clocks differ.
   private static final long PROMPT_MILLIS = 5_000;
 
-  /// Begins a request, and returns the method to send it to.
-  String begin(ByteWriter request) {
-    if (!Level.rules(control.view()).has(Provision.DATED_DELIVERIES)) {
-      return Deliveries.DELIVER;
-    }
+  /// Begins a request.
+  void begin(ByteWriter request) {
     request.i64(agreedMillis.getAsLong());
-    return Deliveries.DATED;
   }
 
   /// Refuses such parcels and saves the others. A sender that still waits then sends its own again.

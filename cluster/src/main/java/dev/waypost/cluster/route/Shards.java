@@ -26,10 +26,8 @@ import dev.waypost.cluster.shard.Cores;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.DroppedRows;
-import dev.waypost.cluster.shard.HandOffTransfer;
 import dev.waypost.cluster.shard.Lineage;
 import dev.waypost.cluster.shard.MissedSplits;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.RoleOrders;
 import dev.waypost.cluster.shard.SegmentTransfer;
 import dev.waypost.cluster.shard.Shard;
@@ -119,7 +117,6 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   /// `dataFolder` must exist. Only its free space is read.
   public Shards(
       File dataFolder,
-      Rest rest,
       RaftHost raft,
       Peers peers,
       Control control,
@@ -134,13 +131,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     node =
         new Surroundings(
             self,
-            rest,
             raft,
             catalog,
             new SegmentTransfer(peers, control, this::segmentFolder),
             buckets.newReads(),
             new RoleOrders(peers, control, machines::get),
-            new HandOffTransfer(peers, machines::get),
             disk,
             owners,
             new ShardMetrics(registry, raft, disk, this::local),

@@ -85,11 +85,6 @@ public final class Checkpoints {
     packedAwayBytes += moreBytes;
   }
 
-  /// The entry with this stamp, which was not judged here, needs a checkpoint.
-  void onMarked(long stamp) {
-    markedStamp = stamp;
-  }
-
   void onBlank() {
     splitStamp = 0;
     markedStamp = 0;

@@ -82,15 +82,6 @@ public sealed interface Command {
   /// The slots from `at` become a new shard. It is the last command of its entry.
   record Split(int at, List<Voter> founders) implements Command {}
 
-  /// Whether all that it does to the history can be done with no engine, given a [Finding].
-  default boolean canBeCopied() {
-    return switch (this) {
-      case Import _, Erase _, EraseVisits _, RemoveVisits _, Piece _, Split _ -> false;
-      case Nothing _, Note _, Reclassify _, Retire _, Correct _, Answer _, RuleOut _ -> true;
-      case Meter _, Refused _, Recompute _, Apply _, Retain _, Checkpoint _, Cut _ -> true;
-    };
-  }
-
   default void writeTo(ByteWriter out) {
     switch (this) {
       case Nothing _ -> out.u8(0);

@@ -2,7 +2,6 @@ package dev.waypost.cluster.shard;
 
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -28,10 +27,6 @@ public final class Cores {
   private static final Duration SURPLUS_LASTS = Duration.ofSeconds(1);
   private static final Duration LOAD_POLL = Duration.ofMillis(20);
 
-  /// After loading engines for this long, the code for that is compiled.
-  private static final Duration PRACTICE = Duration.ofSeconds(1);
-
-  private final AtomicLong loadedNanos = new AtomicLong();
   private final Speed speed = new Speed();
   private final int count;
   private final Semaphore loading;
@@ -73,15 +68,6 @@ public final class Cores {
       LockSupport.parkNanos(LOAD_POLL.toNanos());
     }
     return this::noteTakeover;
-  }
-
-  void onLoaded(long tookNanos) {
-    loadedNanos.addAndGet(tookNanos);
-  }
-
-  /// Whether a takeover would now load its engine in cold code, which takes thrice as long.
-  boolean lackPractice() {
-    return loadedNanos.get() < PRACTICE.toNanos();
   }
 
   /// Some owner here has more waiting than it can log.

@@ -72,11 +72,6 @@ public final class ErasureNotes {
     return arrivals;
   }
 
-  /// Whether [#follow] may leave out some of the next entry's rows.
-  boolean sifts() {
-    return isBetweenSteps;
-  }
-
   /// Carries out an entry's steps, which come before its rows, and returns the rows that are left.
   /// Only an entry between the two steps can be from an owner that did not know to sift them.
   ErasedArrivals.Rows follow(

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,16 +40,11 @@ public final class Followers {
   /// It begins on a shard that takes less of a core than this, and goes on up to twice as much.
   private static final double SPARE_CORE_SHARE = 0.05;
 
-  /// With [Rest#ALWAYS], the standby trails by this much, however little work that is.
-  private static final Duration FORCED_TRAIL = Duration.ofSeconds(1);
-
   private final ShardMachine machine;
   private final Shard shard;
   private final Surroundings node;
   private final Voter self;
-  private final Rounds rounds;
   private final Takeover takeover;
-  private final HandOffs handOffs;
   private final long startNanos;
 
   /// When each follower last had no more to do than a takeover has time for.
@@ -66,7 +60,6 @@ public final class Followers {
   private long repeatedNanos;
   private long savedStamp = -1;
   private long savedNanos;
-  private long orderedNanos;
 
   /// A vote failed here. Followers judge again once they have a later checkpoint of the owner's.
   private long restartStamp = -1;
@@ -79,14 +72,11 @@ public final class Followers {
     this.node = node;
     this.self = self;
     progress = machine.progress();
-    rounds = new Rounds(node.rest(), progress.load(), now, new SplittableRandom());
     startNanos = now;
     takeover = new Takeover(node.cores().speed(), progress, now);
-    handOffs = new HandOffs(node.rest(), takeover, now);
     couldFailOverNanos = now;
     lookedNanos = now;
     repeatedNanos = now;
-    orderedNanos = now;
     digests.add(self, progress.stamp(), progress.digest());
   }
 
@@ -120,13 +110,7 @@ public final class Followers {
     couldFailOverNanos = canFailOver ? now : couldFailOverNanos;
     standbyKeepsUp =
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
-    orderCheckpoint(present, seen, canFailOver, now);
-    machine
-        .sender()
-        .forgetThrough(canFailOver ? Report.of(present.getFirst()).savedStamp() : savedStamp);
-    if (canFailOver) {
-      handOffIfDue(present.getFirst(), now);
-    }
+    orderCheckpoint(seen);
     if (now - repeatedNanos >= REPEAT.toNanos()) {
       repeatedNanos = now;
       compareDigests(group, crew.voters());
@@ -165,7 +149,7 @@ public final class Followers {
     if (report.stamp() >= 0 && report.savedStamp() > restartStamp) {
       digests.add(follower.voter(), report.stamp(), report.digest());
     }
-    boolean ready = report.mark() != RoleOrders.NO_ENTRY && takeover.isWithinLimit(report);
+    boolean ready = report.judges() && takeover.isWithinLimit(report);
     if (ready) {
       readyNanos.put(follower.voter(), now);
     }
@@ -180,36 +164,16 @@ public final class Followers {
     return ready != null
         && ready != now
         && now - ready <= LEFT_BEHIND.toNanos()
-        && Report.of(follower).mark() != RoleOrders.NO_ENTRY;
+        && Report.of(follower).judges();
   }
 
-  private void orderCheckpoint(
-      List<Follower> present, List<Seen> seen, boolean canFailOver, long now) {
+  private void orderCheckpoint(List<Seen> seen) {
     Checkpoints checkpoints = machine.checkpoints();
-    boolean sound = canFailOver && verdict instanceof DigestCheck.Agreed;
-    boolean confirmed = sound && seen.stream().anyMatch(each -> each.judges() && each.warm());
-    boolean full =
-        rounds.isFull(progress.load(), now)
-            && (confirmed || (sound && rounds.standbyRests()))
-            && takeover.isWorthResting(Report.of(present.getFirst()))
-            && seen.stream().allMatch(Seen::hasCheckpoint);
     if (ordering.isDone()
         && !checkpoints.isOwed()
-        && (full || checkpoints.isWanted() || savedStamp <= restartStamp)) {
+        && (checkpoints.isWanted() || savedStamp <= restartStamp)) {
       boolean audit = seen.stream().anyMatch(Seen::judges);
-      ordering = shard.log(new Command.Checkpoint(full || checkpoints.cuts(), audit));
-      orderedNanos = now;
-      rounds.onEnd(progress.load(), confirmed, now);
-    }
-  }
-
-  private void handOffIfDue(Follower standby, long now) {
-    Report report = Report.of(standby);
-    boolean isFar = node.roles().areInDifferentRacks(node.self(), standby.voter().node());
-    handOffs.look(report, isFar, now);
-    if (verdict instanceof DigestCheck.Agreed && rests(standby, now)) {
-      handOffs.sendIfDue(
-          report, now, () -> machine.sender().send(standby.voter().node(), report.reachedStamp()));
+      ordering = shard.log(new Command.Checkpoint(checkpoints.cuts(), audit));
     }
   }
 
@@ -239,28 +203,15 @@ public final class Followers {
     } else if (!canFailOver) {
       need =
           !present.isEmpty() && checksAlone(present.getFirst(), now) ? Need.STANDBY : Need.NO_JUDGE;
-    } else if (rests(present.getFirst(), now)) {
-      need = Need.NO_JUDGE;
     } else {
       need = (node.cores().hasSurplus() && spared.isEmpty()) ? Need.ANY_STANDBY : Need.STANDBY;
     }
     for (int i = 0; i < present.size(); i++) {
       Report report = Report.of(present.get(i));
-      long mark;
-      if (report.savedStamp() <= restartStamp) {
-        mark = RoleOrders.NO_ENTRY;
-      } else if (Roles.shouldJudge(seen.get(i), seen, need)) {
-        mark = RoleOrders.EVERY_ENTRY;
-      } else if (i == 0 && canFailOver && takeover.workNanos(report) < Long.MAX_VALUE) {
-        mark =
-            node.rest() == Rest.ALWAYS
-                ? takeover.stampBefore(FORCED_TRAIL, now)
-                : handOffs.isUnderWay() ? 0 : takeover.mark(report, now);
-      } else {
-        mark = RoleOrders.NO_ENTRY;
-      }
-      if (mark != report.mark()) {
-        node.roles().send(present.get(i).voter().node(), shard.group(), mark);
+      boolean judges =
+          report.savedStamp() > restartStamp && Roles.shouldJudge(seen.get(i), seen, need);
+      if (judges != report.judges()) {
+        node.roles().send(present.get(i).voter().node(), shard.group(), judges);
       }
     }
   }
@@ -272,19 +223,8 @@ public final class Followers {
     return (report.judges() || now - couldFailOverNanos > OUTAGE.toNanos())
         && !report.overloaded()
         && !node.cores().hasSurplus()
-        && takeover.isWorthResting(report)
+        && takeover.loadsQuickly(report)
         && takeover.coreShare(now) < (report.judges() ? 2 : 1) * SPARE_CORE_SHARE;
-  }
-
-  /// A round that is judged in full begins for the standby once it has the checkpoint.
-  private boolean rests(Follower standby, long now) {
-    Report report = Report.of(standby);
-    boolean awaitsCheckpoint =
-        report.rests()
-            && now - orderedNanos < ABSENCE.toNanos()
-            && (!ordering.isDone() || machine.checkpoints().isOwed());
-    return (rounds.standbyRests() || awaitsCheckpoint)
-        && (takeover.isWorthResting(report) || handOffs.pay(report, now));
   }
 
   /// A keeper that took a wrong checkpoint would side with the owner that wrote it.

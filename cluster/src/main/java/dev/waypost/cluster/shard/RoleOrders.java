@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
-import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
@@ -15,14 +14,12 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/// Carries an owner's word on how far a follower is to judge: up to the entry whose stamp is its
-/// **mark**. An order may be lost or stale, since the owner repeats it until the follower's
-/// [Report] agrees, and no alert depends on it.
+/// Carries an owner's word on whether a follower is to judge. An order may be lost or stale, since
+/// the owner repeats it until the follower's [Report] agrees, and no alert depends on it.
 public final class RoleOrders {
-  /// The mark of a keeper, which also lets go of its engine.
-  static final long NO_ENTRY = -1;
-
-  static final long EVERY_ENTRY = Long.MAX_VALUE;
+  // Orders and reports state a role as the stamp up to which the follower judges.
+  private static final long NO_ENTRY = -1;
+  private static final long EVERY_ENTRY = Long.MAX_VALUE;
 
   private static final String METHOD = "shard.role";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -40,27 +37,22 @@ public final class RoleOrders {
           ByteReader in = new ByteReader(request);
           ShardMachine machine = machines.apply(in.text());
           if (machine != null) {
-            machine.setMark(in.i64());
+            machine.setJudging(readRole(in));
           }
           return completedFuture(new byte[0]);
         });
   }
 
-  static boolean isRest(long mark) {
-    return mark != NO_ENTRY && mark != EVERY_ENTRY;
+  static boolean readRole(ByteReader in) {
+    return in.i64() != NO_ENTRY;
   }
 
-  /// Racks are often a cloud's zones, between which every byte is paid for.
-  boolean areInDifferentRacks(NodeId one, NodeId other) {
-    return !rackOf(one).equals(rackOf(other));
+  static ByteWriter writeRole(ByteWriter out, boolean judges) {
+    return out.i64(judges ? EVERY_ENTRY : NO_ENTRY);
   }
 
-  private String rackOf(NodeId node) {
-    return control.view().get(Member.TABLE, node.text()).map(Member::rack).orElse("");
-  }
-
-  void send(NodeId follower, String group, long mark) {
-    byte[] order = new ByteWriter().text(group).i64(mark).toByteArray();
+  void send(NodeId follower, String group, boolean judges) {
+    byte[] order = writeRole(new ByteWriter().text(group), judges).toByteArray();
     var _ = peers.call(follower, METHOD, order, TIMEOUT);
   }
 

@@ -19,7 +19,7 @@ final class Roles {
 
   /// What the owner needs of its followers.
   enum Need {
-    /// The standby rests, or a lone follower has no time to spare.
+    /// A lone follower has no time to spare.
     NO_JUDGE,
     STANDBY,
     /// Under overload: a follower that is warm will do, whichever it is.

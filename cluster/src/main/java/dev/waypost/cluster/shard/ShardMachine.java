@@ -18,7 +18,6 @@ import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
 import dev.waypost.store.ShardHistory;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -52,9 +51,16 @@ public final class ShardMachine implements Machine {
   /// @param dueMillis how much more time may pass before the engine needs an entry
   /// @param debt see [ShardEngine#debt]
   /// @param nanosPerByte the recent cost of applying rows
+  /// @param workNanos all the time that this replica has spent applying entries
   public record Progress(
-      long stamp, long digest, long dueMillis, long debt, double nanosPerByte, Rounds.Load load) {
-    static final Progress NONE = new Progress(-1, 0, 0, 0, 100, Rounds.Load.NONE);
+      long stamp,
+      long digest,
+      long dueMillis,
+      long debt,
+      double nanosPerByte,
+      long workNanos,
+      long checkpointBytes) {
+    static final Progress NONE = new Progress(-1, 0, 0, 0, 100, 0, 0);
   }
 
   /// The catalog version that the next entry has needed since then.
@@ -65,23 +71,19 @@ public final class ShardMachine implements Machine {
   private final EntryPacking packing = new EntryPacking();
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private final Checkpoints checkpoints = new Checkpoints();
-  private final HandOffSender sender;
-  private final Handed handed = new Handed();
   private final OwnEnding ending;
   private final long[] counted = new long[COUNTERS.length];
   private volatile @Nullable Shard shard;
   private volatile Progress progress = Progress.NONE;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
-  private volatile long mark = RoleOrders.NO_ENTRY;
+  private volatile boolean judges;
   private volatile @Nullable Awaited awaited;
-  private volatile long handedStamp;
   private @Nullable ExecutorService background;
   private long checkpointBytes;
 
   public ShardMachine(String name, Surroundings node) {
     this.name = name;
     this.node = node;
-    sender = new HandOffSender(name, node.handOffs(), () -> running().state());
     ending = new OwnEnding(node.metrics().matched);
   }
 
@@ -116,42 +118,10 @@ public final class ShardMachine implements Machine {
     return checkpoints;
   }
 
-  /// Tells a follower how far to judge.
-  void setMark(long mark) {
+  /// Makes a follower a standby, or a keeper, which lets go of its engine.
+  void setJudging(boolean wanted) {
     Shard current = shard;
-    this.mark = current != null && current.isOwner() ? RoleOrders.EVERY_ENTRY : mark;
-    handed.setResting(RoleOrders.isRest(this.mark));
-  }
-
-  Handed handed() {
-    return handed;
-  }
-
-  HandOffSender sender() {
-    return sender;
-  }
-
-  @Override
-  public Optional<Shortcut> takeShortcut(long committedIndex) {
-    return Optional.ofNullable(handed.takeArrived(committedIndex))
-        .map(arrived -> new Shortcut(arrived.index(), entries -> follow(arrived.bytes(), entries)));
-  }
-
-  private boolean follow(InputStream bytes, Entries entries) throws IOException {
-    HandOff handOff = HandOff.readFrom(bytes);
-    ShardState state = running().state();
-    if (!handOff.goesOnFrom(state.ledger())
-        || node.catalog().version() < handOff.ledger().catalogVersion()) {
-      return false;
-    }
-    handedStamp = state.ledger().stamp();
-    progress = Progress.NONE;
-    shard = new Shard(name, handOff.copyInto(state, entries, checkpoints::onMarked));
-    handed.setEngineState(bytes);
-    handedStamp = handOff.ledger().stamp();
-    node.metrics().handOffs.increment();
-    node.onChange().run();
-    return true;
+    judges = wanted || (current != null && current.isOwner());
   }
 
   @Override
@@ -187,8 +157,8 @@ public final class ShardMachine implements Machine {
   @Override
   public void restore(@Nullable InputStream checkpoint) throws IOException {
     stopping = new CompletableFuture<>();
-    forgetEngine();
-    mark = RoleOrders.NO_ENTRY;
+    progress = Progress.NONE;
+    judges = false;
     // A replica that crashed in a split may catch up by a checkpoint, and never split again.
     DurableFiles.deleteTree(splitFolder());
     if (checkpoint == null) {
@@ -225,18 +195,7 @@ public final class ShardMachine implements Machine {
 
   @Override
   public Pace pace() {
-    long through = mark;
-    if (through == RoleOrders.EVERY_ENTRY) {
-      return Pace.IN_STEP;
-    }
-    if (through == RoleOrders.NO_ENTRY) {
-      return Pace.UNLOADED;
-    }
-    Shard current = shard;
-    boolean practises = node.cores().lackPractice() && handed.hasEngineState();
-    return current != null && (practises || current.ledger().stamp() < through)
-        ? Pace.TRAILING
-        : Pace.PAUSED;
+    return judges ? Pace.IN_STEP : Pace.UNLOADED;
   }
 
   public EntryPacking.Packer newPacker() {
@@ -248,24 +207,15 @@ public final class ShardMachine implements Machine {
     return Entry.isRequired(entry);
   }
 
-  /// Leaves the engine packed: on a keeper's disk, or in a resting standby's memory.
+  /// Leaves the engine on disk.
   @Override
   public void skipTo(InputStream checkpoint) throws IOException {
     Preamble preamble = Preamble.readOwn(checkpoint, folder());
-    forgetEngine();
+    progress = Progress.NONE;
     if (preamble.ledger().stamp() > checkpoints.savedStamp()) {
       node.metrics().skipped.increment();
     }
     show(running().state().skipTo(preamble), preamble);
-    if (RoleOrders.isRest(mark)) {
-      handed.setEngineState(new ByteArrayInputStream(checkpoint.readAllBytes()));
-    }
-  }
-
-  private void forgetEngine() {
-    progress = Progress.NONE;
-    handed.setEngineState(null);
-    sender.forgetThrough(Long.MAX_VALUE);
   }
 
   @Override
@@ -274,9 +224,6 @@ public final class ShardMachine implements Machine {
     ShardHistory history = running().history();
     if (!history.adopt(preamble.manifest())) {
       return false;
-    }
-    if (handedStamp > checkpoints.savedStamp()) {
-      node.metrics().skipped.increment(); // A hand-off has overtaken it.
     }
     ending.drop();
     checkpoints.startOver();
@@ -297,30 +244,14 @@ public final class ShardMachine implements Machine {
   @Override
   public void resume(InputStream checkpoint) throws IOException {
     Preamble.readFrom(checkpoint);
-    loadEngine(checkpoint);
-  }
-
-  @Override
-  public boolean canResumeFromMemory() {
-    return handed.hasEngineState();
-  }
-
-  @Override
-  public void resumeFromMemory() throws IOException {
-    loadEngine(requireNonNull(handed.takeEngineState()));
-  }
-
-  private void loadEngine(InputStream engineState) throws IOException {
     Shard current = running();
     ShardState state = current.state();
     try (var _ = node.cores().turnToLoad(() -> role(current))) {
-      long startNanos = System.nanoTime();
-      state.loadEngine(engineState);
-      node.cores().onLoaded(System.nanoTime() - startNanos);
+      state.loadEngine(checkpoint);
     }
     count(state, false);
     checkpoints.startOver();
-    progress = progressOf(state, progress.nanosPerByte(), progress.load());
+    progress = progressOf(state, progress.nanosPerByte(), progress.workNanos());
   }
 
   @Override
@@ -349,7 +280,7 @@ public final class ShardMachine implements Machine {
     return now != null && Report.of(follower).catalogVersion() >= now.version();
   }
 
-  private static Progress progressOf(ShardState state, double nanosPerByte, Rounds.Load load) {
+  private Progress progressOf(ShardState state, double nanosPerByte, long workNanos) {
     ShardEngine engine = state.engine();
     return new Progress(
         state.ledger().stamp(),
@@ -357,14 +288,14 @@ public final class ShardMachine implements Machine {
         engine.millisUntilDue(),
         engine.debt(),
         nanosPerByte,
-        load);
+        workNanos,
+        checkpointBytes);
   }
 
   private void show(ShardState state, Preamble preamble) throws IOException {
     ending.drop();
     state.history().setCodesPositions(false);
     checkpoints.onSaved(state.history(), preamble);
-    handedStamp = 0;
     shard = new Shard(name, state);
     node.onChange().run();
   }
@@ -395,37 +326,28 @@ public final class ShardMachine implements Machine {
     }
 
     long startNanos;
-    ShardState.Effects effects;
+    boolean needsCheckpoint;
     synchronized (state) {
       try (var _ = node.cores().turnFor(role(current))) {
         startNanos = System.nanoTime();
-        effects = state.apply(entry, rows);
+        needsCheckpoint = state.apply(entry, rows);
       }
-      sender.onJudged(index, current.isOwner() ? effects.finding() : null);
       count(state, current.isOwner());
       long tookNanos = System.nanoTime() - startNanos;
       if (!entry.commands().isEmpty()
           && entry.commands().getLast() instanceof Command.Split split) {
         split(state, split);
       }
-      progress =
-          progressOf(
-              state,
-              cost(tookNanos, length),
-              new Rounds.Load(
-                  progress.load().workNanos() + tookNanos,
-                  progress.load().positions() + effects.positions(),
-                  (int) state.engine().count(Counter.DEVICES),
-                  checkpointBytes));
+      progress = progressOf(state, cost(tookNanos, length), progress.workNanos() + tookNanos);
       node.cores().speed().onApplied(tookNanos, length);
       checkpoints.onApplied(
           state,
-          effects.needsCheckpoint(),
+          needsCheckpoint,
           tookNanos,
           Checkpoints.roomForPositions(
               Runtime.getRuntime().maxMemory(), node.raft().groups().size()));
       node.metrics().apply.record(tookNanos, NANOSECONDS);
-      if (effects.needsCheckpoint() && !entry.rules().isBeforeV4() && standsBy(current)) {
+      if (needsCheckpoint && !entry.rules().isBeforeV4() && standsBy(current)) {
         ending.keep(index, state.engine().capture());
       }
     }
@@ -467,8 +389,7 @@ public final class ShardMachine implements Machine {
             : null;
     current.setOwner(next);
     current.history().setCodesPositions(next != null);
-    mark = next == null ? mark : RoleOrders.EVERY_ENTRY;
-    handed.setResting(RoleOrders.isRest(mark));
+    judges = judges || next != null;
     if (previous != null) {
       previous.stop();
     }
@@ -493,11 +414,10 @@ public final class ShardMachine implements Machine {
         node.cores().count(),
         node.cores().speed().nanosPerByte(),
         node.cores().hasSurplus(),
-        mark,
+        judges,
         checkpoints.savedStamp(),
         now.stamp(),
-        now.digest(),
-        handedStamp);
+        now.digest());
   }
 
   @Override
@@ -536,8 +456,6 @@ public final class ShardMachine implements Machine {
   @Override
   public void release() {
     shard = null;
-    handed.setResting(false);
-    handed.setEngineState(null);
     ending.drop();
     if (background != null) {
       background.close();
@@ -574,7 +492,7 @@ public final class ShardMachine implements Machine {
   }
 
   private boolean standsBy(Shard current) {
-    return mark == RoleOrders.EVERY_ENTRY && role(current) == Cores.Role.FOLLOWER;
+    return judges && role(current) == Cores.Role.FOLLOWER;
   }
 
   private Cores.Role role(Shard current) {

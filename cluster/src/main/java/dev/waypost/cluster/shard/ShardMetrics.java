@@ -17,7 +17,6 @@ public final class ShardMetrics {
   public final Counter loggedBytes;
   final Counter divergences;
   final Counter skipped;
-  final Counter handOffs;
   final Counter matched;
   public final Timer commit;
   final Timer apply;
@@ -36,9 +35,6 @@ public final class ShardMetrics {
             registry,
             "waypost.shard.rounds.skipped",
             "Checkpoints that followers took in place of judging");
-    handOffs =
-        counter(
-            registry, "waypost.shard.handoffs", "Hand-offs that standbys took in place of judging");
     matched =
         counter(
             registry,

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
@@ -33,7 +32,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -82,11 +80,6 @@ public final class ShardState {
       engine.writeTo(out);
     }
   }
-
-  /// What an entry did that bears on checkpoints and hand-offs.
-  ///
-  /// @param finding null if [#copy] could not do the same
-  record Effects(long positions, boolean needsCheckpoint, @Nullable Finding finding) {}
 
   private final ZoneGenerations generations;
   private final Spill spill;
@@ -152,25 +145,27 @@ public final class ShardState {
     return replicaFolder.resolve("history");
   }
 
-  /// Its engine is one that any rules can follow. So the first entry chooses, whenever a replica
-  /// was founded.
+  /// The first entry replaces its engine by one of its own rules, whenever a replica was founded.
   public static Image empty(SlotRange slots, ZoneCatalog zones) {
     return new Image(
         LogTally.empty(slots),
         Map.of(),
         CompletableFuture.completedFuture(Manifest.empty(slots)),
-        new LegacyEngine(zones, Spill.HEAP).capture());
+        new Engine(zones, Spill.HEAP, Rules.V4).capture());
   }
 
-  /// Judges and stores the rows left in `rows`, then carries out every command but a split.
-  Effects apply(Entry logged, ByteReader rows) throws IOException {
+  /// Judges and stores the rows left in `rows`, then carries out every command but a split. Returns
+  /// whether the entry needs a checkpoint.
+  boolean apply(Entry logged, ByteReader rows) throws IOException {
     long stamp = stampOf(logged);
     Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
-    boolean canBeCopied = canBeCopied(logged);
     int generation = ledger.isEmpty() ? 0 : zones.horizon().generation();
     if (ledger.isEmpty()) {
       zones = generations.zonesAt(entry.catalogVersion());
-      this.engine = new LegacyEngine(zones, spill);
+      this.engine =
+          entry.rules().isBeforeV4()
+              ? new LegacyEngine(zones, spill)
+              : new Engine(zones, spill, entry.rules());
     }
     ZoneCatalog wanted =
         entry.catalogVersion() > zones.version()
@@ -185,7 +180,7 @@ public final class ShardState {
     positions.decode(left.rows().array(), left.rows().position(), left.rows().remaining());
     Tick tick = left.entry().tick();
     List<ReviewVerdict> verdicts = new ArrayList<>(0);
-    long imported = takeRecomputing(stamp, left.entry());
+    takeRecomputing(stamp, left.entry());
     for (Command command : entry.commands()) {
       if (command instanceof Command.Correct correct) {
         verdicts.addAll(correct.verdicts());
@@ -215,12 +210,7 @@ public final class ShardState {
         engine.audit();
       }
     }
-    Finding finding =
-        canBeCopied && context != null
-            ? new Finding(ledger.stamp(), Arrays.copyOf(alerts.array(), alerts.size()), context)
-            : null;
-    boolean needsCheckpoint = finish(stamp, entry) || zones.horizon().generation() != generation;
-    return new Effects(positions.size() + imported, needsCheckpoint, finding);
+    return finish(stamp, entry) || zones.horizon().generation() != generation;
   }
 
   private Entry stamped(Entry entry, long stamp) {
@@ -231,34 +221,6 @@ public final class ShardState {
 
   private long stampOf(Entry next) {
     return Math.max(ledger.stamp() + 1, next.wallMicros());
-  }
-
-  private boolean canBeCopied(Entry next) {
-    return !ledger.isEmpty()
-        && !next.rules().isBeforeV4()
-        && next.catalogVersion() <= zones.version()
-        && !erasures.sifts()
-        && next.commands().stream().allMatch(Command::canBeCopied);
-  }
-
-  /// Stores an entry with what its owner found, and returns whether it needs a checkpoint. That
-  /// leaves the engine and some notes behind, so after the last such entry comes [#withNotes].
-  boolean copy(Entry entry, ByteReader rows, Finding found) {
-    engine = null;
-    long stamp = stampOf(entry);
-    positions.decode(rows.array(), rows.position(), rows.remaining());
-    history.append(
-        stamp,
-        positions,
-        found.alerts(),
-        found.alerts().length,
-        found.context().under(entry.rules()));
-    return finish(stamp, entry);
-  }
-
-  /// The state that takes this one's place. It has no engine until [#loadEngine].
-  ShardState withNotes(Map<String, byte[]> owners) throws IOException {
-    return new ShardState(ledger, owners, history, generations, spill);
   }
 
   /// Carries out the commands that need no engine, and returns whether they need a checkpoint.
@@ -331,19 +293,16 @@ public final class ShardState {
         (System.nanoTime() - startNanos) / 1_000_000);
   }
 
-  /// Returns how many rows of history the entry has imported.
-  private long takeRecomputing(long stamp, Entry entry) {
-    long imported = 0;
+  private void takeRecomputing(long stamp, Entry entry) {
     for (Command command : entry.commands()) {
       if (command instanceof Command.Import(byte[] rows)) {
-        imported += history.addImported(stamp, entry.catalogVersion(), rows);
+        var _ = history.addImported(stamp, entry.catalogVersion(), rows);
       } else if (command instanceof Command.Recompute(Claims.Offer offer)) {
         claims.offer(offer);
       } else if (command instanceof Command.Apply apply) {
         dossiers.recomputing(stamp, apply.note());
       }
     }
-    return imported;
   }
 
   private static void giveAnswers(Entry entry, Engine engine) {
@@ -393,16 +352,6 @@ public final class ShardState {
 
   Image capture() {
     return new Image(ledger, new TreeMap<>(notes), history.checkpoint(), engine().capture());
-  }
-
-  /// @param findings of the newest entries
-  Machine.Capture captureHandOff(List<Finding> findings) {
-    var handOff = new HandOff(ledger, new TreeMap<>(notes), findings);
-    ShardEngine.Saved saved = engine().capture();
-    return out -> {
-      handOff.writeTo(out);
-      saved.writeTo(out);
-    };
   }
 
   long devices() {

@@ -11,13 +11,11 @@ import java.util.function.Consumer;
 /// @param onFounded a split has written the files of the group with this name
 public record Surroundings(
     NodeId self,
-    Rest rest,
     RaftHost raft,
     CatalogSource catalog,
     SegmentTransfer segments,
     ArchiveReads archive,
     RoleOrders roles,
-    HandOffTransfer handOffs,
     DiskSpace disk,
     Ownership.Factory owners,
     ShardMetrics metrics,

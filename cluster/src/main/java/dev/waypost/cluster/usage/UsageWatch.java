@@ -180,7 +180,7 @@ public final class UsageWatch implements AutoCloseable {
     judge(here, (double) SlotRange.SLOTS / Math.max(1, slots));
   }
 
-  /// A node whose standbys rest holds only the engines that it owns. It must keep room for those of
+  /// A node with no standbys holds only the engines that it owns. It must keep room for those of
   /// two replicas in three, since it cannot refuse to load them.
   static double growthInFailover(int loadedSlots, int storedSlots) {
     return Math.clamp(2.0 * storedSlots / 3 / Math.max(1, loadedSlots), 1, 2);

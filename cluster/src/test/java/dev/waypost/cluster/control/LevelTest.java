@@ -13,16 +13,16 @@ class LevelTest {
 
   @Test
   void oneMemberThatIsOldOrSilentHoldsItBack() {
-    assertThat(Level.rules(after(ControlView.EMPTY, 5, 0, 5))).isEqualTo(Rules.V4);
+    assertThat(Level.rules(after(ControlView.EMPTY, 6, 0, 6))).isEqualTo(Rules.V5);
   }
 
   @Test
   void itRisesToWhatAllKnowAndNeverFalls() {
-    ControlView raised = after(ControlView.EMPTY, 5, 6, 5);
+    ControlView raised = after(ControlView.EMPTY, 6, 7, 6);
 
-    assertThat(Level.rules(raised)).isEqualTo(Rules.V5);
-    assertThat(Level.of(raised)).isEqualTo(5);
-    assertThat(Level.rules(after(raised, 5, 0, 5))).isEqualTo(Rules.V5);
+    assertThat(Level.rules(raised)).isEqualTo(Rules.V6);
+    assertThat(Level.of(raised)).isEqualTo(6);
+    assertThat(Level.rules(after(raised, 6, 0, 6))).isEqualTo(Rules.V6);
   }
 
   @Test

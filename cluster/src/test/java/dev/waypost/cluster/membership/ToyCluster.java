@@ -21,7 +21,6 @@ import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.rescue.Unrescued;
 import dev.waypost.cluster.shard.BlankCheckpoint;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
@@ -106,7 +105,6 @@ final class ToyCluster implements AutoCloseable {
         1,
         SHARDS,
         rebuildAfter,
-        Rest.AUTO,
         restore == null ? null : new FolderStore(restore),
         null,
         null,

@@ -61,26 +61,6 @@ class RaftGroupTest {
     group.close();
   }
 
-  @Test
-  void aFollowerAppliesWhatItPutOffOnceItsLeaderIsSilentThoughNobodyElectsIt() throws IOException {
-    group.makeLeader(A);
-    group.stop(B);
-    group.pace = Machine.Pace.PAUSED;
-    TestGroup.Node resting = group.start(B);
-    group.write(3, 1);
-    long committed = group.node(A).group().running().appliedIndex();
-    await().ignoreExceptions().until(() -> resting.group().running().appliedIndex() >= committed);
-    assertThat(resting.machine().lines).hasSizeLessThan(8);
-
-    for (NodeId other : List.of(A, C)) {
-      group.cut(B, other);
-      group.cut(other, B);
-    }
-
-    await().until(() -> resting.machine().lines.size() == 8);
-    assertThat(resting.group().isLeader()).isFalse();
-  }
-
   /// With `-Dwaypost.padding=600` (MiB), sending it takes longer than an election time-out.
   @Test
   void aReplicaBehindTheTrimmedLogGetsTheCheckpoint() throws IOException {

@@ -3,10 +3,8 @@ package dev.waypost.cluster.route;
 import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.GroupPlacement;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.owner.RefusedException.Reason;
@@ -102,9 +100,6 @@ class BundlesTest {
 
   @Test
   void aParcelThatAnErasureOvertookIsRefusedThoughItsRowsAreDatedAhead() {
-    Change founding = new Change();
-    Level.found(founding);
-    control.commit(founding);
     control.put(
         ErasureOrders.ALL,
         "e",
@@ -168,7 +163,8 @@ class BundlesTest {
 
   private static byte[] allSaved(byte[] request) {
     ByteWriter reply = new ByteWriter().i64(0);
-    for (var in = new ByteReader(request); in.hasMore(); reply.u8(Deliveries.SAVED)) {
+    var in = new ByteReader(request, Long.BYTES, request.length - Long.BYTES);
+    for (; in.hasMore(); reply.u8(Deliveries.SAVED)) {
       var _ = Parcel.readFrom(in);
     }
     return reply.toByteArray();

@@ -5,7 +5,6 @@ import static dev.waypost.cluster.route.TestShards.IDS;
 import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
 
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Origin;
@@ -33,7 +32,7 @@ class DebtTest {
     for (int i = 0; i < DEVICES; i++) {
       rows.add(Position.of(OPERATOR, "van " + i, 1, 1_700_000_000_000L, 52.5, 21.5));
     }
-    try (var cluster = new TestShards(directory, Rest.AUTO)) {
+    try (var cluster = new TestShards(directory)) {
       cluster.verdicts.setShare(0.01);
       List<String> yards = IntStream.range(0, ZONES).mapToObj(i -> "yard " + i).toList();
       IDS.forEach(id -> cluster.zones(id).add(yards, 22));

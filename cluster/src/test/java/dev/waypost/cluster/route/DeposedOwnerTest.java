@@ -6,7 +6,6 @@ import static dev.waypost.cluster.route.TestShards.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.peer.NodeId;
-import dev.waypost.cluster.shard.Rest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
@@ -19,7 +18,7 @@ class DeposedOwnerTest {
   @Test
   void anOwnerThatIsCutOffAnswersNothingOnceAnotherMayHaveBeenElected(@TempDir Path directory)
       throws Exception {
-    try (var cluster = new TestShards(directory, Rest.NEVER)) {
+    try (var cluster = new TestShards(directory)) {
       NodeId owner = cluster.owner(FIRST);
       Shards shards = cluster.nodes.get(owner).shards();
       for (TestShards.Node node : cluster.nodes.values()) {

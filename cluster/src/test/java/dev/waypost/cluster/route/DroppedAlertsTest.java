@@ -10,7 +10,6 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.peer.NodeId;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.SureTime;
@@ -35,7 +34,7 @@ class DroppedAlertsTest {
 
   @Test
   void onlyAReaderThatLostAnAlertIsRefusedAlsoAfterARestart() throws IOException {
-    cluster = new TestShards(folder, Rest.AUTO);
+    cluster = new TestShards(folder);
     IDS.forEach(id -> cluster.zones(id).add("yard", 22));
     cluster.any().awaitCatalog(2, Duration.ofSeconds(30)).join();
     AlertPlace before = AlertPlace.after(owner().history().lastStamp());

@@ -9,7 +9,6 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Command;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.Excess;
 import dev.waypost.cluster.upkeep.Overflows;
@@ -34,7 +33,7 @@ class OverflowsTest {
 
   @Test
   void anOwnerWithRoomDropsWhatDoesNotFitOnAFollower() throws IOException {
-    cluster = new TestShards(folder, Rest.AUTO);
+    cluster = new TestShards(folder);
     Map<NodeId, Overflows> overflows = new HashMap<>();
     cluster.nodes.forEach((id, node) -> overflows.put(id, new Overflows(node.shards())));
     retry(() -> cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, UPPER.from()).join());
@@ -62,7 +61,7 @@ class OverflowsTest {
 
   @Test
   void aFollowerThatItsFullDiskHoldsBackStillTellsOfItsExcess() throws IOException {
-    cluster = new TestShards(folder, Rest.AUTO);
+    cluster = new TestShards(folder);
     Map<NodeId, Overflows> overflows = new HashMap<>();
     cluster.nodes.forEach((id, node) -> overflows.put(id, new Overflows(node.shards())));
     retry(() -> cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, UPPER.from()).join());

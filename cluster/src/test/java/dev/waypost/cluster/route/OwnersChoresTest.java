@@ -12,7 +12,6 @@ import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.query.ClusterQueries;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.cluster.upkeep.Recaller;
@@ -43,7 +42,7 @@ class OwnersChoresTest {
 
   @BeforeEach
   void start(@TempDir Path directory) throws IOException {
-    cluster = new TestShards(directory, Rest.AUTO);
+    cluster = new TestShards(directory);
     IDS.forEach(id -> cluster.zones(id).add("yard", 22));
     cluster.any().awaitCatalog(2, Duration.ofMinutes(1)).join();
   }

@@ -9,7 +9,6 @@ import dev.waypost.cluster.owner.Owner;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.cluster.peer.NodeId;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.model.Causes;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
@@ -33,7 +32,7 @@ class RefusedRowsTest {
 
   @Test
   void aLimitAndAFullSpoolNameTheRowsThatTheyConcern(@TempDir Path directory) throws IOException {
-    try (var cluster = new TestShards(directory, Rest.AUTO)) {
+    try (var cluster = new TestShards(directory)) {
       byte[] known = rows("full/known");
       TestShards.await()
           .ignoreExceptions()
@@ -55,7 +54,7 @@ class RefusedRowsTest {
   @Test
   void aBatchFromBeforeASplitIsRoutedAgainBeforeAnyLimitRefusesIt(@TempDir Path directory)
       throws IOException {
-    try (var cluster = new TestShards(directory, Rest.AUTO)) {
+    try (var cluster = new TestShards(directory)) {
       var patiently = TestShards.await().ignoreExceptions();
       patiently.untilAsserted(
           () -> cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, 1).join());

@@ -16,7 +16,6 @@ import dev.waypost.cluster.rescue.Rescue;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.cluster.shard.ErasedRows;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.Erasure;
@@ -66,7 +65,7 @@ class RescueTest {
 
   @BeforeEach
   void saveTheFirst() throws IOException {
-    cluster = new TestShards(folder, Rest.AUTO);
+    cluster = new TestShards(folder);
     save(1);
     await().until(() -> IDS.stream().map(id -> group(id).logEnd().index()).distinct().count() == 1);
     a = cluster.owner(FIRST);

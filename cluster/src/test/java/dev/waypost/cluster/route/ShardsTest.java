@@ -7,16 +7,13 @@ import static dev.waypost.cluster.route.TestShards.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.waypost.cluster.control.GroupPlacement;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.Fills;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.shard.Command;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
@@ -26,7 +23,6 @@ import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.PositionArchive;
@@ -53,38 +49,27 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Every truck crosses the edge of one zone with each position, so each position is one alert.
 @Execution(ExecutionMode.CONCURRENT)
-@ParameterizedClass
-@EnumSource
 class ShardsTest {
   private static final int TRUCKS = 40;
   private static final int MIDDLE = SlotRange.SLOTS / 2;
   private static final String SECOND = GroupPlacement.shardGroup(MIDDLE);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  @Parameter Rest rest;
   @TempDir Path directory;
   private TestShards cluster;
   private int rounds;
 
   @BeforeEach
   void start() throws IOException {
-    cluster = new TestShards(directory, rest);
+    cluster = new TestShards(directory);
     IDS.forEach(id -> cluster.zones(id).add("yard", 22));
     cluster.any().awaitCatalog(2, PATIENCE).join();
     drive(3);
-    if (rest == Rest.ALWAYS) {
-      // Both followers then have the owner's checkpoint, and have deferred what came after it.
-      driveUntil(() -> IDS.stream().filter(this::hasSkipped).count() >= 2);
-      drive(2);
-    }
   }
 
   @AfterEach
@@ -138,7 +123,6 @@ class ShardsTest {
 
   @Test
   void aKeeperThatIsElectedHandsOverToTheStandby() throws IOException {
-    assumeTrue(rest == Rest.AUTO);
     NodeId owner = cluster.owner(FIRST);
     List<NodeId> followers = IDS.stream().filter(id -> !id.equals(owner)).toList();
     driveUntil(() -> holdsEngine(followers.getFirst()) && !holdsEngine(followers.getLast()));
@@ -152,26 +136,7 @@ class ShardsTest {
   }
 
   @Test
-  void aStandbyGoesOnFromAHandOffWithEveryAlertPositionAndNote() throws IOException {
-    assumeTrue(rest == Rest.ALWAYS);
-    NodeId owner = cluster.owner(FIRST);
-    NodeId standby = IDS.stream().filter(id -> !id.equals(owner)).findFirst().orElseThrow();
-    Counter taken = cluster.nodes.get(standby).metrics().counter("waypost.shard.handoffs");
-    cluster.replica(owner, FIRST).putNote("sink", new byte[] {7}).join();
-    double before = taken.count();
-    driveUntil(() -> taken.count() > before);
-
-    cluster.stop(owner);
-    drive(2);
-
-    assertComplete(standby);
-    assertThat(cluster.replica(standby, FIRST).notes().get("sink")).containsExactly(7);
-    assertThat(group(standby).rebuilds()).isZero();
-  }
-
-  @Test
   void aStandbyWritesTheDevicesOfTheOwnersCheckpointItself() {
-    assumeTrue(rest == Rest.AUTO);
     NodeId standby = judgingStandby();
 
     checkpointOn(standby);
@@ -330,11 +295,6 @@ class ShardsTest {
     drive(2);
 
     BooleanSupplier caught = () -> Files.exists(directory.resolve(odd + "/set-aside/" + FIRST));
-    if (rest == Rest.ALWAYS) {
-      // It is caught in the next round that they check. They have copied any before that.
-      driveUntil(caught);
-      return;
-    }
     await().until(caught::getAsBoolean);
     cluster.stop(odd);
     drive(1);
@@ -346,7 +306,6 @@ class ShardsTest {
 
   @Test
   void aWrongOwnerIsNoticedWhileANodeIsDownAndOutvotedWhenItReturns() throws IOException {
-    assumeTrue(rest == Rest.AUTO);
     NodeId odd = cluster.owner(FIRST);
     NodeId standby = IDS.stream().filter(id -> !id.equals(odd)).findFirst().orElseThrow();
     cluster.stop(standby);
@@ -365,7 +324,6 @@ class ShardsTest {
 
   @Test
   void replicasThatAllDifferGoOnFromTheOwnersState() throws IOException {
-    assumeTrue(rest == Rest.AUTO);
     NodeId owner = cluster.owner(FIRST);
     List<NodeId> followers = IDS.stream().filter(id -> !id.equals(owner)).toList();
     cluster.zones(owner).add("planted", 21.1);
@@ -459,7 +417,6 @@ class ShardsTest {
 
   @Test
   void noDeviceFallsSilentWhileALimitRefusesIt() {
-    assumeTrue(Level.rules(cluster.control.view()).has(Provision.REFUSAL_IS_NO_SILENCE));
     Shard shard = cluster.replica(cluster.owner(FIRST), FIRST);
     drive(1);
     cluster.verdicts.set(Map.of(OPERATOR, Fills.ofMemory(OPERATOR, 10)));
@@ -473,7 +430,6 @@ class ShardsTest {
 
   @Test
   void noDeviceFallsSilentWhileItsSinksAreTooFarBehind() {
-    assumeTrue(Level.rules(cluster.control.view()).has(Provision.REFUSAL_IS_NO_SILENCE));
     Shard shard = cluster.replica(cluster.owner(FIRST), FIRST);
     drive(1);
     shard.refuse(Map.of(OPERATOR, "its spool is full"));

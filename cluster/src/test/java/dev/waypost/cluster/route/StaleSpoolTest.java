@@ -10,7 +10,6 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.membership.joining.Parts;
 import dev.waypost.cluster.peer.NodeId;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.SureTime;
@@ -37,7 +36,7 @@ class StaleSpoolTest {
 
   @Test
   void theSpoolOfAReplicaThatIsBehindRefusesNobody() throws IOException {
-    cluster = new TestShards(folder, Rest.AUTO);
+    cluster = new TestShards(folder);
     IDS.forEach(id -> cluster.zones(id).add("yard", 22));
     cluster.any().awaitCatalog(2, Duration.ofSeconds(30)).join();
     retry(() -> cluster.nodes.get(cluster.owner(FIRST)).shards().split(FIRST, UPPER.from()).join());

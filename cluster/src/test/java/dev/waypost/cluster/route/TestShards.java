@@ -13,7 +13,6 @@ import dev.waypost.cluster.peer.TestPeers;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.raft.Shunned;
 import dev.waypost.cluster.shard.CatalogSource;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.ZoneCatalog;
@@ -126,13 +125,11 @@ final class TestShards implements AutoCloseable {
   final Set<NodeId> doubted = ConcurrentHashMap.newKeySet();
   final Verdicts verdicts = new Verdicts(new MemoryBudget(1L << 30));
   private final Path directory;
-  private final Rest rest;
   private final TestPeers network = new TestPeers();
   final MemoryControl control = new MemoryControl();
   private final Map<NodeId, Zones> zones = new ConcurrentHashMap<>();
 
-  TestShards(Path directory, Rest rest) throws IOException {
-    this.rest = rest;
+  TestShards(Path directory) throws IOException {
     this.directory = directory;
     control.commit(Level.raise(control.view(), List.of(LEVEL)));
     GroupPlacement placement = GroupPlacement.ofShard(SlotRange.ALL, IDS);
@@ -153,7 +150,7 @@ final class TestShards implements AutoCloseable {
         new RaftHost(folder, peers, new Shunned(doubted::contains, _ -> false, _ -> false));
     MeterRegistry metrics = new SimpleMeterRegistry();
     Shards shards =
-        new Shards(diskOf(id, folder), rest, raft, peers, control, zones(id), verdicts, metrics);
+        new Shards(diskOf(id, folder), raft, peers, control, zones(id), verdicts, metrics);
     shards.start();
     Node node = new Node(peers, raft, shards, metrics);
     nodes.put(id, node);

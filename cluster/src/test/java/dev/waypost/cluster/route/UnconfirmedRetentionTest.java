@@ -11,7 +11,6 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.shard.Command;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.SureTime;
@@ -65,7 +64,7 @@ class UnconfirmedRetentionTest {
   void nothingExpiresByARetentionThatMayHaveBeenLifted(@TempDir Path folder) throws IOException {
     var control = new CutOff();
     new RetentionPolicy(1L, null, null, null, null, null, null).saveTo(control.tables);
-    try (var cluster = new TestShards(folder, Rest.AUTO)) {
+    try (var cluster = new TestShards(folder)) {
       byte[] row = new PositionWriter().add(Position.of("acme", "van", 1, 0, 52, 21)).toByteArray();
       await()
           .ignoreExceptions()
@@ -95,7 +94,7 @@ class UnconfirmedRetentionTest {
   void norByAStampThatIsInDoubt(@TempDir Path folder) throws IOException {
     var control = new MemoryControl();
     new RetentionPolicy(1L, null, null, null, null, null, null).saveTo(control);
-    try (var cluster = new TestShards(folder, Rest.AUTO)) {
+    try (var cluster = new TestShards(folder)) {
       await().ignoreExceptions().untilAsserted(() -> cluster.send(SlotRange.ALL));
       NodeId id = cluster.owner(TestShards.FIRST);
       TestShards.Node node = cluster.nodes.get(id);

@@ -8,7 +8,6 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.Shares;
-import dev.waypost.cluster.shard.Rest;
 import dev.waypost.cluster.usage.UsageWatch;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Origin;
@@ -44,7 +43,7 @@ class UsageWatchTest {
     var control = new MemoryControl();
     List<Shares> shares = new ArrayList<>();
     List<UsageWatch> watches = new ArrayList<>();
-    try (var cluster = new TestShards(directory, Rest.AUTO)) {
+    try (var cluster = new TestShards(directory)) {
       await()
           .ignoreExceptions()
           .until(

@@ -40,15 +40,12 @@ import dev.waypost.store.Visit;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -63,10 +60,6 @@ final class VanShard {
 
   private final Path folder;
   private final CatalogWriter zones = CatalogWriter.inMemory();
-  private final Findings findings = new Findings();
-
-  /// By the stamp of the entry before.
-  private final NavigableMap<Long, byte[]> entries = new TreeMap<>();
 
   private ShardState shard;
 
@@ -133,27 +126,6 @@ final class VanShard {
     var bytes = new ByteArrayOutputStream();
     shard.capture().writeTo(bytes);
     return bytes.toByteArray();
-  }
-
-  /// Brings another, which has had some of the same entries, up to date.
-  void handOffTo(VanShard standby) throws IOException {
-    long stamp = standby.shard.ledger().stamp();
-    var out = new ByteArrayOutputStream();
-    shard.captureHandOff(findings.after(stamp)).writeTo(out);
-    var in = new ByteArrayInputStream(out.toByteArray());
-    standby.shard =
-        HandOff.readFrom(in)
-            .copyInto(
-                standby.shard,
-                reader -> {
-                  for (byte[] entry : entries.tailMap(stamp).values()) {
-                    reader.read(ByteBuffer.wrap(entry));
-                  }
-                },
-                _ -> {});
-    standby.shard.loadEngine(in);
-    standby.nowMillis = nowMillis;
-    standby.session = session;
   }
 
   ShardEngine engine() {
@@ -305,8 +277,7 @@ final class VanShard {
 
   private void apply(byte[] entry) throws IOException {
     var in = new ByteReader(entry);
-    entries.put(shard.ledger().stamp(), entry);
-    findings.add(shard.apply(Entry.readFrom(in), in).finding());
+    var _ = shard.apply(Entry.readFrom(in), in);
   }
 
   private void open(ShardState.Image image) throws IOException {

@@ -5,13 +5,11 @@ import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.report.CpuLoad;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.model.Causes;
-import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.problem.Problem;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -46,11 +44,6 @@ public record ClusterShards(Shards shards, Control control, LongSupplier clockMi
       throw Problem.unavailable("this node has yet to learn where the shards are");
     }
     return ranges;
-  }
-
-  @Override
-  public Rules rules() {
-    return Level.rules(control.view());
   }
 
   @Override

@@ -12,11 +12,9 @@ import dev.waypost.client.send.SendPolicy;
 import dev.waypost.client.send.Transport;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
-import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Origin;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
-import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.http.Budget;
@@ -133,19 +131,6 @@ public final class Ingest implements AutoCloseable {
       cursor.wrap(rows, offset, length);
       return cursor;
     }
-
-    /// Without the marks of a [GuessedSpeed], which a node of an earlier release would misread.
-    Request unmarked() {
-      var plain = new PositionWriter(length);
-      for (PositionCursor row = cursor(); row.next(); ) {
-        if (GuessedSpeed.isMarked(row.speedDmps())) {
-          plain.add(row.toPosition());
-        } else {
-          plain.add(row);
-        }
-      }
-      return new Request(flow, plain.array(), 0, plain.size(), held);
-    }
   }
 
   private CompletableFuture<Void> submit(
@@ -175,8 +160,7 @@ public final class Ingest implements AutoCloseable {
       grants.forEach(Credit.Grant::refused);
       return CompletableFuture.failedFuture(refusal);
     }
-    Request sent = shards.rules().has(Provision.GUESSED_SPEEDS) ? request : request.unmarked();
-    CompletableFuture<Void> saved = sender.send(sent.rows(), sent.offset(), sent.length());
+    CompletableFuture<Void> saved = sender.send(request.rows(), request.offset(), request.length());
     var _ =
         saved.whenComplete(
             (_, failure) -> {

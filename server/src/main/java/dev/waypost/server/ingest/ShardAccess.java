@@ -1,7 +1,6 @@
 package dev.waypost.server.ingest;
 
 import dev.waypost.client.protocol.Message;
-import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,9 +15,6 @@ public interface ShardAccess {
 
   /// The time of day: by this node's clock, unless the others overrule it.
   long nowMillis();
-
-  /// The newest rules that every node has.
-  Rules rules();
 
   /// Whether unanswered batches for these slots are only waiting their turn at an owner that lives.
   boolean isOwnerHeard(SlotRange slots);

@@ -3,7 +3,6 @@ package dev.waypost.cluster.membership.joining;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.JoinSecret;
-import dev.waypost.cluster.shard.Rest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +31,6 @@ public record NodeConfig(
     int initialNodes,
     int initialShards,
     Duration rebuildAfter,
-    Rest rest,
     @Nullable ObjectStore restore,
     @Nullable Path erasures,
     @Nullable String restoreArchive,
@@ -46,18 +44,6 @@ public record NodeConfig(
 
   public static NodeConfig of(Address listen, List<Address> join, JoinSecret secret) {
     return new NodeConfig(
-        listen,
-        listen,
-        join,
-        secret,
-        "",
-        1,
-        0,
-        DEFAULT_REBUILD_AFTER,
-        Rest.NEVER,
-        null,
-        null,
-        null,
-        false);
+        listen, listen, join, secret, "", 1, 0, DEFAULT_REBUILD_AFTER, null, null, null, false);
   }
 }

@@ -89,10 +89,10 @@ class DiscoveryTest {
     Member old = new Member(b.self().id(), b.self().address(), "", Member.State.ACTIVE);
     mirror.adopt(ControlView.EMPTY.with(new Change().put(Member.TABLE, "b", old)).orElseThrow());
     greeting.put("in_cluster", true);
-    greeting.put("level", 4);
+    greeting.put("level", 5);
     discovery.refuseOldMembers();
 
-    greeting.put("level", 3);
+    greeting.put("level", 4);
     assertThatThrownBy(discovery::refuseOldMembers)
         .hasMessageContaining("runs a release before 0.4.0");
     greeting.remove("level");
