@@ -171,6 +171,9 @@ public enum Provision {
 
   /// A dossier keeps states of the track filter, from which a review can go on.
   DOSSIERS_KEEP_FILTER_STATES(Rules.V6),
+
+  /// A late position with no fix starts a review, since its gap is no longer unobserved.
+  LATE_POSITIONS_WITH_NO_FIX_ARE_REVIEWED(Rules.V6),
   ;
 
   final Rules since;
