@@ -47,6 +47,7 @@ import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.ingest.LoopWatch;
 import dev.waypost.server.ingest.SignInWatch;
+import dev.waypost.server.ingest.SlowEdits;
 import dev.waypost.server.ingest.Turns;
 import dev.waypost.server.malformed.MalformedApi;
 import dev.waypost.server.malformed.MalformedCopies;
@@ -184,7 +185,7 @@ public final class Server implements AutoCloseable {
     alerts.addTo(routes);
     new ZonesApi(edits, node.shares().readers(), node.stateFolder()).addTo(routes);
     zoneUploads = new ZoneUploads(node.catalog(), node.shares(), node.usage());
-    new ZoneEditsApi(edits, zoneUploads, node.control()).addTo(routes);
+    new ZoneEditsApi(edits, zoneUploads, node.control(), new SlowEdits(credit)).addTo(routes);
     new EditsApi(edits, node.queries(), names).addTo(routes);
     new DevicesApi(node.queries(), node.shares().readers(), cursors).addTo(routes);
     var recomputations = new RecomputationsApi(node.recomputations(), node.control(), edits, names);

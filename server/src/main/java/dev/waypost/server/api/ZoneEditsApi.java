@@ -19,6 +19,7 @@ import dev.waypost.geo.zone.ZoneRevision;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
+import dev.waypost.server.ingest.SlowEdits;
 import dev.waypost.server.problem.Problem;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +30,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/zones`: saving and deleting zones.
-public record ZoneEditsApi(CatalogAccess edits, ZoneUploads uploads, Control control) {
+public record ZoneEditsApi(
+    CatalogAccess edits, ZoneUploads uploads, Control control, SlowEdits delays) {
 
   private static final Pattern ENTITY_TAG = Pattern.compile("(?:W/)?\"?([0-9]{1,9})\"?");
 
@@ -62,7 +64,7 @@ public record ZoneEditsApi(CatalogAccess edits, ZoneUploads uploads, Control con
   private Routes.Endpoint explainingRefusals(Edit edit) {
     return call -> {
       try {
-        withinQuotas(call, edit);
+        delays.run(call.operator(), call.request().bytesRead(), () -> withinQuotas(call, edit));
       } catch (RefusedEditException e) {
         throw explained(call, e.reason());
       }
