@@ -51,8 +51,7 @@ public final class SureTime implements Doubts.Source {
 
   /// The earlier of a log's stamp and the sure time.
   public long surely(long nowStamp) {
-    Reading now = read();
-    return now.sureMillis < now.clockMillis ? Math.min(nowStamp, now.sureMillis * 1000) : nowStamp;
+    return Math.min(nowStamp, read().sureMillis * 1000);
   }
 
   private synchronized Reading read() {

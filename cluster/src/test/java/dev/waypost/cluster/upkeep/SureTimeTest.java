@@ -82,6 +82,12 @@ class SureTimeTest {
     assertThat(time.reason().isEmpty()).isEqualTo(believed);
   }
 
+  /// Most clocks of one shard can be wrong while the cluster's are right.
+  @Test
+  void aShardsLogIsNotBelievedBeyondTheClustersTime() {
+    assertThat(time.surely((trueMillis + DAY) * 1000)).isEqualTo(trueMillis * 1000);
+  }
+
   @Test
   void aBootIn1970LeavesNoDoubtOnceTheClockIsSet() {
     aheadMillis = -trueMillis;

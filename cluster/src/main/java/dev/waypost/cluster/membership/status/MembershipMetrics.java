@@ -32,6 +32,11 @@ public record MembershipMetrics(Foothold foothold) implements MeterBinder {
                 .count());
     gauge(
         registry,
+        "cluster.waits",
+        "What this node holds back until an administrator confirms it",
+        () -> foothold.doubts().open().size());
+    gauge(
+        registry,
         "control.version",
         "This node's copy of the control tables",
         () -> view().version());
