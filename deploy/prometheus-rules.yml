@@ -13,6 +13,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A group has no owner, so its positions or edits wait. `waypost cluster status` says for which node."
+      - alert: WaypostWaitsForAdministrator
+        expr: max(waypost_cluster_waits) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Something is held back until you confirm it. `waypost cluster status` says what, and how."
       - alert: WaypostTooFewReplicas
         expr: max(waypost_cluster_groups_short) > 0
         for: 10m

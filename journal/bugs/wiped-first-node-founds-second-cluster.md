@@ -4,7 +4,7 @@
 - **How it showed:** It started before the others and acknowledged 20 positions, which the first cluster never got.
 - **Cause:** An empty folder with no `--join` was a first start, and the two clusters then ignored each other.
 - **Fix:** Off the loopback, a node with a given secret founds nothing without `--join`. Where a node may still found alone, `SecondCluster` notices when the first cluster calls. The node then stops serving, writes all its positions and zones as a `Bequest`, and rejoins with that as its new state, from which the usual rescue saves them. [The options](../old-and-empty-disks.md) say why it takes both. A node that has restored its first cluster's own backup again gives way too, but its zone edits go to `state/not-restored/`.
-- **On the loopback:** The other members' folders are on the same machine. A node with no `--join` founds nothing if one beside its own has its secret and a member at its address. Refusing always would stop the many programs that start a lone node with a fixed secret.
+- **On the loopback:** The other members' folders are on the same machine. A node with no `--join` founds nothing if one beside its own has its secret and a member at its address, and waits for that cluster. The first version exited, and then the others waited for it, since no new node answered at its address. Refusing always would stop the many programs that start a lone node with a fixed secret.
 - **A second cluster that has grown:** It cannot give way by itself, since two old folders that are started by mistake could then end a whole new cluster. It takes no positions once the first calls, and [asks](../waiting-for-an-administrator.md).
 - **No fix is possible:** A node whose `--join` names only itself, or whose fellows' folders lie elsewhere on the loopback, answers as an empty cluster until the others are back. Its folder, command and network are those of a first start: `MembershipTest.aWipedNodeThatReachesNobodyWaitsForOthersInItsJoinAndFoundsAClusterIfThatNamesOnlyIt`. A key with a valid seal that the node does not know would be evidence, but an erased operator's key could then stop any lone node.
 - **Later:** [Its erasures](rejoin-undoes-erasure.md) and [its archive](given-up-restore-leaves-erased-objects.md) were seen to later.

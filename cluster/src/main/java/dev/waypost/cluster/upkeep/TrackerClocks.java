@@ -1,11 +1,12 @@
 package dev.waypost.cluster.upkeep;
 
-import dev.waypost.cluster.peer.Method;
-import dev.waypost.cluster.query.Scatter;
+import dev.waypost.cluster.peer.Json;
+import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.model.SlotRange;
 import dev.waypost.store.PositionArchive;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,8 +16,8 @@ import java.util.Map;
 
 /// Asks a sample of the saved positions whether the trackers keep the nodes' time.
 final class TrackerClocks {
-  private static final Method<Long, Vote> ASK =
-      new Method<>("trackers.clocks/1", Long.class, Vote.class);
+  private static final String QUESTION = "trackers.clocks/1";
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final long RECENT_MILLIS = Duration.ofMinutes(3).toMillis();
   private static final long PUNCTUAL_MILLIS = Duration.ofMinutes(1).toMillis();
   private static final int MOST_ROWS_READ = 100_000;
@@ -24,16 +25,23 @@ final class TrackerClocks {
 
   record Vote(long punctual, long devices) {}
 
-  private final Scatter scatter;
+  private final Shards shards;
 
   TrackerClocks(Shards shards) {
-    scatter = new Scatter(shards, Duration.ofSeconds(5));
-    scatter.serve(ASK, (shard, nowMillis) -> voteOf(shard.history().positions(), nowMillis));
+    this.shards = shards;
+    shards.serve(
+        QUESTION,
+        Shards.Freshness.CURRENT,
+        (shard, now) ->
+            Json.write(voteOf(shard.history().positions(), Json.read(now, Long.class))));
   }
 
   /// It takes most of them, since some trackers of any large fleet are a whole hour off. It blocks.
   boolean agreeWith(long nowMillis) {
-    List<Vote> votes = scatter.all(ASK, nowMillis);
+    List<Vote> votes =
+        Peers.await(shards.askAll(SlotRange.ALL, QUESTION, Json.write(nowMillis), TIMEOUT)).stream()
+            .map(answer -> Json.read(answer.bytes(), Vote.class))
+            .toList();
     return 2 * votes.stream().mapToLong(Vote::punctual).sum()
         > votes.stream().mapToLong(Vote::devices).sum();
   }

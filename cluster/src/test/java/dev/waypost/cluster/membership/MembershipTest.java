@@ -517,20 +517,22 @@ class MembershipTest {
   }
 
   @Test
-  void aWipedNodeOnTheLoopbackFoundsNoSecondClusterWhileTheOthersAreDown() throws IOException {
+  void aWipedNodeOnTheLoopbackFoundsNoSecondClusterWhileTheOthersAreDown() throws Exception {
     String id = cluster.start(0, 1, 2).awaitHealthy().id();
     cluster.stop(0, 1, 2);
     DurableFiles.deleteTree(cluster.folder(0));
     cluster.alone = Set.of(0);
 
-    try (DataFolder folder = DataFolder.lock(cluster.folder(0));
-        Parts parts = new Parts()) {
-      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts))
-          .hasMessageContaining("may be that of a cluster which is down");
-    }
+    var starting = cluster.startLater(0);
+    await()
+        .during(Duration.ofSeconds(8))
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> !starting.isDone());
 
     cluster.start(1, 2);
-    assertThat(Founding.of(cluster.start(0).control(0).view()).clusterId()).isEqualTo(id);
+    starting.get(60, TimeUnit.SECONDS);
+    assertThat(cluster.awaitHealthy().id()).isEqualTo(id);
+    assertThat(Founding.of(cluster.control(0).view()).clusterId()).isEqualTo(id);
   }
 
   @Test

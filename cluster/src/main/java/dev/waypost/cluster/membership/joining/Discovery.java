@@ -292,7 +292,10 @@ public final class Discovery {
     if (!mayFound) {
       return "an earlier cluster may yet call on this address";
     }
-    SecondCluster.requireLeaveToFound(config, dataFolder);
+    Optional<String> obstacle = SecondCluster.obstacleToFounding(config, dataFolder);
+    if (obstacle.isPresent()) {
+      return obstacle.get();
+    }
     found(founders.values().stream().map(Greeting::from).toList(), backup);
     return "";
   }

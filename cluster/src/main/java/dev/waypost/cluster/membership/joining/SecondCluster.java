@@ -45,26 +45,32 @@ final class SecondCluster {
     this.views = views;
   }
 
-  /// Throws if there may be a cluster with this node's secret, and nothing says that it is to found
-  /// one. On the loopback, that cluster's folders would be on this machine.
-  static void requireLeaveToFound(NodeConfig config, Path dataFolder) throws IOException {
-    if (config.join().isEmpty()
-        && config.initialNodes() <= 1
-        && !config.secret().isNew()
-        && (!isLoopback(config.advertise()) || hasFellowBeside(dataFolder, config))) {
-      throw new IOException(
-          ("this folder is empty, and its secret may be that of a cluster which is down. Name all"
-                  + " or three of that cluster's nodes in --join. To found a new cluster alone, start with --join %s")
-              .formatted(config.advertise()));
+  /// Returns what stands in the way of founding a cluster that nothing asked for, if anything does.
+  /// It throws if other machines may have one with this node's secret. On the loopback, that
+  /// cluster's folders would be on this machine.
+  static Optional<String> obstacleToFounding(NodeConfig config, Path dataFolder)
+      throws IOException {
+    if (!config.join().isEmpty() || config.initialNodes() > 1 || config.secret().isNew()) {
+      return Optional.empty();
     }
-  }
-
-  private static boolean hasFellowBeside(Path dataFolder, NodeConfig config) {
+    String otherwise = "To found a new cluster alone, start with --join " + config.advertise();
+    if (!isLoopback(config.advertise())) {
+      throw new IOException(
+          "this folder is empty, and its secret may be that of a cluster which is down. Name all or"
+              + " three of that cluster's nodes in --join. "
+              + otherwise);
+    }
     File[] beside = dataFolder.toAbsolutePath().normalize().resolveSibling("").toFile().listFiles();
-    return config.restore() == null
-        && Stream.ofNullable(beside)
-            .flatMap(Stream::of)
-            .anyMatch(f -> isFellow(f.toPath(), config));
+    return Stream.ofNullable(config.restore() == null ? beside : null)
+        .flatMap(Stream::of)
+        .filter(folder -> isFellow(folder.toPath(), config))
+        .findFirst()
+        .map(
+            folder ->
+                "the cluster of "
+                    + folder
+                    + " has a member at this address, so start its nodes. "
+                    + otherwise);
   }
 
   /// Whether a folder is that of a node whose cluster has a member at this address, and others.
