@@ -15,12 +15,12 @@ This is still open. The developer, a model, found it with `TwinsTest`. Of its st
 
 The cost is more reviews of devices that dated zones touch, and longer reads for some. It has not been timed.
 
-Afterwards, 3 of the new stories 40,000 to 40,999 fail one of the four laws. Of the wider stories 103,000 to 103,199, 8 fail one of eight. In some only the control run differs. Those have not been traced. These have been, and no fix has been tried:
+Afterwards, 3 of the new stories 40,000 to 40,999 fail one of the four laws. Of the wider stories 103,000 to 103,199, 8 fail one of eight. In some only the control run differs. Those have not been traced. These have been:
 
-| Stories | Cause |
-|---|---|
-| 20,939 | After an hour's silence a sweep applies dates by our clock, though the device's is two hours slow |
-| 20,210, 21,814 | The engine doubts the clock of a backlog that is hours late, and moves the device or its stay |
-| 102,181 | A steady delay of minutes shrinks after a sleep, which looks like a leap of the clock |
-| 102,258 | A late row with no fix starts no review, so its gap stays unobserved |
-| 661 | A recomputation leaves a stay that is still going on |
+| Stories | Cause | State |
+|---|---|---|
+| 10,181, 10,422, 10,518, 20,210, 21,814 | Not traced, or the engine doubted the clock of a backlog that was hours late | They pass under rules 6, and are in every run. Which change cured each is not known |
+| 102,258 | A late row with no fix started no review, so its gap stayed unobserved | Fixed, if its time is of the last day |
+| 20,939 | After an hour's silence a sweep applies dates by our clock, though the device's is two hours slow. A review goes by the device's, and adds visits | Open. Sweeping by the device's clock needs a second sweep when that reaches the date |
+| 102,181 | A steady delay of minutes shrinks after a sleep, which looks like a leap of the clock, to a review's engine too | Open. The stretch is named, unless an import fills it |
+| 661 | A recomputation leaves a stay that is still going on | Open |

@@ -61,3 +61,9 @@ The developer, a model, found the first two with wider stories in `TwinsTest`, a
 | It was split, with retention on one side and a clock set back on the other: 800 and 520 s for 1,010 and 310 | Sorting by the wrong clock left a hole | A faulty stretch is counted as it came | `AwkwardCorrectionTest.aStayThatIsCutOnBothSidesIsSharedOutRightly` |
 
 All but the third test were seen to fail. The other two estimates on a cut track have still not been reproduced.
+
+## Gaps that the engine has yet to add
+
+This is partly open. Trucks under a retention of 200 s [showed it](../reviews-without-the-past.md#unobserved-time), and about 1 in 100 still keeps 2 or 3 s on a stay whose start is gone, with nothing named.
+`ReviewsWithoutThePastTest.alsoIfSeveralGapsLieCloseTogether` has two. In both the published stay, the run without the late positions and the dossier disagree about which gaps were counted.
+Saving the count with each state of the filter would replace the subtraction, and has not been tried. The two estimates on a cut track that were only read are unchanged.

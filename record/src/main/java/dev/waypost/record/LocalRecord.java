@@ -10,6 +10,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Manifest;
@@ -91,7 +92,12 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
         stamp, engine.get(), groups, claims.follow(groups, verdicts, SlotRange.ALL), history);
     var context =
         new ShardHistory.Context(
-            version, zones.editTimeMillis(version), reclassified, retired, Map.of());
+            version,
+            zones.editTimeMillis(version),
+            reclassified,
+            retired,
+            Map.of(),
+            engine.get().rules().atLeast(Rules.V4));
     history.append(stamp, rows, groups.array(), groups.size(), context);
     groups.clear();
     reclassified.clear();

@@ -72,6 +72,7 @@ record SavedTrack(
     SavedRow first = rows.getFirst();
     return rows.getLast().arrivalMillis() - first.arrivalMillis() > SavedRow.JITTER_MILLIS
         && !hasDelays()
+        && withoutOvertaken(row -> !row.hasFix()).rows.size() == rows.size()
         && rows.stream().filter(SavedRow::hasFix).allMatch(first::keepsPaceWith);
   }
 

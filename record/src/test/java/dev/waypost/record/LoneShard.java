@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Engine;
+import dev.waypost.engine.pipeline.Pipeline;
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.zone.Zone;
@@ -15,6 +17,7 @@ import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertLog;
 import dev.waypost.store.AlertPlace;
@@ -59,12 +62,22 @@ final class LoneShard implements Reviewer.Host {
   private long reviewedMillis;
 
   LoneShard(CatalogWriter zones, Path folder) throws IOException {
+    this(zones, folder, Rules.CURRENT);
+  }
+
+  LoneShard(CatalogWriter zones, Path folder, Rules rules) throws IOException {
     this.zones = zones;
     this.folder = folder;
-    engine = new Engine(zones.catalog());
+    var pipeline = new Pipeline(zones.catalog(), Spill.HEAP);
+    pipeline.world.rules = rules;
+    engine = new Engine(pipeline);
     engine.recalls().expect();
     record = new LocalRecord(zones.catalog(), () -> engine, folder);
     reviewer = new Reviewer(this);
+  }
+
+  void upgrade() {
+    engine.under(Rules.CURRENT);
   }
 
   long nowMillis() {

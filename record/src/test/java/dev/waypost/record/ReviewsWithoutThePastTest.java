@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.store.Visit;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Retention has dropped the positions from which the live filter learned a receiver's noise.
 /// `-Dwaypost.trips=N` tries more trucks.
@@ -134,6 +136,24 @@ class ReviewsWithoutThePastTest {
   @ParameterizedTest
   @MethodSource("trucks")
   void aTruckWithManyBacklogsEndsWithItsTwinsVisits(int seed) throws IOException {
+    compareWithTwin(seed);
+  }
+
+  /// In these a backlog comes before the engine has added its gap to a stay.
+  @ParameterizedTest
+  @ValueSource(ints = {64, 184, 538})
+  void andWithTheUnobservedTimeOfStaysWhoseStartIsGone(int seed) throws IOException {
+    compareWithTwin(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {52, 210})
+  @KnownBug("unobserved-time-of-long-stays")
+  void alsoIfSeveralGapsLieCloseTogether(int seed) throws IOException {
+    compareWithTwin(seed);
+  }
+
+  private void compareWithTwin(int seed) throws IOException {
     var truck = new Shuttle(seed);
     LoneShard shard = Story.shardWith(folder, Shuttle.zones());
     var byMoment =

@@ -49,7 +49,7 @@ class TwinsTest {
   /// learnt its noise before a night, or an import fills a gap that reaches beyond a job's period.
   private static final int[] RAREST = {
     11_116, 20_365, 21_238, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080,
-    100_341, 21_814
+    100_341, 21_814, 20_210, 10_181, 10_422, 10_518, 102_258
   };
 
   @TempDir Path folder;
@@ -206,7 +206,7 @@ class TwinsTest {
 
   @Test
   void soDoLatePositionsThatComeInPiecesAfterRetentionHasDroppedOlderOnes() {
-    hold("pieces", wider(), this::afterRetention);
+    hold("pieces", IntStream.concat(wider(), IntStream.of(102_258)), this::afterRetention);
   }
 
   private List<String> afterRetention(Story story, LoneShard twin) throws IOException {
@@ -256,11 +256,19 @@ class TwinsTest {
         });
   }
 
+  /// In the first a date passes by our clock while a device with a slow one sleeps. In the second
+  /// the delay of a batch sender shrinks in a sleep, which looks like a leap of its clock.
   @ParameterizedTest
-  @ValueSource(ints = {661})
+  @ValueSource(ints = {20_939, 102_181})
   @KnownBug("rare-stories-differ-from-their-twins")
   void alsoInTheRarestStories(int seed) {
     hold("rarest", IntStream.of(seed), this::afterImport);
+  }
+
+  @Test
+  @KnownBug("rare-stories-differ-from-their-twins")
+  void alsoIfAnImportMovesAStayThatGoesOnToTheNextBay() {
+    hold("open", IntStream.of(661), this::afterImport);
   }
 
   private List<String> afterImport(Story story, LoneShard twin) throws IOException {

@@ -3,6 +3,7 @@ package dev.waypost.engine.state;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Retrace;
 import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.CloseCall;
 import dev.waypost.model.FilterState;
@@ -38,10 +39,20 @@ public final class LatePositions {
     if (wanted
         && (fix.ownTime || world.has(Provision.LATE_POSITIONS_WITH_NO_TIME_ARE_REVIEWED))
         && !isWild(device, fix)
-        && !isJudged(device, fix)
-        && Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {
-      add(device, fix.timeMillis, List.of(new LateStretch.Spot(fix.latE7, fix.lonE7)));
+        && !isJudged(device, fix)) {
+      if (Position.hasFix(fix.latE7, fix.lonE7, fix.accuracyDm)) {
+        add(device, fix.timeMillis, List.of(new LateStretch.Spot(fix.latE7, fix.lonE7)));
+      } else if (isOfTheLastDay(device, fix)
+          && world.has(Provision.LATE_POSITIONS_WITH_NO_FIX_ARE_REVIEWED)) {
+        add(device, fix.timeMillis, List.of());
+      }
     }
+  }
+
+  /// A receiver with no fix may give any time.
+  private static boolean isOfTheLastDay(Device device, Fix fix) {
+    long behindMillis = device.timeMillis() - fix.timeMillis;
+    return fix.ownTime && behindMillis > 0 && behindMillis <= Limits.LATE_BACKLOG_MILLIS;
   }
 
   private static boolean isJudged(Device device, Fix fix) {
