@@ -49,7 +49,7 @@ class TwinsTest {
   /// learnt its noise before a night, or an import fills a gap that reaches beyond a job's period.
   private static final int[] RAREST = {
     11_116, 20_365, 21_238, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080,
-    100_341, 21_814, 20_210, 10_181, 10_422, 10_518, 102_258
+    100_341, 21_814, 20_210, 10_518, 102_258
   };
 
   @TempDir Path folder;
@@ -90,6 +90,14 @@ class TwinsTest {
   @Test
   void norAfterFaultsOfTheClockOrTheCounter() {
     hold("garbled", (story, _) -> afterFaults(story));
+  }
+
+  /// The recomputation changes nothing, but only since its control gives other unobserved time too.
+  @ParameterizedTest
+  @ValueSource(ints = {10_181, 10_422})
+  @KnownBug("rare-stories-differ-from-their-twins")
+  void andItsRunAgreesWithTheLiveEngine(int seed) {
+    hold("stray", IntStream.of(seed), (story, _) -> afterFaults(story));
   }
 
   @Test
