@@ -83,6 +83,12 @@ def as_sent(what: str, kept: list[Json], sent: list[Json]) -> Verdicts:
     yield next((f"{what} has {got} in place of {wanted}" for got, wanted in firsts if got != wanted), None)
 
 
+def longer_than_short(waits: list[Json], delay_s: float) -> list[Json]:
+    """A delay lengthens a wait by twice itself at most."""
+    most_s = SHORT_WAIT_S + (2 * delay_s if delay_s > UNCOUNTED_DELAY_S else 0)
+    return [wait for wait in waits if wait.get("ends_in_s", 0) > most_s]
+
+
 def p99(delays_s: list[float]) -> float:
     return delays_s[len(delays_s) * 99 // 100]
 
@@ -253,7 +259,7 @@ class Checks:
                 if kind == "probe_device":
                     judged = answer.get("position", {}).get("seq", 0)
                     missing = [row for count, row in enumerate(rows, 1) if judged < row.seq == count]
-                    if self._awaits_look_up(probe, answer):
+                    if missing and self._awaits_look_up(probe, missing[0]):
                         missing = missing[answer["held"]:]
                 elif kind == "probe_track":
                     missing = sorted(set(map(as_saved, rows)) - set(map(saved, answer.get("positions", []))))
@@ -268,12 +274,14 @@ class Checks:
                                if at < began and revision.number > len(answer.get("revisions", []))]
                 yield f"{probe['node']}{probe['path']} at {began:.1f} lacks {missing[:3]}" if missing else None
 
-    def _awaits_look_up(self, probe: Json, answer: Json) -> bool:
-        """Later positions wait while a differing copy is looked up. The answer must say so, and count them."""
-        if not any(wait["reason"] == "look_up" for wait in answer.get("waits", [])):
+    def _awaits_look_up(self, probe: Json, unjudged: Row) -> bool:
+        """Only positions that come after a differing copy wait while it is looked up. The answer must say so, and
+        count them."""
+        if not any(wait["reason"] == "look_up" for wait in probe["answer"].get("waits", [])):
             return False
-        sent = [row for row, send in self._acknowledged[probe["operator"]].items()
-                if row.device == probe["subject"] and send["began"] < probe["at"]]
+        sends = self._acknowledged[probe["operator"]]
+        sent = [row for row, send in sends.items()
+                if row.device == unjudged.device and send["began"] < sends[unjudged]["at"]]
         return len({row[:3] for row in sent}) < len(sent)
 
     def _stale_pages(self) -> Verdicts:
@@ -329,15 +337,17 @@ class Checks:
                    else f"{claim['operator']}: {claim['what']}: got {claim['got']}, wanted {claim['wanted']}")
 
     def short_waits(self) -> Verdicts:
-        """Only its operator's own delay or a slow node may lengthen a wait, by twice the delay at most. A slow node
-        shows in the probes, which only read, and so wait for no operator's positions."""
+        """Only its operator's own delay or a slow node may lengthen a wait. A slow node shows in the probes, which
+        only read, and so wait for no operator's positions. Each story must also pass once without that excuse."""
         for wait in self._record.of("short_wait"):
             delay_s = max([wait["own_delay_s"], *(
                 probe["at"] - probe["began"] for kind in PROBES for probe in self._record.answered(kind)
                 if probe["began"] < wait["at"] < probe["at"] + DELAY_MEMORY_S)])
-            most_s = SHORT_WAIT_S + (2 * delay_s if delay_s > UNCOUNTED_DELAY_S else 0)
-            long = [each for each in wait["waits"] if each.get("ends_in_s", 0) > most_s]
-            yield f"{wait['operator']} waits for over {most_s:.2f} s: {long}" if long else None
+            long = longer_than_short(wait["waits"], delay_s)
+            yield f"{wait['operator']} waits too long for a delay of {delay_s:.2f} s: {long}" if long else None
+        for (story,), tellings in grouped(self._record.of("short_wait"), "story").items():
+            always = all(longer_than_short(each["waits"], each["own_delay_s"]) for each in tellings)
+            yield f"{story} never has a short wait: {[each['waits'] for each in tellings]}" if always else None
 
     def verbatim(self) -> Verdicts:
         """Each field of each of the ledger's rows reads back as it was sent, in the order of first arrival."""

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 
 def iso(time_ms: int) -> str:

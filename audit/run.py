@@ -15,7 +15,7 @@ from typing import Callable
 from . import stories  # noqa: F401 (registers the stories)
 from .abuse import ABUSES, commit
 from .api import Api, Request, Stuck, path_of, until
-from .checks import matches
+from .checks import DELAY_MEMORY_S, matches
 from .fleet import GATEWAYS, KINDS, TICK_S, Fleet
 from .ledger import SENDERS, Ledger
 from .readers import Reader, Receiver, probe, watch
@@ -42,6 +42,7 @@ class Run:
         self._ledger = Ledger(admin.new_operator(f"{self._prefix}-ledger", False), seed)
         self._others = {f"{self._prefix}-ledger": self._ledger.api}
         self._owed: list[tuple[Api, str, Json]] = []
+        self._told: dict[Story, list[Stage]] = {}
 
     def play(self, calm_s: float, abuse_s: float, faults: Callable[[float], None]) -> None:
         """`faults` is called after `calm_s` and `abuse_s`, with the time to stop at."""
@@ -95,6 +96,7 @@ class Run:
             self._recorder.add("last_look", operator=operator, began=time.monotonic(), alerts=api.alerts())
         for api, path, wanted in self._owed:
             self._recorder.add("owed", path=path, wanted=wanted, got=self._await_judged(api, path, wanted))
+        self._tell_again_what_waited_long()
         self._recorder.add("end")
 
     @staticmethod
@@ -145,10 +147,17 @@ class Run:
                     self._spawn(partial(self._tell, story, f"{self._prefix}-{story.name}-{number}"))
                     time.sleep(STORY_GAP_S)
 
+    def _tell_again_what_waited_long(self) -> None:
+        """At rest, and once the cluster has forgotten its delays, nothing excuses a longer wait."""
+        for story in [story for story, stages in self._told.items() if all(stage.waited_long for stage in stages)]:
+            time.sleep(DELAY_MEMORY_S)
+            self._tell(story, f"{self._prefix}-{story.name}-at-rest")
+
     def _tell(self, story: Story, operator: str) -> None:
         try:
             stage = Stage(self._admin, operator, story, self._calm_end)
             self._others[operator] = stage.api
+            self._told.setdefault(story, []).append(stage)
             story.tell(stage)
             self._recorder.add("story", name=story.name, operator=operator, alerts=stage.api.alerts())
         except TooSlow:

@@ -72,9 +72,10 @@ class TooSlow(Exception):
 class Stage:
     def __init__(self, admin: Api, operator: str, story: "Story", undelayed_until: float = 0) -> None:
         self.undelayed_until = undelayed_until
-        self.admin, self.operator, self._name = admin, operator, story.name
+        self.admin, self.operator, self.name = admin, operator, story.name
         self.api = admin.new_operator(operator, story.strict)
         self.slowest_send_s = 0.0
+        self.waited_long = False
         self._revisions: dict[str, int] = {}
 
     def request(self, method: str, path: str, body: str | None = None, **headers: str) -> Answer:
@@ -119,7 +120,7 @@ class Stage:
             raise TooSlow()
 
     def claim(self, what: str, got: Any, wanted: Any) -> None:
-        self.api.recorder.add("claim", story=self._name, operator=self.operator, what=what, got=got, wanted=wanted)
+        self.api.recorder.add("claim", story=self.name, operator=self.operator, what=what, got=got, wanted=wanted)
 
     def expect(self, *alerts: Json) -> None:
         """The whole log so far, once everything is judged."""

@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Callable
 
 from .checks import Checks
+from .model import Row
 from .readers import NEVER
 from .record import Json, Record
 
@@ -55,6 +56,21 @@ def excuse_an_old_answer(held: int, reason: str) -> Callable[[Record], None]:
         answer={"held": held, "waits": [{"reason": reason}]})
 
 
+def blame_a_later_copy(record: Record) -> None:
+    probe = record.answered("probe_device")[-1]
+    send = next(send for send in record.answered("send") if send["operator"] == probe["operator"])
+    copy = Row._make(send["rows"][0])._replace(device="copied", seq=1)
+    for at, row in enumerate([copy, copy._replace(lat_e7=copy.lat_e7 + 1)]):
+        record.of("send").append({**send, "rows": [row], "began": at, "at": at + 0.5})
+    probe.update(subject="copied", answer={"held": 1, "waits": [{"reason": "look_up"}]})
+
+
+def hide_a_long_wait_behind_a_slow_read(record: Record) -> None:
+    probe = record.answered("probe_zone")[-1]
+    probe["at"] = probe["began"] + 1
+    add("short_wait", at=probe["at"], story="", operator="", own_delay_s=0, waits=[{"ends_in_s": 3.21}])(record)
+
+
 def claim_to_be_caught_up(record: Record) -> None:
     polls = [page for page in record.answered("page") if "caught_up" in page["answer"]]
     polls[0]["answer"]["caught_up"], polls[0]["began"] = True, polls[-1]["at"]
@@ -98,6 +114,7 @@ TAMPERINGS: list[tuple[str, str, Callable[[Record], object]]] = [
       for kind in ("probe_device", "probe_track", "probe_zone")),
     ("never_stale", "hold positions for no reason", excuse_an_old_answer(10_000, "counter")),
     ("never_stale", "blame a look-up for positions that are not held", excuse_an_old_answer(0, "look_up")),
+    ("never_stale", "blame a look-up for positions from before the copy", blame_a_later_copy),
     ("visits", "hide a visit", lambda record: record.of("final")[0]["visits"].pop()),
     ("answers", "miscount saved rows", lambda record: record.answered("send")[0]["answer"].update(saved=0)),
     ("stories", "drop a story's alert", silence_a_story),
@@ -115,7 +132,8 @@ TAMPERINGS: list[tuple[str, str, Callable[[Record], object]]] = [
     ("abusers", "leave an abuser unjudged", add("owed", path="", got={"devices": []}, wanted={"devices": [{}]})),
     ("slow_saves", "stop a wait", add("slow_wait", waited_s=40, saves_s=[0.6])),
     ("short_waits", "lengthen a wait with no delay",
-     add("short_wait", at=0, operator="", own_delay_s=0, waits=[{"ends_in_s": 3.21}])),
+     add("short_wait", at=0, story="", operator="", own_delay_s=0, waits=[{"ends_in_s": 3.21}])),
+    ("short_waits", "lengthen every wait of a story behind slow reads", hide_a_long_wait_behind_a_slow_read),
     ("other_load", "fail bench", add("load", code=1, last_line="bench day: promises=broken")),
 ]
 

@@ -4,6 +4,7 @@ import json
 import time
 
 from ..api import path_of
+from ..checks import longer_than_short
 from ..record import Json, iso
 from ..stage import FAR, IN, OUT, START_MS, YARD, Stage, alert, now_ms, story, trip, without
 
@@ -15,7 +16,9 @@ def waits_briefly(stage: Stage, rows: list[Json]) -> None:
     stage.send(rows)
     waits = stage.api.get("devices", "truck")["waits"]
     own_delay_s = stage.slowest_send_s if time.monotonic() >= stage.undelayed_until else 0
-    stage.api.recorder.add("short_wait", operator=stage.operator, waits=waits, own_delay_s=own_delay_s)
+    stage.api.recorder.add("short_wait", story=stage.name, operator=stage.operator, waits=waits,
+                           own_delay_s=own_delay_s)
+    stage.waited_long = bool(longer_than_short(waits, own_delay_s))
 
 
 def is_heard_again(stage: Stage, before: list[Json], after: list[Json]) -> None:
