@@ -6,11 +6,15 @@ import dev.waypost.client.HttpApi;
 import dev.waypost.engine.tick.Limits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /// Waits until a cluster has judged a load's last positions.
 final class Settling {
@@ -20,8 +24,7 @@ final class Settling {
   /// A last position that may be a glitch is held for so many of its device's intervals.
   private static final int INTERVALS_HELD = 3;
 
-  /// Of each operator that is not settled in time.
-  private static final int DEVICES_ASKED = 1_000;
+  private static final int PAGE = 1_000;
 
   private static final Duration SECOND_LOOK = Duration.ofSeconds(2);
 
@@ -29,6 +32,8 @@ final class Settling {
 
   private final UnaryOperator<String> get;
   private final Duration slowInterval;
+
+  private record Page(String operator, @Nullable String cursor) {}
 
   /// @param get gives the answer to a path, for the admin key
   /// @param slowInterval that of the load's slow devices, or zero if it has none
@@ -39,23 +44,21 @@ final class Settling {
 
   /// Only slow devices get more time than the patience.
   void await(Duration patience) throws IOException, InterruptedException {
-    if (settlesWithin(patience)) {
+    if (settlesBy(System.nanoTime() + patience.toNanos())) {
       return;
     }
-    Duration more = Duration.ZERO;
-    if (slowInterval.isPositive()) {
-      more = slowInterval.multipliedBy(INTERVALS_HELD).plusMillis(Limits.LONGEST_WAIT_MILLIS);
-      for (JsonNode operator : ask("/v1/operators").required("operators")) {
-        requireOnlySlowOnesToWait(operator.required("name").asText(), patience);
-      }
-    }
-    if (!settlesWithin(more)) {
+    Duration more =
+        slowInterval.isPositive()
+            ? slowInterval.multipliedBy(INTERVALS_HELD).plusMillis(Limits.LONGEST_WAIT_MILLIS)
+            : Duration.ZERO;
+    long deadlineNanos = System.nanoTime() + more.toNanos();
+    requireOnlySlowOnesToWait(patience, deadlineNanos);
+    if (!settlesBy(deadlineNanos)) {
       throw stillWaiting(patience.plus(more), ask("/v1/settled") + ". " + whatIsAwaited());
     }
   }
 
-  private boolean settlesWithin(Duration time) throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + time.toNanos();
+  private boolean settlesBy(long deadlineNanos) throws IOException, InterruptedException {
     while (!ask("/v1/settled").path("settled").asBoolean()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;
@@ -65,23 +68,44 @@ final class Settling {
     return true;
   }
 
-  private void requireOnlySlowOnesToWait(String operator, Duration patience) throws IOException {
-    for (String path : devicesIfUnsettled(operator)) {
-      JsonNode device = ask(path);
-      boolean slow =
-          device.required("usual_interval_s").asDouble() * 2_000 > slowInterval.toMillis();
-      if (!slow && !device.required("waits").isEmpty()) {
-        throw stillWaiting(patience, device.toString());
+  /// Asks every device of each operator for as long as that is not settled. Operators take turns,
+  /// so that a large one holds up no other.
+  private void requireOnlySlowOnesToWait(Duration patience, long deadlineNanos) throws IOException {
+    Deque<Page> pages = new ArrayDeque<>(firstPages());
+    while (!pages.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      for (String path : devicesIfUnsettled(pages.remove(), pages::add)) {
+        JsonNode device = ask(path);
+        boolean slow =
+            device.required("usual_interval_s").asDouble() * 2_000 > slowInterval.toMillis();
+        if (!slow && !device.required("waits").isEmpty()) {
+          throw stillWaiting(patience, device.toString());
+        }
       }
     }
   }
 
-  /// The paths of some of an operator's devices.
-  private List<String> devicesIfUnsettled(String operator) throws IOException {
+  private List<Page> firstPages() throws IOException {
+    return ask("/v1/operators")
+        .required("operators")
+        .valueStream()
+        .map(operator -> new Page(operator.required("name").asText(), null))
+        .toList();
+  }
+
+  /// The paths of a page's devices.
+  private List<String> devicesIfUnsettled(Page page, Consumer<Page> next) throws IOException {
+    String operator = page.operator();
     if (ask(HttpApi.path("/v1/settled", "operator", operator)).path("settled").asBoolean()) {
       return List.of();
     }
-    return ask(HttpApi.path("/v1/devices", "operator", operator, "limit", "" + DEVICES_ASKED))
+    JsonNode answer =
+        ask(
+            HttpApi.path(
+                "/v1/devices", "operator", operator, "limit", "" + PAGE, "cursor", page.cursor()));
+    if (answer.has("next")) {
+      next.accept(new Page(operator, answer.required("next").asText()));
+    }
+    return answer
         .required("devices")
         .valueStream()
         .map(place -> "/v1/devices/" + HttpApi.escape(place.required("device").asText()))
@@ -92,9 +116,9 @@ final class Settling {
   /// Tells long waits, waits that stand still and reviews apart, by a sample of the devices.
   private String whatIsAwaited() throws IOException, InterruptedException {
     List<String> sample = new ArrayList<>();
-    for (JsonNode operator : ask("/v1/operators").required("operators")) {
-      if (sample.size() < DEVICES_ASKED) {
-        sample.addAll(devicesIfUnsettled(operator.required("name").asText()));
+    for (Page page : firstPages()) {
+      if (sample.size() < PAGE) {
+        sample.addAll(devicesIfUnsettled(page, _ -> {}));
       }
     }
     Map<String, Integer> reasons = new TreeMap<>();

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class SettlingTest {
   private boolean asked;
   private boolean settles = true;
+  private int earlierPages;
 
   @Test
   void aSlowDeviceGetsMoreTime() throws Exception {
@@ -19,6 +20,14 @@ class SettlingTest {
 
   @Test
   void aFastOneDoesNot() {
+    assertThatIOException()
+        .isThrownBy(() -> withADeviceThatReportsEvery(5).await(Duration.ZERO))
+        .withMessageContaining("glitch");
+  }
+
+  @Test
+  void norDoesOneOnALaterPageOfDevices() {
+    earlierPages = 3;
     assertThatIOException()
         .isThrownBy(() -> withADeviceThatReportsEvery(5).await(Duration.ZERO))
         .withMessageContaining("glitch");
@@ -42,7 +51,7 @@ class SettlingTest {
             switch (path.replaceAll("\\?.*", "")) {
               case "/v1/settled" -> "{\"settled\": %b}".formatted(asked && settles);
               case "/v1/operators" -> "{\"operators\": [{\"name\": \"acme\"}]}";
-              case "/v1/devices" -> "{\"devices\": [{\"device\": \"van\"}]}";
+              case "/v1/devices" -> pageAt(path);
               default -> {
                 asked = true;
                 yield "{\"usual_interval_s\": %d, \"waits\": [{\"reason\": \"glitch\"}]}"
@@ -50,5 +59,13 @@ class SettlingTest {
               }
             },
         slowInterval);
+  }
+
+  private String pageAt(String path) {
+    int page =
+        path.contains("cursor=") ? Integer.parseInt(path.substring(path.lastIndexOf('=') + 1)) : 0;
+    return page < earlierPages
+        ? "{\"devices\": [], \"next\": \"%d\"}".formatted(page + 1)
+        : "{\"devices\": [{\"device\": \"van\"}]}";
   }
 }
