@@ -1,20 +1,19 @@
 """The jobs of .ci/run. Their needs are as measured on 32 cores: each run writes its own times to jobs.tsv."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from math import ceil
 
 from cores import Needs
 from sources import classes, modules, short
 
-# Tests of elections have the shortest time-outs. What only computes takes the time that all others leave.
-ELECTIONS, PROCESSES, COMPUTING = 0, 5, 19
+# Tests of elections have the shortest time-outs. What only computes takes the time that all others leave, and so
+# declares only about half of its load.
+ELECTIONS, PROCESSES, COMPUTING = 0, 5, 15
 
 # Maven finds other modules' classes only after a phase `compile`, which is told to do nothing.
 BUILT = ("MAVEN_OPTS=\"${MAVEN_OPTS:-} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC\" mvn -B -Dquick"
          " -Dwaypost.times=\"$CLASS_TIMES\" -Dmaven.main.skip -Dmaven.resources.skip compile -am")
 QUICK_START = "WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1"
-SIDE_BY_SIDE = " ".join(f"-Djunit.jupiter.execution.parallel.{each}" for each in (
-    "enabled=true", "mode.default=concurrent", "config.strategy=fixed", "config.fixed.parallelism=8"))
 
 LINT = """
 shellcheck -x waypost .ci/run comparisons/run testing/seaweedfs e2e/src/test/resources/scenes.sh
@@ -28,11 +27,11 @@ python3 -m unittest discover .ci
 
 # Each module with a job of its own: its needs, its JVMs and its niceness. `verify` runs the tests of the others.
 MODULES = {
-    "engine": (Needs(400, 4), 4, COMPUTING),
-    "engine-legacy": (Needs(200, 3), 2, COMPUTING),
-    "record": (Needs(300, 3), 3, COMPUTING),
-    "catalog": (Needs(100, 2), 2, COMPUTING),
-    "geo": (Needs(60, 2), 2, COMPUTING),
+    "engine": (Needs(450, 2), 4, COMPUTING),
+    "engine-legacy": (Needs(400, 1.5), 2, COMPUTING),
+    "record": (Needs(350, 1.5), 3, COMPUTING),
+    "catalog": (Needs(100, 1.5), 2, PROCESSES),
+    "geo": (Needs(100, 1), 2, COMPUTING),
     "fleet": (Needs(100, 2), 1, PROCESSES),
     "store": (Needs(100, 1), 1, PROCESSES),
     "cluster": (Needs(400, 4), 3, ELECTIONS),
@@ -41,15 +40,22 @@ MODULES = {
 }
 
 # Each class *IT that no job below names is a job of its own, with these needs or else the usual ones.
-USUAL = Needs(60, 2)
+USUAL = Needs(90, 1.75)
 PROCESS_TESTS: dict[str, Needs] = {
     "ManyNodesIT": Needs(250, 4),
-    "OperatorFaultsIT": Needs(420, 2),
-    "TogetherIT": Needs(420, 3),
+    "OperatorFaultsIT": Needs(450, 2),
+    "TogetherIT": Needs(450, 2.5),
     "ErraticStoreIT": Needs(300, 2),
     "CompactionIT": Needs(300, 2),
     "StoredDataIT": Needs(200, 2),
-    "TimelyIT": Needs(70, own=6),
+    "ConsoleIT": Needs(250, 2),
+    "KafkaSourcesIT": Needs(250, 2),
+    "ComingBackIT": Needs(200, 1.5),
+    "ChartIT": Needs(130, 2.5),
+    "ConnectorsIT": Needs(130, 1.75),
+    "WaitsIT": Needs(400, 1.5),
+    "FleetIT": Needs(250, 2),
+    "TimelyIT": Needs(70, own=6, last=True),
 }
 OPTIONS = {
     "CompactionIT": "-Dwaypost.rounds=6",
@@ -60,19 +66,25 @@ OPTIONS = {
 
 @dataclass(frozen=True)
 class Job:
-    """A script for bash. The run fails unless some test of each of its `classes` has run."""
+    """A script for bash. The run fails unless some test of each of its `classes` has run. It runs in a copy of the
+    build, or `in_place`. A `linked` copy costs nothing, but shares its files: none of them may be written."""
 
     name: str
     needs: Needs
     script: str
     nice: int = PROCESSES
     classes: list[str] = field(default_factory=list)
-    compiles: bool = False
+    linked: bool = True
     in_place: bool = False
 
 
 def at_once(most: int, cores: int) -> int:
     return min(most, ceil(cores / 3))
+
+
+def side_by_side(tests: int) -> str:
+    return " ".join(f"-Djunit.jupiter.execution.parallel.{each}" for each in (
+        "enabled=true", "mode.default=concurrent", "config.strategy=fixed", f"config.fixed.parallelism={tests}"))
 
 
 def unit_tests(name: str, needs: Needs, nice: int, module: str, tests: list[str], options: str = "") -> Job:
@@ -110,15 +122,21 @@ def verify(cores: int) -> Job:
     tests = [name for module in modules() if module not in MODULES for name in classes(module)]
     misnamed = [name for module in modules() for name in classes(module, "")
                 if not name.endswith(("Test", "IT", "Benchmark") if module == "e2e" else "Test")]
-    return Job("verify", Needs(500, 2), f"""
+    return Job("verify", Needs(600, 1.5), f"""
         rm -rf -- */target
         mvn -B verify -T{at_once(2, cores)} -Dwaypost.times="$CLASS_TIMES" -Dtest={','.join(tests)} -Dit.test=ArchiveIT
-        """, classes=[*tests, *misnamed, "dev.waypost.e2e.ArchiveIT"], compiles=True)
+        """, classes=[*tests, *misnamed, "dev.waypost.e2e.ArchiveIT"])
+
+
+def examples(name: str, needs: Needs, tests: str, abreast: int, nice: int) -> Job:
+    """Some copy the checkout with tar, which fails if another job links to a file meanwhile."""
+    return replace(process_tests(name, needs, tests, f"-Dwaypost.abreast={abreast}", nice), linked=False)
 
 
 def abuse(name: str, seconds: int, tests: str) -> Job:
     """Two abuses run at a time, each with three cores for its nodes. A starved abuser would offer less abuse."""
-    return process_tests(name, Needs(seconds, 1, own=6), tests, f"-Dwaypost.cpus=$OWN_CORES {SIDE_BY_SIDE}", ELECTIONS)
+    return process_tests(name, Needs(seconds, 1, own=6), tests, f"-Dwaypost.cpus=$OWN_CORES {side_by_side(8)}",
+                         ELECTIONS)
 
 
 def every(cores: int) -> list[Job]:
@@ -130,22 +148,22 @@ def every(cores: int) -> list[Job]:
         *(module_tests(module, cores) for module in MODULES),
         unit_tests("schedules", Needs(220, 4), ELECTIONS, "cluster", named("cluster", "FaultSchedulesTest"),
                    "-Dwaypost.long"),
-        unit_tests("overload", Needs(200, 4), COMPUTING, "server",
+        unit_tests("overload", Needs(300, 1.5), COMPUTING, "server",
                    named("server", "OverloadSimulationTest", "WaitsSimulationTest"), "-Dwaypost.long"),
         unit_tests("upgrading", Needs(200, 2), ELECTIONS, "cluster", classes("cluster", holding="TestShards"),
                    "-Dwaypost.level=5"),
         Job("faults", Needs(380, 2), f"{QUICK_START} ./waypost faults --count 16 --scale 0.0001"),
+        Job("production", Needs(340, 3.5), "unset WAYPOST_JAVA_OPTS; ./waypost faults --seed 2 --count 8"),
         Job("slowness", Needs(200, 1.5),
             f"{QUICK_START} ./waypost faults --only slow-links,starve,rollout --count 3 --scale 0.0001"),
-        Job("audit", Needs(110, 2), f"{QUICK_START} python3 -m audit local --duration 12 --calm 2 --abuse 0"
+        Job("audit", Needs(130, 2), f"{QUICK_START} python3 -m audit local --duration 12 --calm 2 --abuse 0"
                                     " --devices 20 --faults kill --tamper"),
-        Job("stories", Needs(180, own=8), f"""
+        Job("stories", Needs(220, own=8), f"""
             {QUICK_START} python3 -m audit local --seed 7 --duration 90 --calm 15 --abuse 0 2>&1 | tee stories.out ||
               grep -q '^PROMISES BROKEN (latency): ' stories.out # journal/bugs/cold-cluster-misses-promise-5.md
             """, ELECTIONS),
-        process_tests("manual", Needs(600, 6), "ManualIT#eachCommandRuns", f"-Dwaypost.abreast={at_once(4, cores)}"),
-        process_tests("builds", Needs(300, 3), "ManualIT,!ManualIT#eachCommandRuns",
-                      f"-Dwaypost.abreast={at_once(3, cores)}", COMPUTING),
+        examples("manual", Needs(900, 7), "ManualIT#eachCommandRuns", at_once(5, cores), PROCESSES),
+        examples("builds", Needs(500, 2), "ManualIT,!ManualIT#eachCommandRuns", at_once(3, cores), COMPUTING),
         abuse("stacked", 700, stacked),
         abuse("abuse", 960, f"AbuseIT,ZoneAbuseIT,!{stacked}"),
     ]
@@ -160,7 +178,8 @@ def quick(cores: int, changed: list[str]) -> list[Job]:
     jobs = [
         *(module_tests(module, cores) for module in whole),
         Job("lint", Needs(30, 1), LINT, COMPUTING),
-        process_tests("stored-releases", Needs(150, 2), "StoredDataIT,StoredHistoryIT"),
+        process_tests("stored-releases", Needs(200, 2.5), "StoredDataIT,StoredHistoryIT",
+                      side_by_side(at_once(3, cores)), ELECTIONS),
         Job("kill-and-power-cut", Needs(130, 1.5),
             f"{QUICK_START} ./waypost faults --only kill,power-cut --count 2 --scale 0.0001"),
     ]
@@ -173,5 +192,5 @@ def quick(cores: int, changed: list[str]) -> list[Job]:
             rm -rf {' '.join(f'{module}/target' for module in changed)}
             mvn -B -q -T{at_once(2, cores)} -pl {','.join(changed)} -am \\
               -Dmaven.compiler.useIncrementalCompilation=false test-compile
-            """, COMPUTING, compiles=True))
+            """, COMPUTING, linked=False))
     return jobs

@@ -34,6 +34,7 @@ def main() -> int:
         while left := children():
             for child in left:
                 os.kill(child, signal.SIGKILL)
+            for child in left:
                 os.waitpid(child, 0)
 
 

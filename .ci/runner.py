@@ -11,11 +11,11 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from cores import Cores, Place, turn
+from cores import Cores, Host, Place, turn
 from jobs import Job
 
 FAILING_TEST = re.compile(r"^\[ERROR\] (?!Tests run).*<<< (FAILURE|ERROR)!")
-QUIET_S = 60
+POLL_S, QUIET_S = 5, 60
 
 
 @dataclass(frozen=True)
@@ -47,7 +47,8 @@ def gist(log: Path) -> list[str]:
 class Runner:
     def __init__(self, cores: list[int], tree: Path, logs: Path) -> None:
         self._cores, self._tree, self._logs = Cores(cores), tree, logs
-        self._began = time.monotonic()
+        self._host = Host()
+        self._began = self._said = time.monotonic()
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         self._ended: queue.SimpleQueue[Outcome] = queue.SimpleQueue()
         self.outcomes: list[Outcome] = []
@@ -56,6 +57,7 @@ class Runner:
         return time.monotonic() - self._began
 
     def say(self, text: str) -> None:
+        self._said = time.monotonic()
         minutes, seconds = divmod(int(self.elapsed_s()), 60)
         print(f"{minutes:2}:{seconds:02} {text}\n", end="", flush=True)
 
@@ -67,12 +69,15 @@ class Runner:
         """Runs each job, even if others fail."""
         waiting = sorted(jobs, key=lambda job: turn(job.needs))
         while waiting or self._running:
-            while waiting and (place := self._cores.take(waiting[0].needs)):
+            worth = self._host.worth()
+            while waiting and (place := self._cores.take(waiting[0].needs, worth)):
                 self._start(waiting.pop(0), place)
             try:
-                self._note(self._ended.get(timeout=QUIET_S))
+                self._note(self._ended.get(timeout=POLL_S))
             except queue.Empty:
-                self.say(f"{len(waiting)} jobs wait for {', '.join(self._running)}")
+                if time.monotonic() - self._said > QUIET_S:
+                    self.say(f"{len(waiting)} jobs wait, the host gives {worth:.0%} of each core,"
+                             f" and these run: {' '.join(self._running)}")
 
     def stop(self) -> None:
         """Those that are running count as failed."""
@@ -89,9 +94,8 @@ class Runner:
         self.say(str(outcome) if outcome.passed else self.explain(outcome))
 
     def _start(self, job: Job, place: Place) -> None:
-        # Links cost nothing, and are safe where no file of the build is written again.
         copy = self._tree.with_name(f"job-{job.name}")
-        prepare = "" if job.in_place else f"cp -a{'' if job.compiles else 'l'} . '{copy}'; cd '{copy}'\n"
+        prepare = "" if job.in_place else f"cp -a{'l' if job.linked else ''} . '{copy}'; cd '{copy}'\n"
         process = self._running[job.name] = subprocess.Popen(
             ["taskset", "-c", ",".join(map(str, place.shared or place.own)), "nice", "-n", str(job.nice),
              sys.executable, Path(__file__).with_name("reaper.py"), "bash", "-euo", "pipefail", "-c",

@@ -31,6 +31,12 @@ class CoresTest(unittest.TestCase):
         self.assertIsNone(cores.take(Needs(7, own=1)))
         self.taken(cores, Needs(7, 5))
 
+    def test_cores_that_the_host_takes_away_carry_less(self) -> None:
+        cores = Cores(list(range(8)))
+        self.taken(cores, Needs(9, 3))
+        self.assertIsNone(cores.take(Needs(8, 3), worth=0.7))
+        self.assertIsNotNone(cores.take(Needs(8, 3), worth=0.75))
+
     def test_a_small_machine_runs_any_job_and_only_one_at_a_time(self) -> None:
         cores = Cores([4, 5])
         for needs in (Needs(9, 1, own=6), Needs(8, own=8), Needs(7, 6), Needs(6, 0.5)):
@@ -40,7 +46,7 @@ class CoresTest(unittest.TestCase):
             cores.give_back(place)
 
     def test_the_longest_go_first_after_those_with_cores_of_their_own(self) -> None:
-        order = [Needs(9, own=6), Needs(1, own=6), Needs(20, 1), Needs(2, 8)]
+        order = [Needs(9, own=6), Needs(1, own=6), Needs(20, 1), Needs(2, 8), Needs(30, own=6, last=True)]
         self.assertEqual(sorted(reversed(order), key=turn), order)
 
 
