@@ -44,7 +44,7 @@ USUAL = Needs(90, 1.75)
 PROCESS_TESTS: dict[str, Needs] = {
     "ManyNodesIT": Needs(250, 4),
     "OperatorFaultsIT": Needs(450, 2),
-    "TogetherIT": Needs(450, 2.5),
+    "TogetherIT": Needs(450, 3),
     "ErraticStoreIT": Needs(300, 2),
     "CompactionIT": Needs(300, 2),
     "StoredDataIT": Needs(200, 2),
@@ -163,7 +163,7 @@ def every(cores: int) -> list[Job]:
               grep -q '^PROMISES BROKEN (latency): ' stories.out # journal/bugs/cold-cluster-misses-promise-5.md
             """, ELECTIONS),
         examples("manual", Needs(900, 7), "ManualIT#eachCommandRuns", at_once(5, cores), PROCESSES),
-        examples("builds", Needs(500, 2), "ManualIT,!ManualIT#eachCommandRuns", at_once(3, cores), COMPUTING),
+        examples("builds", Needs(550, 2), "ManualIT,!ManualIT#eachCommandRuns", at_once(3, cores), COMPUTING),
         abuse("stacked", 700, stacked),
         abuse("abuse", 960, f"AbuseIT,ZoneAbuseIT,!{stacked}"),
     ]
