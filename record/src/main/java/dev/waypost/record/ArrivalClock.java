@@ -78,15 +78,14 @@ final class ArrivalClock {
         faults.add(new Fault(millis, lastMillis));
       }
     }
-    Map<SavedRow, Place> places = places();
-    for (List<SavedRow> filling :
-        places.keySet().stream().collect(groupingBy(row -> places.get(row).before)).values()) {
+    var byGap = places().entrySet().stream().collect(groupingBy(each -> each.getValue().before));
+    for (List<Map.Entry<SavedRow, Place>> filling : byGap.values()) {
       LongSummaryStatistics leads =
           filling.stream()
-              .mapToLong(row -> row.timeMillis() - places.get(row).millis)
+              .mapToLong(each -> each.getKey().timeMillis() - each.getValue().millis)
               .summaryStatistics();
       LongSummaryStatistics times =
-          filling.stream().mapToLong(SavedRow::timeMillis).summaryStatistics();
+          filling.stream().mapToLong(each -> each.getKey().timeMillis()).summaryStatistics();
       if (leads.getMax() - leads.getMin() > Limits.CLOCK_TOLERANCE_MILLIS) {
         faults.add(new Fault(times.getMin(), times.getMax()));
       }
