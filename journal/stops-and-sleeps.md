@@ -61,6 +61,7 @@ The commands are those of [the manual](../docs/accuracy.md). The second build is
 | `rough`, seeds 901 to 904 | 2.15, 1.62, 0.87, 0.84 | 2.15, 1.62, 0.52, 0.67 |
 | `day` at 5 s, seeds 901 and 902 | 0.24, 0.12 | 0.24, 0.12 |
 | `day` at 30 s and at 60 s | 2.32, 8.85 | 2.32, 8.85 |
+| `platform`, seed 911, and `port` | 1.39, 0.25 | 1.39, 0.25 |
 
 The brief passes and dock stops found, the flaps, and all the yard figures of `rough` are the same in each run.
 
