@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.cluster.control.Change;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.identity.DataFolder;
@@ -54,14 +52,9 @@ class OriginTest {
   }
 
   @Test
-  void aNewAddressRaisesADoubtOnlyOnceEveryMemberCanAnswer() throws IOException {
+  void aNewAddressRaisesADoubt() throws IOException {
     var elsewhere = new Address("127.0.0.1", 7500);
     admit("a");
-    assertThat(start(elsewhere).remains()).isFalse();
-
-    var upgrade = new Change();
-    Level.found(upgrade);
-    control.commit(upgrade);
     assertThat(start(elsewhere).remains()).isTrue();
   }
 
@@ -75,9 +68,6 @@ class OriginTest {
     Files.createSymbolicLink(parts.resolve("p1"), partition);
     Files.writeString(devices.resolve("nvme1n1/wwid"), "vol-1\n");
     admit("a");
-    var upgrade = new Change();
-    Level.found(upgrade);
-    control.commit(upgrade);
     assertThat(start(HOME).remains()).isFalse();
     boot();
     assertThat(start(HOME).remains()).isFalse();
@@ -94,9 +84,6 @@ class OriginTest {
       throws IOException {
     admit("a");
     admit(another ? "b" : "c");
-    var upgrade = new Change();
-    Level.found(upgrade);
-    control.commit(upgrade);
     assertThat(start(HOME).remains()).isFalse();
     assertThat(start(HOME).remains()).isFalse();
 

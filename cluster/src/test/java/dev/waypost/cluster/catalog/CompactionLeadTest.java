@@ -8,8 +8,6 @@ import dev.waypost.catalog.CatalogRecords;
 import dev.waypost.catalog.Generations;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.CompactionLead.Standing;
-import dev.waypost.cluster.control.Change;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.ZoneCatalog;
@@ -42,10 +40,6 @@ class CompactionLeadTest implements CompactionLead.Cluster {
     catalog = Generations.open(folder, 1 << 20, IndexOptions.DEFAULT);
     doJobs("first");
     neededFromMillis = nowMillis++;
-    assertThat(step().next()).as("before every node is upgraded").isNull();
-    Change founding = new Change();
-    Level.found(founding);
-    control.commit(founding);
   }
 
   @AfterEach
