@@ -1,6 +1,6 @@
 # Metering changes a garbled device's alerts
 
-The tester of known bugs, a model, showed it on release 0.4.0. One request with 1,500 garbled positions gave 116 alerts on a node that saw 64 cores, and 78 on one that saw 1. It is still open.
+The tester of known bugs, a model, showed it on release 0.4.0. One request with 1,500 garbled positions gave 116 alerts on a node that saw 64 cores, and 78 on one that saw 1.
 
 ## Cause
 
@@ -14,4 +14,6 @@ Holding back the answers to look-ups until the queue is empty left 8 of 9. So di
 
 On four busy cores, the script's nodes did not settle within its 200 s. Their operator's clock of waits stood still for over a minute, with 1,400 positions held.
 
-`OpenOrderBugsTest.theAllowanceChangesNoAlertOfAGarbledDevice` is expected to fail.
+## Fix
+
+Such runs are [no longer sorted at all](../naming-guesses.md#garbled-runs). They are left out and named. `GarbledTest` compares four allowances.

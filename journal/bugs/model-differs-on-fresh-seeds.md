@@ -14,13 +14,12 @@ The developer of the order stage, a model, ran `SimulationTest` on 1,000 seeds f
 
 `SimulationTest.aStragglerBeginsNoEpoch` has the first four seeds, each of which differed without its fix. Three tests beside it have the others.
 
-After those fixes, an unfinished run of 5,000 seeds from 8,200,000 on found five more, which have not been traced: 8200647, 8201806, 8202100, 8202756 and 8203747. `SimulationTest.theEngineAgreesWithTheModelOnEverySeed` is expected to fail.
+After those fixes, an unfinished run of 5,000 seeds from 8,200,000 on found six more. Each has a test in `SimulationTest`.
 
-That test now has a row for each, and for 8204165. This much is known of them:
-
-| Seed | Difference |
-|---|---|
-| 8200647, 8203747 | One exit's estimate of noise is 1 m higher in the engine. Nothing else of that alert differs |
-| 8202100 | The engine has an exit much later, across a wrap of the counter |
-| 8201806, 8202756 | A late visit differs |
-| 8204165 | Three stragglers of one gap come within 3 s. Mending the second changes a visit, so the engine by design leaves the third to a review. The model demands that it be mended at once. The model is too strict there, and no alert is known to be wrong |
+| Seed | What happened | Who was right |
+|---|---|---|
+| 8202100 | A silence was rehearsed on a copy that lacked the device's late visits. The copy raised an enter that the device then did not, so a suspect was believed with no alert, and an exit came 276 s late | The model. The copy now has them |
+| 8201806, 8202756 | A late backlog did not count as whole, because its device set off just at a wrap. It was read a minute later, when the device had entered the zone again | The model. A wrap on the beat now closes the step |
+| 8204165 | Mending the second of three stragglers changes a visit, so the third is left to a review | The engine. The model now knows that |
+| 8200647 | A position came in the very tick in which the model gave up its gap, and the engine still judged it in its place | The engine. One exit's noise differs by 1 m, which the test allows |
+| 8203747 | The engine mends from an earlier gap, before a presumption that would not have been made in time | The same |

@@ -1,9 +1,10 @@
-# A few sets of uploads that overtake each other are still misjudged
+# A few sets of uploads that overtake each other were misjudged
 
 - **Found by:** a developer, a model, with the generator `Logbook`, which was written for [a trip that counted as late](late-heartbeat-swallows-next-trip.md).
 - **How it shows:** A van with a sound clock uploads trips, and some come after later ones. In 18 of 8,000 fresh seeds, a trip that was the newest has no timely alert, or an old trip begins an epoch. Before that fix it was 326, and these 18 were among them.
 - **Causes, from a dozen traced seeds:** A late trip that begins at the last place is taken for a clock that was set back. Lone positions that each have `seq` 1 pass for a stuck counter. A late part of a count lies within a judged run that seemed whole.
-- **Test:** `NextTripTest`, whose case of every logbook is expected to fail.
+- **Fix:** A sound clock now orders uploads, and [four more changes](../naming-guesses.md#what-was-fixed-instead) took the last of the 8,000.
+- **Test:** `NextTripTest` and `NamingTest`.
 
 | Try | Wrong of seeds 0 to 7,999 | Of seeds 100,000 to 107,999 | Wrong of 18,000 journeys | Kept |
 |---|---|---|---|---|

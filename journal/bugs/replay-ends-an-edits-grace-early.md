@@ -10,4 +10,4 @@ A shard started the grace when it took up the edit, up to a second after `edited
 
 A shard counts the grace from `edited_at` too. If it learns of an edit over 2 s late, only 2 s count, so that a failure of ours does not use up the grace. `replay` then still ends the grace first. Exporting when each shard took up each edit would cure that, but needs a new format.
 
-`OpenOrderBugsTest.anEditsGraceEndsInAReplayWhenItDidInTheShard` was an expected failure, and now passes.
+`ReplayedNearMissTest.anEditsGraceEndsInAReplayWhenItDidInTheShard` was an expected failure, and now passes.

@@ -1,4 +1,4 @@
-# Open: a clock that steps in an outage can lose or swap positions, if the counter is no help
+# A clock that steps in an outage can lose or swap positions, if the counter is no help
 - **Found by:** `JourneyTest`, written by a model.
 - **How it showed:** of 20,000 seeded trips, 436 had a position with no alert, or judged out of order or twice. Nearly all had a wrong clock and a counter that restarts, skips, sticks or is absent.
 - **Cause:** two clocks' times overlap, and only arrivals and places say which run comes first. A run is judged on part of the evidence, and cannot be taken back.
@@ -16,4 +16,5 @@
   - 17011947 judges a late backlog as the present. A reboot and a time two minutes early hid the whole outage, so no hole was kept.
 - **Wrong guesses:** that most could not be decided. See also the two accounts.
 - **Cost:** A moving vehicle's short backlog with no `seq` waits 0.5 s more. A device whose counter skips keeps its ledger.
-- **Test:** `JourneyTest.noJourneyGoesWrong` and `WrongClockTest.alsoIfTheTruckIsBackAtTheVerySamePlace` are marked as known bugs, and `fewJourneysWithSeveralGoWrong` bounds the rate.
+- **Since then:** those three are [fixed](../naming-guesses.md#what-was-fixed-instead). What is still misjudged is named. So is a backlog whose rows equal those of a later clock in every field, which nothing tells from copies.
+- **Test:** `JourneyTest`, `NamingTest` and `WrongClockTest.atTheVerySamePlaceItsRowsCannotBeToldFromCopiesAndAreNamed`.

@@ -1288,7 +1288,7 @@ components:
         unjudged: { type: array, items: { $ref: "#/components/schemas/UnjudgedStretch" } }
     UnjudgedStretch:
       type: object
-      description: A stretch of one device's track that could not be judged again. Its positions are saved, but change no visit.
+      description: A stretch of one device's track that could not be judged, or only by a guess. Its positions are saved, but its alerts and visits may be wrong.
       required: [operator, device, from, to]
       properties:
         operator: { type: string }

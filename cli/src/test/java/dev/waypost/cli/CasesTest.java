@@ -64,7 +64,7 @@ class CasesTest {
     }
   }
 
-  private static int run(String[] args, ByteArrayOutputStream out, PrintStream err) {
+  static int run(String[] args, ByteArrayOutputStream out, PrintStream err) {
     CommandLine line = Main.commandLine(args).setErr(new PrintWriter(err, true, UTF_8));
     line.getSubcommands().get("replay").<ReplayCommand>getCommand().output = out;
     PrintStream before = System.err;

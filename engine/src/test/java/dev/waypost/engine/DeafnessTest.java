@@ -9,7 +9,6 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -202,8 +201,7 @@ class DeafnessTest {
     "30000769, WINDING, NONE",
     "30000233, STRAIGHT, AT_THE_END"
   })
-  @KnownBug("one-fault-straight-after-another")
-  void noTrackerGoesWrong(long seed, Road road, Replays replays) {
+  void oneFaultStraightAfterAnotherLosesNoPosition(long seed, Road road, Replays replays) {
     assertThat(fault(seed, road, replays)).isEmpty();
   }
 
@@ -241,10 +239,18 @@ class DeafnessTest {
     assertThat(faults).isEmpty();
   }
 
+  static boolean isHeardAmidRetries(long seed, Trip trip) {
+    return faultOf(seed, Road.STRAIGHT, Replays.ON_THE_WAY, trip).isEmpty();
+  }
+
   private static String fault(long seed, Road road, Replays replays) {
+    return faultOf(seed, road, replays, new Trip());
+  }
+
+  private static String faultOf(long seed, Road road, Replays replays, Trip trip) {
     Erratic tracker = new Erratic(seed, road);
     List<Integer> judged =
-        play(tracker, replays, new Random(seed)).stream()
+        play(tracker, replays, new Random(seed), trip).stream()
             .filter(alert -> alert.type() == Alert.Type.ENTER)
             .map(alert -> Integer.parseInt(alert.zone()))
             .toList();
@@ -263,11 +269,15 @@ class DeafnessTest {
   }
 
   static List<Alert> play(Erratic tracker, Replays replays, Random random) {
-    Trip trip = new Trip().strict();
-    trip.edit(
-        IntStream.range(0, Erratic.POSITIONS)
-            .mapToObj(number -> zone(number, tracker.road.place(number)))
-            .toArray(Zone[]::new));
+    return play(tracker, replays, random, new Trip());
+  }
+
+  private static List<Alert> play(Erratic tracker, Replays replays, Random random, Trip trip) {
+    trip.strict()
+        .edit(
+            IntStream.range(0, Erratic.POSITIONS)
+                .mapToObj(number -> zone(number, tracker.road.place(number)))
+                .toArray(Zone[]::new));
     int stallAt = replays == Replays.NONE_WHILE_WE_STALL ? random.nextInt(80) : -1;
     for (Sent each : tracker.sent) {
       if (replays == Replays.NONE_WHILE_WE_LAG) {

@@ -2,18 +2,20 @@ package dev.waypost.engine;
 
 import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.waypost.engine.recall.KeptTracks;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.Guess;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A van drives past a dock, mostly in rounds of 30 s with no `seq`. Retention then drops its
 /// track.
@@ -42,12 +44,7 @@ class DroppedTrackTest {
     }
     assertThat(road.visited()).hasSize(seconds / 30);
     assertThat(road.trip.count(Counter.RESTARTS)).isZero();
-  }
-
-  @Test
-  @KnownBug("replay-after-retention-judged-again")
-  void soIsOneOfOverAQuarterOfAnHour() {
-    aPartThatIsSentAgainAtItsOwnPaceIsHarmless(1_200, 30, 1_200);
+    assertThat(road.trip.engine.takeGuesses()).isEmpty();
   }
 
   @Test
@@ -62,14 +59,25 @@ class DroppedTrackTest {
     assertThat(road.trip.count(Counter.RESTARTS)).isOne();
   }
 
-  /// It may send the very same as that replay: nothing is kept that says where it was at the time.
-  @Test
-  void aClockThatIsSetBackInAPauseLosesNoVisit() {
+  /// A replay of over a quarter of an hour, and a van that drives the same rounds again after its
+  /// clock was set back in a pause, may send the very same: nothing is kept that says where it was
+  /// at the time. No visit may be lost, so both are judged.
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLongerOneCannotBeToldFromAClockThatIsSetBackAndIsNamed(boolean isReplay) {
     drive(1_200);
     for (int i = 30; i < 1_020; i++) {
-      road.arrives(1_230.0 + i, road.at(ABSENT, i, meters(i)));
+      road.arrives(1_230.0 + i, isReplay ? taken.get(i) : road.at(ABSENT, i, meters(i)));
     }
+
     assertThat(road.visited()).hasSize(40 + 33);
+    assertThat(road.trip.engine.takeGuesses())
+        .extracting(Guess::fromMillis, Guess::toMillis, Guess::cause)
+        .containsExactly(
+            tuple(
+                taken.get(30).timeMillis(),
+                taken.getLast().timeMillis(),
+                Guess.Cause.MAY_BE_A_REPLAY));
   }
 
   @Test

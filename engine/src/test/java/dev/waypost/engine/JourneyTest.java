@@ -7,7 +7,6 @@ import dev.waypost.engine.tick.Delay;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -59,7 +58,7 @@ class JourneyTest {
     assertThat(wrong(variant, seeds(journey -> journey.faults() <= 1))).isEmpty();
   }
 
-  /// `docs/order.md` says which are left.
+  /// [NamingTest] has those named.
   @ParameterizedTest
   @EnumSource
   void fewJourneysWithSeveralGoWrong(Variant variant) {
@@ -194,12 +193,44 @@ class JourneyTest {
                 .toList());
   }
 
-  /// Two clocks are crossed, or a wild time lies in a shuffled backlog.
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "17004315, a reboot and a step at once that look like a wrap",
+    "17011947, a step that hides the whole outage before a reboot",
+    "17017353, a first position by the new clock that stands alone",
+    "61001596, one that comes after those which go on from it",
+    "61000578, a step amid a count that is still held",
+    "61005349, a wild time just at a wrap",
+  })
+  void twoFaultsSideBySideAreFollowedDespite(long seed, String trap) {
+    assertThat(wrong(Variant.STREETS, seed)).as(trap).isEmpty();
+  }
+
+  /// A wild time takes another position's place where no counter helps, or a position has the very
+  /// number and time of an earlier one. The given position is the first that is misjudged, or the
+  /// last before one that is lost.
   @ParameterizedTest
-  @KnownBug("two-faults-in-one-outage")
-  @CsvSource({"1003728", "7017731", "17004315", "17011947", "17017353"})
-  void noJourneyGoesWrong(long seed) {
-    assertThat(wrong(Variant.STREETS, seed)).isEmpty();
+  @CsvSource({"1003728, 36", "7017731, 39", "61000499, 25"})
+  void whatIsLeftToAGuessIsNamed(long seed, int number) {
+    Journey journey = new Journey(seed, Journey.Route.STREETS);
+    Trip trip = new Trip();
+    play(journey, Variant.STREETS, new Random(seed), trip);
+
+    long millis =
+        journey.sent.stream()
+            .filter(each -> each.number() == number)
+            .findFirst()
+            .orElseThrow()
+            .position()
+            .timeMillis();
+    assertThat(trip.engine.takeGuesses())
+        .anyMatch(guess -> guess.fromMillis() <= millis && millis <= guess.toMillis());
+  }
+
+  static boolean isJudgedRightly(long seed, Trip trip) {
+    Journey journey = new Journey(seed, Journey.Route.STREETS);
+    return outcome(journey, play(journey, Variant.STREETS, new Random(seed), trip))
+        == Outcome.RIGHT;
   }
 
   private static long[] seeds(Predicate<Journey> wanted) {
@@ -212,7 +243,7 @@ class JourneyTest {
     List<String> lines = new ArrayList<>();
     for (long seed : seeds) {
       Journey journey = new Journey(seed, variant.route);
-      List<Alert> enters = play(journey, variant, new Random(seed));
+      List<Alert> enters = play(journey, variant, new Random(seed), new Trip());
       Outcome outcome = outcome(journey, enters);
       if (outcome != Outcome.RIGHT) {
         lines.add("%n-Dseed=%d -Dseeds=1: %s: %s".formatted(seed, outcome, journey));
@@ -221,12 +252,12 @@ class JourneyTest {
     return lines;
   }
 
-  private static List<Alert> play(Journey journey, Variant variant, Random random) {
-    Trip trip = new Trip().strict();
-    trip.edit(
-        IntStream.range(0, Journey.MOST_POSITIONS)
-            .mapToObj(number -> zone(number, journey.places.get(number)))
-            .toArray(Zone[]::new));
+  private static List<Alert> play(Journey journey, Variant variant, Random random, Trip trip) {
+    trip.strict()
+        .edit(
+            IntStream.range(0, Journey.MOST_POSITIONS)
+                .mapToObj(number -> zone(number, journey.places.get(number)))
+                .toArray(Zone[]::new));
     long leadMillis = 0;
     for (Sent each : journey.sent) {
       long millis = each.arrivalMillis() - trip.wallMillis;

@@ -96,6 +96,10 @@ final class Logbook {
     return way;
   }
 
+  Trip trip() {
+    return road.trip;
+  }
+
   private int oneOf(int... values) {
     return values[random.nextInt(values.length)];
   }

@@ -4,7 +4,6 @@ import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.zone.ZoneRules;
-import dev.waypost.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,9 +64,21 @@ class NextTripTest {
   }
 
   @Test
-  @KnownBug("overtaken-uploads-still-misjudged")
   void aLateTripThatDrivesOnFromTheLastPlaceIsNoNewOne() {
     assertThat(new Logbook(3_261).isJudgedRightly()).isTrue();
+  }
+
+  /// In the first three, two pauses between lone positions passed for the usual interval. In the
+  /// others, an overtaken trip took as long as the silence before it came.
+  @ParameterizedTest
+  @ValueSource(longs = {61_000_276, 61_004_044, 61_004_316, 61_000_460, 61_005_160})
+  void norDoPausesBetweenUploadsMislead(long seed) {
+    assertThat(new Logbook(seed).isJudgedRightly()).isTrue();
+  }
+
+  @Test
+  void norDoesAnOvertakenPositionWithTheNextNumber() {
+    assertThat(new Logbook(6_093).isJudgedRightly()).isTrue();
   }
 
   private void uploadDrive(int second, double from, double stepMeters, int steps, int parked) {

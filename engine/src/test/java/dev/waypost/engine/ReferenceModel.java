@@ -76,6 +76,10 @@ final class ReferenceModel {
   private final long[] track = new long[TrackFilter.LONGS];
   final ReferenceLateVisits late;
   private final List<Long> firstSteps = new ArrayList<>();
+
+  /// Mending has changed a visit before this position, so any more stragglers there need a review.
+  private long correctedUpTo = Long.MIN_VALUE;
+
   private int unfilled;
   private int skips;
   private int unbroken;
@@ -182,6 +186,7 @@ final class ReferenceModel {
     ReferenceModel before = beforeGaps.get(index - 1);
     TreeMap<Long, Heard> stretch = new TreeMap<>(taken.tailMap(index - 40));
     if (before == null
+        || index < correctedUpTo
         || stretch.put(index, straggler) != null
         || stretch.size() != last.arrival.index() - index + 41
         || Story.millis(now) - straggler.timeMillis() > 15_000
@@ -214,6 +219,7 @@ final class ReferenceModel {
     taken.tailMap(from, false).values().forEach(twin::take);
     beforeGaps.tailMap(from).clear();
     beforeGaps.putAll(twin.beforeGaps);
+    correctedUpTo = due.changesVisits() ? last.arrival.index() : correctedUpTo;
     pairs.takeOver(
         twin.pairs,
         last.unobservedMillis - twin.last.unobservedMillis,

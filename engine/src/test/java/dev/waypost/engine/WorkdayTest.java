@@ -167,8 +167,15 @@ class WorkdayTest {
     return outcome(day, play(day));
   }
 
+  static boolean isJudgedRightly(Workday day, Trip trip) {
+    return outcome(day, play(day, trip)) == Outcome.RIGHT;
+  }
+
   static List<Alert> play(Workday day) {
-    Trip trip = new Trip();
+    return play(day, new Trip());
+  }
+
+  private static List<Alert> play(Workday day, Trip trip) {
     trip.zones.configure(
         new OperatorSettings(Trip.OPERATOR, true, 0, longestPauseMillis(day) + 5_000, 60_000));
     List<Zone> zones = new ArrayList<>();

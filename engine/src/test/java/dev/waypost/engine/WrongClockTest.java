@@ -17,7 +17,6 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -501,13 +500,20 @@ class WrongClockTest {
   @Test
   void andThatOutageKeepsItsOwn() {
     setBackOverAnOutage(OUT.east(1));
+    assertThat(trip.alerts()).extracting(Alert::timeMillis).containsExactly(timeOf(26), timeOf(31));
+    assertThat(trip.engine.takeGuesses()).isEmpty();
   }
 
-  /// Some positions of the two clocks are then the same in every field.
+  /// The rows just before and after the visit are then the same, in every field, as rows of the new
+  /// clock. A sender that lost those, and sends the new ones again, gives the same request, and
+  /// then nothing says when the visit began. So it is left to a review, and named.
   @Test
-  @KnownBug("two-faults-in-one-outage")
-  void alsoIfTheTruckIsBackAtTheVerySamePlace() {
+  void atTheVerySamePlaceItsRowsCannotBeToldFromCopiesAndAreNamed() {
     setBackOverAnOutage(OUT);
+    assertThat(trip.alerts()).isEmpty();
+    assertThat(trip.engine.takeGuesses())
+        .anyMatch(guess -> guess.fromMillis() < timeOf(26) && timeOf(26) <= guess.toMillis())
+        .anyMatch(guess -> guess.fromMillis() < timeOf(31) && timeOf(31) <= guess.toMillis());
   }
 
   private void setBackOverAnOutage(Trip.Place afterwards) {
@@ -515,7 +521,6 @@ class WrongClockTest {
     List<Position> backlog = join(trip.record(OUT, 5), trip.record(IN, 5), trip.record(OUT, 10));
     trip.live(withoutSeq(trip.record(OUT, 5))).timeMillis -= 2 * Limits.MINUTE;
     trip.trickle(withoutSeq(trip.record(afterwards, 10)), 5).send(withoutSeq(backlog)).seconds(100);
-    assertThat(trip.alerts()).extracting(Alert::timeMillis).containsExactly(timeOf(26), timeOf(31));
   }
 
   private static List<Position> withoutSeq(List<Position> positions) {

@@ -246,7 +246,12 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
 
   /// Whether a lone position is in the future of the front's clock, and another run is not.
   boolean isWildBeside(Run lone, Run other) {
-    return front != null && lone.size == 1 && runsAhead(front, lone) && !runsAhead(front, other);
+    return front != null
+        && lone.size == 1
+        && runsAhead(front, lone)
+        && !runsAhead(front, other)
+        && !(lone.toMillis < other.fromMillis
+            && rhythm.rules().has(Provision.A_STEP_BEFORE_A_RUN_IS_NOT_WILD));
   }
 
   /// Whether one run begins further from the end of another than the device usually gets.
@@ -415,14 +420,20 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
   /// has missed. That shows them to be live even if their clock sticks.
   boolean cameInTurn(Run live, Run run) {
     long intervalMillis = rhythm.intervalMillis();
+    return beganInTurn(live, run)
+        && Math.abs(run.beatsMillis() - (run.size - 1) * intervalMillis)
+            <= Pace.slackMillis(intervalMillis);
+  }
+
+  private boolean beganInTurn(Run live, Run run) {
+    long intervalMillis = rhythm.intervalMillis();
     if (!hasArrivals || intervalMillis == 0 || !isCurrent(live)) {
       return false;
     }
     long slackMillis = Pace.slackMillis(intervalMillis);
     long sinceMillis = run.beatAfterMillis(live);
     long turn = Math.clamp(rhythm.missingIn(sinceMillis) + 1, 1, Patience.RELAPSE_POSITIONS);
-    return Math.abs(sinceMillis - turn * intervalMillis) <= slackMillis
-        && Math.abs(run.beatsMillis() - (run.size - 1) * intervalMillis) <= slackMillis;
+    return Math.abs(sinceMillis - turn * intervalMillis) <= slackMillis;
   }
 
   /// Whether a position has the next number of a live front, and came at its beat.
@@ -434,7 +445,9 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
   /// clock saw no time for an outage between them.
   boolean leapsAtOnce(Run before, Link link, Run run) {
     return Pace.isLive(run.pace)
-        && cameInTurn(before, run)
+        && (rhythm.rules().has(Provision.A_LIVE_LEAP_NEED_ONLY_BEGIN_IN_TURN)
+            ? beganInTurn(before, run)
+            : cameInTurn(before, run))
         && (run.timeless
             ? link.kind() == Link.Kind.LEAPS
             : runsAhead(before, run) && !keepsRhythm(run));

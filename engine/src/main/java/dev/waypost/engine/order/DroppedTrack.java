@@ -2,7 +2,10 @@ package dev.waypost.engine.order;
 
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Guess;
 
 /// Positions with judged times, where a look-up has found no track left to compare them with. A
 /// replay runs out, at the latest at the last judged position, and a clock that was set back goes
@@ -19,6 +22,15 @@ final class DroppedTrack {
 
   static boolean hasRunOut(Ledger ledger, Run run, Costs costs, long now) {
     return mayBeReplay(ledger, run, costs) && now >= end(ledger, costs);
+  }
+
+  /// For a run that is judged since it has not run out in time. A long replay looks the same, up to
+  /// the last time that was judged, so all of that is named.
+  static void nameIfUnproven(World world, Device device, Ledger ledger, Run run, Costs costs) {
+    if (mayBeReplay(ledger, run, costs)) {
+      long lastMillis = Math.max(run.toMillis, ledger.judged.getLast().toMillis);
+      world.guesses.name(device, run.fromMillis, lastMillis, Guess.Cause.MAY_BE_A_REPLAY);
+    }
   }
 
   private static boolean mayBeReplay(Ledger ledger, Run run, Costs costs) {

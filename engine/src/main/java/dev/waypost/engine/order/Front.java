@@ -53,8 +53,9 @@ final class Front {
   boolean resume(Device device, Ledger ledger) {
     Run run = requireNonNull(ledger.interrupted);
     Backlog rows = requireNonNull(run.rows);
+    boolean whole = isOfShortLine(device, ledger);
     rows.release(
-        () -> world.meter.isSpent(device.operator()),
+        () -> !whole && world.meter.isSpent(device.operator()),
         fix -> {
           world.releasable--;
           fix.epoch = run.epoch;
@@ -70,6 +71,15 @@ final class Front {
       ledger.interrupted = null;
     }
     return rows.size() == 0;
+  }
+
+  /// After an interruption the other held runs are sorted afresh, perhaps into another order. So a
+  /// few are judged to their end, which costs less than a group of rows that is taken at once.
+  private boolean isOfShortLine(Device device, Ledger ledger) {
+    return !ledger.held.isEmpty()
+        && ledger.heldPositions() <= Recent.MOST
+        && !world.meter.hasPrice(device.operator())
+        && world.has(Provision.GARBLED_RUNS_ARE_LEFT_OUT);
   }
 
   /// One position with the number and time of the last is a copy, even if it was held apart.
@@ -134,9 +144,10 @@ final class Front {
     if (link.isClosed()
         && (link.stepMillis() < 0
             ? mayHideRestart(world, device, fix)
-            : !within && Trail.hidesOutage(front, position, rhythm))) {
+            : !within && hidesOutage(front, position, link, rhythm))) {
       link = new Link(link.kind(), 0, link.stepMillis(), Link.Hole.POSSIBLE);
     }
+    new Guesswork(world).checkStep(device, front, position, link, rhythm);
     fix.epoch = sameEpoch ? device.epoch() : nextEpoch(device, front, position);
     boolean declared = front.epoch != ABSENT && position.epoch > front.epoch;
     world.count(Counter.RESTARTS, sameEpoch || declared ? 0 : 1);
@@ -146,12 +157,36 @@ final class Front {
     ledger.rises = fix.byTime || ledger.ignoresCounter ? ledger.rises : 0;
     int outages = lastOutage(device);
     device.set(Device.BY_TIME, fix.byTime);
+    long intervals = device.intervals();
     try {
       timeline.pass(device, fix, link);
+      if (isBetweenUploads(front, position, link)) {
+        device.setIntervals(intervals);
+      }
     } finally {
       position.outage = lastOutage(device) > outages ? lastOutage(device) : 0;
       extend(ledger, position, link, Habits.rhythm(device), device.epoch());
     }
+  }
+
+  /// Such a pause is no interval of the device's. Two in a row would become its usual one, and hide
+  /// the next, into which an upload that was overtaken may belong.
+  private boolean isBetweenUploads(Run front, Run position, Link link) {
+    long cameMillis = position.beatAfterMillis(front);
+    return position.byTime
+        && link.hole() == Link.Hole.OUTAGE
+        && Pace.arrivals(front.pace) <= 1
+        && cameMillis >= Rhythm.BURST_MILLIS
+        && cameMillis < link.stepMillis() / 2
+        && world.hasTrueClock
+        && world.has(Provision.SOUND_CLOCKS_ORDER_UPLOADS);
+  }
+
+  /// After a restart the counter shows no gap either, so our clock alone has to.
+  private boolean hidesOutage(Run front, Run position, Link link, Rhythm rhythm) {
+    return (!link.keepsEpoch() && world.has(Provision.OUR_CLOCK_SHOWS_AN_OUTAGE_BEFORE_A_RESTART))
+        ? Doubts.cameAfterSilence(front, position, rhythm)
+        : Trail.hidesOutage(front, position, rhythm);
   }
 
   /// Whether a live device was unheard for long enough to restart and count up to a position,

@@ -11,6 +11,7 @@ import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.List;
 
 /// Puts the runs of a late backlog in order, and gives their positions places in the sequence.
@@ -72,6 +73,10 @@ final class LateOrder {
     boolean inStep =
         after.isFoundAfter(before)
             || Trail.areInStep(before, after, rhythm)
+            || (rhythm.rules().has(Provision.LATE_BACKLOG_IS_WHOLE_ACROSS_A_WRAP)
+                && rhythm.wraps(before, after)
+                && link.stepMillis() > 0
+                && rhythm.missingIn(link.stepMillis()) == 0)
             || before.metersTo(after) <= Trail.NOISE_METERS
             || (link.stepMillis() >= 0
                 && rhythm.missingIn(link.stepMillis()) == 0
@@ -87,7 +92,11 @@ final class LateOrder {
       return true;
     }
     Link link = rhythm.link(before, after);
-    if (!after.byTime && rhythm.stride() > 0) {
+    boolean mayHaveRestarted =
+        link.kind() == Link.Kind.ROLLS_OVER
+            && link.missing() > Limits.SMALL_GAP_POSITIONS
+            && rhythm.rules().has(Provision.OUR_CLOCK_SHOWS_AN_OUTAGE_BEFORE_A_RESTART);
+    if (!after.byTime && rhythm.stride() > 0 && !mayHaveRestarted) {
       return link.missing() <= Limits.SMALL_GAP_POSITIONS;
     }
     Fix previous = outage.previous;

@@ -93,7 +93,8 @@ public final class LateVisits implements Timeline.OutageListener {
             && world.hasTrueClock
             && device.has(Device.PLACED)
             && next.arrivedAt - device.heardAt() < link.stepMillis() / 2
-            && !Front.mayHideRestart(world, device, next);
+            && !Front.mayHideRestart(world, device, next)
+            && !beginsUpload(device, next, link);
     if (unseen) {
       return;
     }
@@ -115,6 +116,15 @@ public final class LateVisits implements Timeline.OutageListener {
     if (device.has(Device.PINS)) {
       device.pins().keySet().forEach(zone -> outages.visited(zone, world.spill));
     }
+  }
+
+  /// Whether a position came apart from the last, after a pause in which another count had room.
+  /// That count's upload may have been overtaken, and this number be the next by chance.
+  private boolean beginsUpload(Device device, Fix next, Link link) {
+    return link.hole() != Link.Hole.NONE
+        && Pace.arrivals(device.pace()) <= 1
+        && next.arrivedAt - device.heardAt() >= Rhythm.BURST_MILLIS
+        && world.has(Provision.SOUND_CLOCKS_ORDER_UPLOADS);
   }
 
   private static Fix believed(Device device) {
@@ -447,10 +457,13 @@ public final class LateVisits implements Timeline.OutageListener {
   private void pass(Device device, Outage outage, Reading reading, Fix fix, Run position) {
     boolean amid =
         reading.lastMark.compareTo(outage.after) > 0 && outage.next.compareTo(fix.mark()) > 0;
-    if (linkTo(reading, position).hole() == Link.Hole.OUTAGE
+    Link link = linkTo(reading, position);
+    new Guesswork(world).checkLateStep(device, reading.last, position, link);
+    if (link.hole() == Link.Hole.OUTAGE
         && !LateOrder.isClockStep(
             outage, requireNonNull(reading.last), position, Habits.rhythm(device))
         && !(amid && (fix.byTime || Habits.skips(twin)))) {
+      new Guesswork(world).checkLateGap(device, requireNonNull(reading.last), position);
       timeline.endLeap(twin, fix);
       harvest(device, outage);
       startTwin(device, outage, reading);

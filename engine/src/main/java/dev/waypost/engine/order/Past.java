@@ -17,6 +17,7 @@ import dev.waypost.engine.state.Missed;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Guess;
 import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,9 @@ final class Past {
   /// left out. `arriving` is the run of a position that has just come, which others may follow at
   /// once. If the runs are in disorder, the ledger is then left unsettled.
   List<Run> sort(Device device, Ledger ledger, long now, @Nullable Run arriving) {
+    if (arriving == null || now - Limits.SMALL_GAP_WAIT_MILLIS >= ledger.unsettledAt) {
+      dropGarbled(device, ledger);
+    }
     if (ledger.held.isEmpty() || !world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
       return lineUpWithoutRepeats(device, ledger, now, arriving);
     }
@@ -774,6 +778,7 @@ final class Past {
             ? Stragglers.holeOf(ledger, run, costs(device, ledger))
             : null;
     Slot hole = own == null ? found : own;
+    new Guesswork(world).checkLate(device, ledger, run, hole.before, requireNonNull(hole.after));
     ledger.unheard.endAt(run);
     if (run.follows != Run.NOWHERE && !isPlain(hole, costs(device, ledger))) {
       ledger.wary = Recent.MOST; // Only their hashes would show copies of these.
@@ -878,6 +883,20 @@ final class Past {
             && (costs.keepsPace(below, position) || costs.sticksLive(below, position)));
   }
 
+  /// Leaves out and names the runs that are [Garbled].
+  private void dropGarbled(Device device, Ledger ledger) {
+    if (ledger.held.count() <= Garbled.RUNS || !world.has(Provision.GARBLED_RUNS_ARE_LEFT_OUT)) {
+      return;
+    }
+    List<Run> garbled = Garbled.in(ledger, costs(device, ledger));
+    for (Run run : garbled) {
+      withdraw(device, ledger, run);
+      world.count(Counter.WILD, run.size);
+      world.meter.chargeWork(device, run.size);
+    }
+    world.guesses.name(device, garbled.stream().flatMapToLong(Run::times), Guess.Cause.LEFT_OUT);
+  }
+
   void drop(Device device, Ledger ledger, Run run) {
     withdraw(device, ledger, run);
     if (run.seen) {
@@ -892,6 +911,7 @@ final class Past {
       countLate(device, run);
     } else {
       world.count(Counter.WILD, run.size);
+      new Guesswork(world).checkWild(device, run);
     }
     spend(ledger, run);
   }

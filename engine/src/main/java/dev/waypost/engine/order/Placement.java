@@ -3,6 +3,7 @@ package dev.waypost.engine.order;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.sequence.Run;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -240,7 +241,14 @@ final class Placement {
                 || (slot.after == null && costs.goesOn(before, strand.getFirst()))))
         || (slot.after == null && costs.isAmidRestart(before, strand.getFirst(), after))
         || (slot.after == null && costs.keepsPace(strand.getLast(), after))
+        || (slot.after == null && leadsUpTo(strand.getLast(), after))
         || countsOn(strand.getLast(), after);
+  }
+
+  /// Whether a run ends one step before another, by their clock and their places.
+  private boolean leadsUpTo(Run run, Run after) {
+    return costs.rhythm().rules().has(Provision.A_STEP_BEFORE_A_RUN_IS_NOT_WILD)
+        && Trail.isNextStep(run, after, costs.rhythm());
   }
 
   private boolean countsOn(Run before, Run after) {

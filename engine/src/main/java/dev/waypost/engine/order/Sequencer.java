@@ -449,6 +449,7 @@ public final class Sequencer {
             .isUnfilledOutage(last, costs.rhythm().link(last, next))) {
       Habits.noteUnfilled(device);
     }
+    DroppedTrack.nameIfUnproven(world, device, ledger, next, costs);
     ledger.held.remove(next);
     for (Run other : next.byTime || next.loose ? ledger.nearest() : List.<Run>of()) {
       if (next.spans(other)

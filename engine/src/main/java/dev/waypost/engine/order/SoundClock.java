@@ -26,6 +26,12 @@ final class SoundClock {
     }
     Run before = null;
     for (Run run : ledger.judged) {
+      if (run.size == 1
+          && before != null
+          && runs.getFirst().fromMillis > before.toMillis
+          && run.toMillis < before.toMillis) {
+        continue; // One wild time contradicts nothing that is later than all.
+      }
       if (!follows(before, run) || Pace.arrivals(run.pace) > 1) {
         return false;
       }
@@ -34,7 +40,8 @@ final class SoundClock {
     before = null;
     for (Run run : runs) {
       if (run.seen
-          || (!isAhead(front, run) && run.firstArrivedAt - front.arrivedAt < Rhythm.BURST_MILLIS)
+          || (!isAhead(front, run)
+              && Math.abs(run.firstArrivedAt - front.arrivedAt) < Rhythm.BURST_MILLIS)
           || !follows(before, run)
           || Times.isWild(front.toMillis, run.fromMillis)
           || Times.isWild(run.toMillis, front.toMillis)
@@ -43,7 +50,7 @@ final class SoundClock {
           || run.toMillis > costs.wallMillis() - Limits.CLOCK_TOLERANCE_MILLIS
           || Pace.arrivals(run.pace) > 1
           || (!isAhead(front, run)
-              && (holeOf(ledger, run) == null || isNewClock(front, run, costs)))) {
+              && (holeOf(ledger, run) == null || isNewClock(ledger, run, costs)))) {
         return false;
       }
       before = run;
@@ -60,11 +67,15 @@ final class SoundClock {
   }
 
   /// The sender says so by its counter or its epoch. With neither, it drives on to another place,
-  /// or its batch spans just the time for which it was silent.
-  private static boolean isNewClock(Run front, Run run, Costs costs) {
+  /// or it has never paused, and its batch spans just the time for which it was silent.
+  private static boolean isNewClock(Ledger ledger, Run run, Costs costs) {
+    Run front = ledger.judged.getLast();
     if (run.byTime) {
       long spareMillis = run.beatAfterMillis(front) - (run.toMillis - run.fromMillis);
-      boolean fillsSilence = spareMillis >= 0 && spareMillis <= costs.rhythm().reachMillis();
+      boolean fillsSilence =
+          ledger.judged.size() == 1
+              && spareMillis >= 0
+              && spareMillis <= costs.rhythm().reachMillis();
       return Costs.isStepFrom(front, run) && (fillsSilence || !Costs.isStepFrom(run, run));
     }
     Link link = costs.rhythm().link(front, run);

@@ -238,6 +238,8 @@ final class StatedOrder {
           && !host.seen
           && run.firstSeq < host.lastSeq
           && run.firstSeq >= host.firstSeq
+          && (run.fromMillis <= host.toMillis
+              || !rhythm.rules().has(Provision.A_LATER_TIME_IS_NO_PART_OF_A_RUN))
           && host.epoch == run.epoch
           && run.follows == Run.NOWHERE
           && Copies.source(ledger, run) == null

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.engine.order.Placement.Slot;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Pace;
+import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Times;
+import dev.waypost.model.Provision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +63,22 @@ final class Stragglers {
         run.byTime && Costs.isStepFrom(ledger.judged.getLast(), run) && !Costs.isStepFrom(run, run);
     boolean earliest =
         !drivesOn
+            && !countsOnFromHeld(ledger, run, costs.rhythm())
             && first.isTimed()
             && !Pace.isLive(ledger.judged.getLast().pace)
             && costs.rhythm().link(run, first).isPlain()
             && !Times.isWild(first.fromMillis, run.toMillis)
             && ledger.judged.stream().allMatch(judged -> judged.fromMillis > run.toMillis);
     return hole == null && earliest ? new Slot(null, first) : hole;
+  }
+
+  private static boolean countsOnFromHeld(Ledger ledger, Run run, Rhythm rhythm) {
+    return rhythm.rules().has(Provision.A_COUNT_THAT_GOES_ON_IS_NO_EARLIER_TRIP)
+        && ledger.nearest().stream()
+            .anyMatch(
+                held ->
+                    held.lastTurn < run.firstTurn
+                        && Costs.isNextNumber(rhythm.link(held, run), held, run));
   }
 
   private static boolean fillsOutOfTurn(Slot hole, Run run, Costs costs) {

@@ -13,6 +13,7 @@ import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -92,6 +93,7 @@ final class UselessCounter {
         && other.isTimed()
         && run.fromMillis < other.toMillis
         && run.toMillis > other.toMillis
+        && !(rhythm.wraps(other, run) && rhythm.rules().has(Provision.A_WRAP_IS_NO_SECOND_COUNTER))
         && (run.lastSeq < other.lastSeq || rhythm.link(other, run).kind() == Link.Kind.LEAPS);
   }
 

@@ -3,8 +3,11 @@ package dev.waypost.engine.silence;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Judge;
 import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.World;
+import dev.waypost.engine.storage.Spill;
+import dev.waypost.model.Provision;
 
 /// Tries out believing a quiet device's suspects and settling its `Tentatives`, on a copy of the
 /// device.
@@ -43,6 +46,12 @@ final class Rehearsal {
       copy.pins().putAll(device.pins());
       copy.pairTimes().addAll(device.pairTimes());
       copy.extras(Device.PINS).pinnedAt = device.pinnedAt();
+    }
+    if (device.has(Device.OVERTAKEN) && world.has(Provision.REHEARSALS_HEED_LATE_VISITS)) {
+      Outages own = device.outages();
+      own.lateExits.forEach((zone, note) -> copy.outages().lateExits.put(zone, Spill.HEAP, note));
+      own.lateRevisions.forEach(
+          (zone, note) -> copy.outages().lateRevisions.put(zone, Spill.HEAP, note));
     }
     tracker.presume(copy);
     return copy;

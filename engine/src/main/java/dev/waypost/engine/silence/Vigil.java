@@ -17,6 +17,7 @@ import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
+import dev.waypost.model.Guess;
 import dev.waypost.model.Notice;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Provision;
@@ -167,8 +168,21 @@ public final class Vigil {
       pulse.reprieveEndsAt = device.now() + reprieveMillis(device, limit);
       return pulse.reprieveEndsAt;
     }
+    if (mayHaveBeenAlive(device, pulse, limit)) {
+      world.guesses.name(device, pulse.unsureMillis, pulse.timeMillis, Guess.Cause.LEFT_OUT);
+    }
     sound(device, pulse, limit);
     return NEVER;
+  }
+
+  /// With no `seq`, a few positions with times of long ago may be repeats, or too few to prove a
+  /// clock that was set back.
+  private static boolean mayHaveBeenAlive(Device device, Pulse pulse, long limit) {
+    return pulse.doubted
+        && device.has(Device.BY_TIME)
+        && pulse.since < PROOF_POSITIONS
+        && pulse.unsureAt > pulse.aliveAt + limit / 2
+        && pulse.timeMillis - pulse.unsureMillis > Limits.LONGEST_WAIT_MILLIS;
   }
 
   /// A position that may have been live counts while it is held, and once it is judged. One that is

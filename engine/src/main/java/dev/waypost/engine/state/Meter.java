@@ -154,6 +154,11 @@ public final class Meter {
     return operator.queueing && open(operator).credit <= 0;
   }
 
+  /// Whether the operator's positions are so dear that its credit is looked at after each.
+  public boolean hasPrice(Operator operator) {
+    return allowance.priceFor(operator.name) > 0;
+  }
+
   /// See [Allowance#overfull].
   public boolean isOverfull(Operator operator) {
     return allowance.isOverfull(operator.name);

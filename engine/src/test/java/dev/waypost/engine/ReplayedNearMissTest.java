@@ -4,60 +4,24 @@ import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Delay;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
-import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Rules;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/// The same positions should give the same alerts, and in these cases they do not.
-class OpenOrderBugsTest {
-  @Test
-  @KnownBug("metering-changes-garbled-devices-alerts")
-  void theAllowanceChangesNoAlertOfAGarbledDevice() {
-    assertThat(garbled(new Allowance(3_000, Map.of(), Set.of(), 50), 3))
-        .isEqualTo(garbled(Allowance.UNMETERED, 3));
-  }
-
-  private static List<String> garbled(Allowance allowance, int seed) {
-    Trip trip = new Trip().strict();
-    trip.edit(Trip.zone("A", Shape.circle(21, 52.009, 400)));
-    trip.allowance = allowance;
-    Random random = new Random(seed);
-    List<Position> rows = new ArrayList<>();
-    for (int i = 1; i < 2_000; i++) {
-      boolean garbled = i > 400 && i <= 1_900;
-      if (i > 400 || (i + 20) % 100 < 40) {
-        var place =
-            new Trip.Place(21 + 0.015 * Math.cos(i / 16.0), 52 + 0.009 * Math.sin(i / 16.0));
-        long seq = garbled ? random.nextInt(1, 400) : i;
-        rows.add(
-            Trip.at(place, seq, Trip.timeOf(garbled ? random.nextInt(1, 7_500) : i) - Limits.DAY));
-      }
-    }
-    trip.send(rows);
-    for (int tick = 0; tick < 20_000; tick++) {
-      trip.pass(Duration.ofMillis(250));
-    }
-    return trip.alerts().stream().map(Trip::line).toList();
-  }
-
+/// A replay of an export agrees with its shard about waits that end by a hair.
+class ReplayedNearMissTest {
   @Test
   void aPositionThatJustMissedItsWaitMissesItInAReplayToo() {
     Trip trip = Trip.nearA().strict();
