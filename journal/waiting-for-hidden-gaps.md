@@ -18,3 +18,23 @@ Alerts of devices whose counter skips unevenly, or that have uneven intervals an
 Trackers with no usable `seq` whose clock steps within an outage do slightly worse. Of 20,000 unused seeds of `JourneyTest` on streets, 18 are wrong with this change and those beside it, and 14 without.
 
 `bench rough` at 5 s and `bench day` at 60 s, for an hour on seed 5301, give the same wrong visits and yard figures as release 0.4.0. Warsaw's buses keep 8 flaps, and 112,054 deep visits where the manual had 112,055.
+
+## A step that keeps the beat
+
+Two of 20,000 sound trips stayed wrong, because the position that overtook others fell on the beat.
+
+| Option | Outcome |
+|---|---|
+| Hold every position with no `seq` for 3 s | Both trips are right. Every alert of such devices is 3 s later, and each position takes the slow path, so it was not taken |
+| Look ahead in the same request | Not built. It misses a backlog that follows in a request of its own |
+| Keep the place before each position, for a later twin | Not built. Every device would pay a word and a store |
+| Make a hole of the last step afterwards | Every place of both trips has its alerts, marked `late`, and nothing is added to an ordinary position. This was chosen |
+
+The last interval says where the last step began, so a position that is timed within it is no copy. `HiddenGaps.reveal` then splits the front and remembers a small gap.
+Its twin does not know where the device stood before. It needs only to know which zones the device has left since, and the look-up of exits now takes a time for that. A zone that is neither open nor left was entered in the gap.
+If the device has had a second position judged by then, only a review adds the visit.
+
+## Recordings
+
+A recording whose counter skips unevenly waits like a live device. Letting it always wait held 43 positions of one device while its backlog was refused, which is how the heap once filled.
+So a wait ends as soon as a position has come 3 s after it, and none begins while the operator's backlog is being refused.

@@ -28,5 +28,5 @@ With it, two more audits showed wrong alerts only for devices with no `seq`, amo
 
 ## Not covered
 
-- A copy that fewer than five positions follow, or from a run with uneven intervals, is still left to the costs. No failure of that kind has been seen or looked for.
+- A copy that fewer than five positions follow, or from a run with uneven intervals, was left to the costs, and misjudged 11 of 1,500 generated trips. [Such a copy now stays out of the order](../live-order.md).
 - The fifth device had no `seq`, and its backlog came 5.7 s after the live position, on a starved cluster. Its wait is 3 s plus our delay. Its gateway was probably [waiting for a slow edit](slow-edit-makes-backlog-late.md).

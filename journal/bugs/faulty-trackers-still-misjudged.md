@@ -1,6 +1,6 @@
 # Some trackers with a fault are still misjudged
 
-The developer of the order stage, a model, found this with `WorkdayTest`. It is still open.
+The developer of the order stage, a model, found this with `WorkdayTest`.
 
 | Fault | Wrong of 2,000 unused trips, before `Succession` | With it | With [single positions](../successions-of-single-positions.md) |
 |---|---|---|---|
@@ -22,7 +22,7 @@ One fault sent an uneven tracker's whole batch to the search, which prices steps
 
 The first version of `Succession` found leaps in sound backlogs of over half an hour, and in late ones from a truck that was back at the same place. It now yields to the stated order, and to any gap that a run fits.
 
-## What is left
+## What was left
 
 Only some were traced.
 
@@ -31,4 +31,4 @@ Only some were traced.
 - A differing copy lies on the way ahead, or in a step that was remembered as a gap.
 - A change of rate at the very break puts the next place, or our clock, outside what the usual interval allows.
 
-`WorkdayTest.noneWithAFaultIs` is expected to fail, with one seed for each fault.
+[The order of a live device](../live-order.md) mends these. `WorkdayTest` has a seed for each cause.

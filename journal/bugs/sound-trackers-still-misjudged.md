@@ -17,8 +17,6 @@ Four of the 86 were the test's own mistake. It expected a tracker with no times 
 
 Later sweeps showed rarer causes, and `WorkdayTest.soIsOneWith` has a seed for each. A run was chained past another that had a wait of its own. A live position at a turning point seemed to have cut in from another clock, and a hairpin seemed too sharp to drive. With over 24 held runs, the counter seemed to leap where some were left out.
 
-## What is left
+## What was left
 
-With no `seq`, a position can still overtake others with a step that keeps an even beat. Only holding every position of such devices would cure that. Both of the last sweep are such, and `WorkdayTest.soIsEveryOther` is expected to fail on them.
-
-A recording does not wait, so `HiddenGapTest.norIsAnyOfARecording` is expected to fail.
+With no `seq`, a position could still overtake others with a step that kept an even beat, and a recording did not wait at all. [Waiting for hidden gaps](../waiting-for-hidden-gaps.md#a-step-that-keeps-the-beat) has both fixes, which `OvertakenTest` and `HiddenGapTest` check.

@@ -4,7 +4,6 @@ import static dev.waypost.engine.Trip.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
-import dev.waypost.testing.KnownBug;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +32,6 @@ class HiddenGapTest {
   }
 
   @Test
-  @KnownBug("sound-trackers-still-misjudged")
   void norIsAnyOfARecording() {
     assertThat(skipByChance(0, 30_000).seconds(4).count(Counter.LATE)).isZero();
   }

@@ -10,7 +10,6 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,12 +69,16 @@ class WorkdayTest {
     assertThat(wrong(Fault.NONE, LongStream.of(seed))).as(trap).isEmpty();
   }
 
-  /// A position overtakes others, and falls on an even beat by chance.
+  /// It falls on an even beat by chance, so nothing waits. Every place has its alerts, once.
   @ParameterizedTest
-  @KnownBug("sound-trackers-still-misjudged")
   @CsvSource({"317489", "317575"})
-  void soIsEveryOther(long seed) {
-    assertThat(wrong(Fault.NONE, LongStream.of(seed))).isEmpty();
+  void whatAPositionOvertakesUnseenHasLateAlerts(long seed) {
+    assertThat(outcome(new Workday(seed, Fault.NONE))).isIn(Outcome.RIGHT, Outcome.LATE);
+    assertThat(play(new Workday(seed, Fault.NONE)))
+        .allMatch(alert -> alert.epoch() == 0)
+        .filteredOn(alert -> alert.type() == Alert.Type.ENTER && alert.has(Alert.LATE))
+        .map(Alert::timeMillis)
+        .isSorted();
   }
 
   @ParameterizedTest

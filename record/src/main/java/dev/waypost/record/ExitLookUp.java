@@ -22,7 +22,8 @@ public final class ExitLookUp {
             .visits()
             .zonesLeft(
                 Selection.of(question.operator()).withDevice(question.device()),
-                Math.max(0, question.sinceMillis() - SLACK_MILLIS) * 1000);
+                Math.max(0, question.sinceMillis() - SLACK_MILLIS) * 1000,
+                question.afterMillis());
     long sinceStamp = Math.max(1, question.sinceMillis()) * 1000;
     boolean whole =
         history.alerts().wholeAfterStamp(question.operator()) < sinceStamp

@@ -94,16 +94,18 @@ public final class VisitLog {
     return stamps;
   }
 
-  /// The zones of the exits that the selection's device has had from a stamp on, whatever has been
-  /// corrected since.
-  public Set<String> zonesLeft(Selection selection, long fromStamp) throws IOException {
+  /// The zones of the exits that the selection's device has had from a stamp on, and that are timed
+  /// after a moment, whatever has been corrected since.
+  public Set<String> zonesLeft(Selection selection, long fromStamp, long afterMillis)
+      throws IOException {
     Set<String> zones = new HashSet<>();
     AlertRecords.Visitor finder =
         record -> {
           var group = AlertCursor.over(record.bytes());
           if (group.next() && group.device().equals(selection.device())) {
             group.alerts().stream()
-                .filter(alert -> alert.type() == Alert.Type.EXIT)
+                .filter(
+                    alert -> alert.type() == Alert.Type.EXIT && alert.timeMillis() > afterMillis)
                 .forEach(exit -> zones.add(exit.zone()));
           }
           return true;

@@ -235,7 +235,7 @@ public final class Transitions {
       Device device, Episodes episodes, int pair, int revision, int moreFlags, long insideMillis) {
     long lastInside = Math.min(timeMillis, Math.max(insideMillis, episodes.enteredAtMillis(pair)));
     stay(Alert.Type.EXIT, device, episodes, pair, revision, moreFlags, lastInside);
-    world.zonesLeft.addExit(device, label); // The label is still that of the exit.
+    world.zonesLeft.addExit(device, label, timeMillis); // The label is still that of the exit.
     if (!device.operator().openings.isEmpty()) {
       carryOpening(
           device, new Notice.OpenZone(revisions.id(revision), episodes.openingNumber(pair)));

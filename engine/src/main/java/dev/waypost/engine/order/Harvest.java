@@ -68,7 +68,10 @@ final class Harvest {
         }
       }
     }
-    copy(recovered::get, flags -> (flags & ~Alert.PRESUMED) | Alert.LATE, world.alerts);
+    copy(
+        recovered::get,
+        flags -> (flags & ~(Alert.PRESUMED | Alert.FIRST_SEEN)) | Alert.LATE,
+        world.alerts);
   }
 
   private void take(Alert alert, int number, Long2ObjectMap<Enter> open) {
@@ -80,7 +83,7 @@ final class Harvest {
     enters.set(number, enter.number);
     if (alert.type() == Alert.Type.EXIT) {
       open.remove(episode);
-      if (!enter.firstSeen && admit(enter, alert)) {
+      if ((!enter.firstSeen || outage.wasHidden()) && admit(enter, alert)) {
         recovered.set(enter.number);
       }
       ended.set(
@@ -134,7 +137,7 @@ final class Harvest {
     Spill spill = world.spill;
 
     outages.lateExits.put(zone, spill, left.toNote());
-    world.zonesLeft.addLateExit(device, outage, zone);
+    world.zonesLeft.addLateExit(device, outage, zone, exit.timeMillis());
     outages.lateRevisions.put(zone, spill, exit.revision());
     outages.visitedDuring(outage, zone, spill);
     if (left.compareTo(device.believedMark()) > 0) {
@@ -159,7 +162,8 @@ final class Harvest {
   static boolean hasVisitedSince(World world, Device device, Outage outage, int zone) {
     return outage.serial == 0
         ? world.zonesLeft.mayInclude(device, outage, zone)
-        : device.outages().hasVisitedSince(outage, zone);
+        : device.outages().hasVisitedSince(outage, zone)
+            || (outage.wasHidden() && world.zonesLeft.mayInclude(device, outage, zone));
   }
 
   /// Whether the device may yet have an enter that belongs before a late visit's exit.

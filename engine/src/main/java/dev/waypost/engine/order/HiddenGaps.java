@@ -3,12 +3,15 @@ package dev.waypost.engine.order;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.Provision;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Tells when positions may be missing though no gap shows. Any number that a counter skips
@@ -45,13 +48,82 @@ final class HiddenGaps {
     boolean mayHurry =
         meters > Trail.JITTER_METERS
             && (hadSetOff || (ledger.setOff && meters <= Rhythm.REST_METERS));
-    // A recording's waits would stand still for as long as we hold back the rest of it.
     if (position.byTime
         ? (mayHurry || !keepsBeat(device, stepMillis))
             && isWatched(device, stepMillis, position.cameAfterMillis(before))
-        : !device.has(Device.RECORDED)) {
+        : !device.has(Device.RECORDED) || mayWaitInRecording(device)) {
       position.hiddenGapAt = position.arrivedAt;
     }
+  }
+
+  /// A recording's waits would stand still for as long as we hold back the rest of it.
+  private static boolean mayWaitInRecording(Device device) {
+    return device.follows(Provision.OVERTAKEN_POSITIONS_ARE_HEARD)
+        && device.operator().backlogRefusedAt + Limits.SMALL_GAP_WAIT_MILLIS < device.now();
+  }
+
+  /// When the wait of the first run of a line ends. A recording that has gone on since shows that
+  /// we hold back nothing from before it.
+  static long deadline(Device device, List<Run> line) {
+    long ownEnd = line.getFirst().hiddenGapAt + Limits.SMALL_GAP_WAIT_MILLIS;
+    return device.has(Device.RECORDED)
+            && line.getLast().arrivedAt >= ownEnd
+            && device.follows(Provision.OVERTAKEN_POSITIONS_ARE_HEARD)
+        ? ownEnd
+        : device.waitStart(line.getFirst().hiddenGapAt) + Limits.SMALL_GAP_WAIT_MILLIS;
+  }
+
+  /// Makes a hole of the front's last step, if a position with no `seq` is timed within that. The
+  /// step was on the beat, so nothing waited, but what it overtook can still give late visits.
+  /// Where earlier times are held already, the clock may have gone back instead.
+  static void reveal(World world, Device device, Ledger ledger, Run position) {
+    Run front = ledger.front();
+    if (front == null
+        || !position.byTime
+        || !front.byTime
+        || position.fromMillis >= front.toMillis
+        || !device.follows(Provision.OVERTAKEN_POSITIONS_ARE_HEARD)) {
+      return;
+    }
+    long fromMillis = front.toMillis - Intervals.newestMillis(device.intervals(), false);
+    if (position.fromMillis <= fromMillis
+        || fromMillis <= front.fromMillis
+        || !cameOutOfTurn(position.cameAfterMillis(front), device.usualIntervalMillis())
+        || ledger.nearest().stream().anyMatch(held -> held.fromMillis < front.toMillis)
+        || !world.hasTrueClock
+        || !device.has(Device.PLACED)
+        || device.timeMillis() != front.toMillis) {
+      return;
+    }
+    Run last = splitOffLast(front, fromMillis);
+    last.judgedEpoch = device.epoch();
+    last.outage = LateVisits.rememberLastStep(device, fromMillis);
+    ledger.judged.add(last);
+  }
+
+  /// One that came when the next was due may be that, by a clock that was set back.
+  private static boolean cameOutOfTurn(long afterMillis, long beatMillis) {
+    return afterMillis
+        < Math.min(beatMillis - Pace.slackMillis(beatMillis), Limits.OUTAGE_WAIT_MILLIS);
+  }
+
+  /// Ends a judged run at the time of its last position but one, and returns the last as a run.
+  private static Run splitOffLast(Run run, long endMillis) {
+    Run last = run.ends();
+    last.size = 1;
+    last.firstSeq = run.lastSeq;
+    last.fromSeq = run.toSeq;
+    last.fromMillis = run.toMillis;
+    last.fromPlace = run.toPlace;
+    last.firstArrivedAt = run.arrivedAt;
+    last.firstDatedMillis = run.datedMillis;
+    last.rough = false;
+    run.size = Math.max(1, run.size - 1);
+    run.lastSeq = endMillis;
+    run.toSeq = endMillis;
+    run.toMillis = endMillis;
+    run.toPlace = Run.NOWHERE;
+    return last;
   }
 
   /// Whether a position with no `seq`, so long after the last, has anything to be noted.

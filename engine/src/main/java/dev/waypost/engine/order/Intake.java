@@ -96,6 +96,7 @@ final class Intake {
       return Taken.DROPPED;
     }
     Run position = Front.runOf(device, fix, ledger.turns + 1);
+    HiddenGaps.reveal(world, device, ledger, position);
     Costs costs = past.costs(device, ledger);
     Run source =
         costs.keepsRhythm(position)

@@ -127,6 +127,28 @@ public final class LateVisits implements Timeline.OutageListener {
         && world.has(Provision.SOUND_CLOCKS_ORDER_UPLOADS);
   }
 
+  /// Remembers a device's last step as a small gap, after it has been judged, and returns its
+  /// serial. Nothing is known of how the device stood before, so the log is asked what it left in
+  /// that step.
+  static int rememberLastStep(Device device, long fromMillis) {
+    Fix next =
+        device.has(Device.SUSPECTS)
+            ? device.suspect(device.suspectCount() - 1, new Fix())
+            : believed(device);
+    Outage outage =
+        new Outage(
+            new Mark(device.epoch(), fromMillis, fromMillis),
+            device.outages().lastSerial() + 1,
+            null,
+            fromMillis,
+            next,
+            device.now() + Limits.OUTAGE_WAIT_MILLIS);
+    outage.inquiry();
+    device.outages().add(outage);
+    device.set(Device.WATCHED, true);
+    return outage.serial;
+  }
+
   private static Fix believed(Device device) {
     Fix fix = new Fix();
     fix.epoch = device.believedEpoch();

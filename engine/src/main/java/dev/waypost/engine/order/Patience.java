@@ -114,7 +114,7 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
       end = unmeasured || setsOff ? start + SMALL_GAP_WAIT_MILLIS : Limits.LONG_AGO;
     }
     if (HiddenGaps.areAwaited(next, costs.rhythm())) {
-      end = Math.max(end, device.waitStart(next.hiddenGapAt) + SMALL_GAP_WAIT_MILLIS);
+      end = Math.max(end, HiddenGaps.deadline(device, line));
     }
     return Math.min(Math.max(end, frontsTurn(front, link)), start + LONGEST_WAIT_MILLIS);
   }

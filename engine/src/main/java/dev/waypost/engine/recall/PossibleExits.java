@@ -10,12 +10,14 @@ import java.util.stream.Stream;
 /// comes back with those that the log has ruled out.
 ///
 /// @param sinceMillis about when the device was first heard, by our clock
+/// @param afterMillis only exits that are timed after this count. The log keeps it for no answer
 /// @param deadline when it stops waiting, which tells one question from the next
 /// @param possible the ids of the zones that are not ruled out
 public record PossibleExits(
     String operator,
     String device,
     long sinceMillis,
+    long afterMillis,
     long deadline,
     List<String> possible,
     List<String> ruledOut) {
@@ -26,6 +28,7 @@ public record PossibleExits(
         operator,
         device,
         sinceMillis,
+        afterMillis,
         deadline,
         possible.stream().filter(left::contains).toList(),
         possible.stream().filter(zone -> !left.contains(zone)).toList());
@@ -39,7 +42,8 @@ public record PossibleExits(
   }
 
   public static PossibleExits readFrom(ByteReader in) {
-    return new PossibleExits(in.text(), in.text(), in.signed(), in.signed(), zones(in), zones(in));
+    return new PossibleExits(
+        in.text(), in.text(), in.signed(), Long.MIN_VALUE, in.signed(), zones(in), zones(in));
   }
 
   private static List<String> zones(ByteReader in) {

@@ -57,7 +57,8 @@ public final class Outage {
   /// The end of the first visit in its backlog that has to wait for an earlier verdict, if any.
   public @Nullable Mark deferred;
 
-  /// Only the time before a device was first heard has one.
+  /// Only the time before a device was first heard has one, and a gap that [was
+  /// hidden][#wasHidden].
   @Nullable ExitInquiry inquiry;
 
   public Outage(
@@ -88,6 +89,11 @@ public final class Outage {
   public ExitInquiry inquiry() {
     inquiry = inquiry == null ? new ExitInquiry() : inquiry;
     return inquiry;
+  }
+
+  /// Whether it showed only after the position that follows it had been judged.
+  public boolean wasHidden() {
+    return serial != 0 && inquiry != null;
   }
 
   /// Whether some visit in its backlog waits for a look-up.

@@ -35,26 +35,28 @@ public final class ZonesLeft {
     this.world = world;
   }
 
-  public void addExit(Device device, Label zone) {
+  public void addExit(Device device, Label zone, long timeMillis) {
     Trait.ZONES_LEFT.add(device, zone.idHash());
-    keep(device, zone);
+    keep(device, zone, timeMillis);
   }
 
-  private void keep(Device device, Label zone) {
+  private void keep(Device device, Label zone, long timeMillis) {
     if (kept != null && world.hasTrueClock) {
-      kept.add(device.key(), zone);
+      kept.add(device.key(), zone, timeMillis);
     } else if (kept != null) {
       kept.skip(); // A file that does not say when its rows came has been put in order.
     }
   }
 
   /// Notes a late visit, which stands in the way of no later one from the same backlog.
-  public void addLateExit(Device device, Outage outage, int zone) {
+  public void addLateExit(Device device, Outage outage, int zone, long timeMillis) {
     world.revisions.label(zone, label);
     if (outage.serial > 0) {
-      addExit(device, label);
+      addExit(device, label, timeMillis);
     } else {
-      keep(device, label);
+      keep(device, label, timeMillis);
+    }
+    if (outage.serial == 0 || outage.wasHidden()) {
       outage.inquiry().answers.put(zone, world.spill, 0);
     }
   }
@@ -62,7 +64,8 @@ public final class ZonesLeft {
   /// Whether the device may have left a zone. If that is yet to be looked up, the outage's backlog
   /// is read again afterwards.
   ///
-  /// @param outage the time before the device was first heard
+  /// @param outage the time before the device was first heard, or a gap that was hidden. Only exits
+  ///   since the start of that count
   public boolean mayInclude(Device device, Outage outage, int zone) {
     world.revisions.label(zone, label);
     if (!Trait.ZONES_LEFT.mayHave(device, label.idHash())) {
@@ -70,7 +73,7 @@ public final class ZonesLeft {
     }
     // These notes are kept while there is an outage, so they have all that an answer came too early
     // for.
-    if (device.outages().visitedSince.get(zone) != null) {
+    if (outage.serial == 0 && device.outages().visitedSince.get(zone) != null) {
       return true;
     }
     ExitInquiry inquiry = outage.inquiry();
@@ -79,7 +82,7 @@ public final class ZonesLeft {
       return answer[0] != 0;
     }
     if (kept != null) {
-      return kept.mayHave(device.key(), label);
+      return kept.mayHave(device.key(), label, afterMillis(outage));
     }
     if (inquiry.asked.size() < MOST_ASKED) {
       inquiry.asked.add(world.revisions.id(zone));
@@ -91,9 +94,20 @@ public final class ZonesLeft {
 
   /// Whether a device waits for an answer.
   public static boolean isAwaited(Device device) {
-    return device.has(Device.OUTAGES)
-        && !device.outages().active.isEmpty()
-        && device.outages().active.getFirst().isAsking();
+    return asking(device) != null;
+  }
+
+  private static @Nullable Outage asking(Device device) {
+    for (int i = 0; device.has(Device.OUTAGES) && i < device.outages().active.size(); i++) {
+      if (device.outages().active.get(i).isAsking()) {
+        return device.outages().active.get(i);
+      }
+    }
+    return null;
+  }
+
+  private static long afterMillis(Outage outage) {
+    return outage.wasHidden() ? outage.after.timeMillis() : Long.MIN_VALUE;
   }
 
   /// Lists a device among the [#askers], if it waits.
@@ -108,7 +122,7 @@ public final class ZonesLeft {
     if (device.outages().beingRead() != null) {
       return Optional.empty();
     }
-    Outage outage = device.outages().active.getFirst();
+    Outage outage = requireNonNull(asking(device));
     long firstMillis = requireNonNull(outage.to).fromMillis;
     // This holds for a clock that is fast.
     long ageMillis =
@@ -120,6 +134,7 @@ public final class ZonesLeft {
             device.operator().name,
             device.name(),
             Math.min(firstMillis, world.wallMillis - ageMillis),
+            afterMillis(outage),
             outage.inquiry().deadline,
             List.copyOf(outage.inquiry().asked),
             List.of()));
@@ -128,7 +143,7 @@ public final class ZonesLeft {
   /// Takes an answer for such a device, unless it is to an earlier question. The backlog is read
   /// again when the operator next has credit.
   public void take(Device device, PossibleExits answer) {
-    Outage outage = device.outages().active.getFirst();
+    Outage outage = requireNonNull(asking(device));
     ExitInquiry inquiry = outage.inquiry();
     if (answer.deadline() == inquiry.deadline && device.outages().beingRead() == null) {
       note(device, inquiry, answer.possible(), 1);
