@@ -38,6 +38,7 @@ class WaitsIT {
 
   @AutoClose private LocalCluster cluster;
   private Shell shell;
+  private int seq;
 
   @BeforeEach
   void openShell() throws Exception {
@@ -150,6 +151,7 @@ class WaitsIT {
     assertThat(shell.lines("waypost zones export")).singleElement().asString().contains("dock");
   }
 
+  /// The two devices lie in different shards, or the newer rows would keep the older ones' segment.
   @Test
   void historyOutlastsALeapOfTheClocksUntilTrackersOrAnAdministratorBearItOut() throws Exception {
     assumeTrue(Files.exists(FAKETIME), "it needs libfaketime");
@@ -164,11 +166,11 @@ class WaitsIT {
     Waits.confirm(cluster, "clock", folder);
     await().atMost(PATIENCE).until(() -> !holds("first"));
 
-    shell.lines(sending("second", Instant.now().plus(Duration.ofDays(1))));
+    shell.lines(sending("first", Instant.now().plus(Duration.ofDays(1))));
     restartDaysAhead(2);
     Waits.awaitCommand(cluster, "clock", folder);
-    shell.lines(sending("punctual", Instant.now().plus(Duration.ofDays(2))));
-    await().atMost(PATIENCE).until(() -> !holds("second"));
+    shell.lines(sending("true-time", Instant.now().plus(Duration.ofDays(2))));
+    await().atMost(PATIENCE).until(() -> !holds("first"));
     assertThat(cluster.status().path("waits")).isEmpty();
   }
 
@@ -239,7 +241,8 @@ class WaitsIT {
 
   private String sending(String device, Instant time) throws Exception {
     shell.write(
-        device + ".csv", "device,seq,time,lat,lon\n%s,1,%s,52,21\n".formatted(device, time));
+        device + ".csv",
+        "device,seq,time,lat,lon\n%s,%d,%s,52,21\n".formatted(device, ++seq, time));
     return "waypost send " + device + ".csv";
   }
 
