@@ -1872,18 +1872,19 @@ components:
         waits:
           type: array
           description: What is held back until an administrator confirms it.
-          items:
-            type: object
-            required: [name, reason, command]
-            properties:
-              name: { type: string }
-              reason: { type: string }
-              command: { type: string, description: The command that ends the wait. }
+          items: { $ref: "#/components/schemas/ClusterWait" }
         critical_racks: { type: array, items: { type: string }, description: The racks whose loss would now stop a shard. }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
         control: { $ref: "#/components/schemas/GroupStatus" }
         catalog: { $ref: "#/components/schemas/GroupStatus" }
         shards: { type: array, items: { $ref: "#/components/schemas/GroupStatus" } }
+    ClusterWait:
+      type: object
+      required: [name, reason, command]
+      properties:
+        name: { type: string }
+        reason: { type: string }
+        command: { type: string, description: The command that ends the wait. }
     NodeStatus:
       type: object
       required: [id, address, state, up, replicas, owns]

@@ -302,6 +302,9 @@ class CatalogTest {
     GroupPlacement placement =
         GroupPlacement.of(GroupPlacement.CATALOG, SlotRange.ALL, NODES.subList(0, 1));
     control.put(GroupPlacement.TABLE, GroupPlacement.CATALOG, placement);
+    // The member that has the zones is down. A lone node that lacked them would not start.
+    start(1);
+    stop(1);
     start(0);
     Voter founder = Voter.founder(NODES.get(0));
     Catalog.found(running.get(0).host(), List.of(founder), founder, 7);

@@ -94,10 +94,10 @@ class DiscoveryTest {
 
     greeting.put("level", 4);
     assertThatThrownBy(discovery::refuseOldMembers)
-        .hasMessageContaining("runs a release before 0.4.0");
+        .hasMessageContaining("runs a release before 0.5.0");
     greeting.remove("level");
     assertThatThrownBy(discovery::refuseOldMembers)
-        .hasMessageContaining("runs a release before 0.4.0");
+        .hasMessageContaining("runs a release before 0.5.0");
   }
 
   private Object greet() {
