@@ -14,6 +14,7 @@ import dev.waypost.formats.value.SpelledTime;
 import dev.waypost.model.Ids;
 import dev.waypost.model.MalformedException;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,7 @@ final class CsvRows implements PositionRows {
   private final CsvReader csv;
   private final FieldNames<PositionField> names;
   private final PositionOptions options;
+  private final Set<String> givenHints = new HashSet<>();
   private List<String> header = List.of();
   private Map<PositionField, Integer> chosen = Map.of();
   private PositionField[] fields = {};
@@ -200,10 +202,12 @@ final class CsvRows implements PositionRows {
 
   @Override
   public BadRow refusal(String cause) {
-    return new BadRow(csv.line(), options.isFile() ? cause + hint() : cause);
+    String hint = options.isFile() ? hint() : "";
+    return new BadRow(csv.line(), givenHints.add(hint) ? cause + hint : cause);
   }
 
-  /// What the row that was refused seems to be.
+  /// What the row that was refused seems to be. Each hint is given once, since a file may have many
+  /// such rows.
   private String hint() {
     if (IntStream.range(0, header.size()).anyMatch(i -> TOTAL.matcher(csv.field(i)).matches())) {
       return ". This looks like a row of totals: delete it";
