@@ -1,4 +1,4 @@
-"""The jobs of .ci/run. Their needs are as measured on 32 cores: each run writes its own times to jobs.tsv."""
+"""The jobs of .ci/run. To renew their needs, see the times that a whole run writes to jobs.tsv."""
 
 from dataclasses import dataclass, field, replace
 from math import ceil
@@ -33,9 +33,9 @@ MODULES = {
     "catalog": (Needs(100, 1.5), 2, PROCESSES),
     "geo": (Needs(100, 1), 2, COMPUTING),
     "fleet": (Needs(100, 2), 1, PROCESSES),
-    "store": (Needs(100, 1), 1, PROCESSES),
-    "cluster": (Needs(400, 4), 3, ELECTIONS),
-    "server": (Needs(300, 3), 2, ELECTIONS),
+    "store": (Needs(60, 1), 1, PROCESSES),
+    "cluster": (Needs(350, 3), 3, ELECTIONS),
+    "server": (Needs(200, 2), 2, ELECTIONS),
     "cli": (Needs(300, 3), 2, ELECTIONS),
 }
 
@@ -45,7 +45,7 @@ PROCESS_TESTS: dict[str, Needs] = {
     "ManyNodesIT": Needs(250, 4),
     "OperatorFaultsIT": Needs(450, 2),
     "TogetherIT": Needs(450, 3),
-    "ErraticStoreIT": Needs(300, 2),
+    "ErraticStoreIT": Needs(330, 1.5),
     "CompactionIT": Needs(300, 2),
     "StoredDataIT": Needs(200, 2),
     "ConsoleIT": Needs(250, 2),
@@ -151,7 +151,7 @@ def every(cores: int) -> list[Job]:
         unit_tests("overload", Needs(300, 1.5), COMPUTING, "server",
                    named("server", "OverloadSimulationTest", "WaitsSimulationTest"), "-Dwaypost.long"),
         unit_tests("upgrading", Needs(200, 2), ELECTIONS, "cluster", classes("cluster", holding="TestShards"),
-                   "-Dwaypost.level=5"),
+                   f"-Dwaypost.level=5 -DforkCount={at_once(2, cores)}"),
         Job("faults", Needs(380, 2), f"{QUICK_START} ./waypost faults --count 16 --scale 0.0001"),
         Job("production", Needs(340, 3.5), "unset WAYPOST_JAVA_OPTS; ./waypost faults --seed 2 --count 8"),
         Job("slowness", Needs(200, 1.5),

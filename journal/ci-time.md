@@ -63,3 +63,53 @@ The audit of 90 s first ran in a lane, on ten cores that four other lanes also u
 every stage syncs to the same disk. Niceness did not shield it, since the kernel shares a core between sessions first. We next started it once every lane but `verify` had ended, on the 16 cores that `verify` does not use.
 That gave 3.39 s and then 5.16 s. In the second run, three saves in the first four seconds took 0.5 to 0.8 s, and reads stayed quick during two of them. That points to the disk, which `verify` and the stage's own fresh copy of the tree were using.
 It now runs alone, after that copy has been written out. Its limits, seed and workload are the same. The whole run takes about 38 minutes, which misses the aim of 35. Alone it gave 5.18 s, so the disk was [a wrong guess](bugs/cold-cluster-misses-promise-5.md).
+
+## A queue in place of the lanes
+
+By 0.5.0 a run took 36 minutes. `verify` tested the modules in turn, so process tests waited for all others, and lanes stood idle behind it. The aim was 20 minutes with no test dropped or shortened.
+
+Each module and each process test is now a job. A job declares the cores that it keeps busy on average, and any that it needs to itself. All but one start in the order of their length.
+
+| Choice | Verdict |
+|---|---|
+| Cores of its own for every job | A cluster takes six cores as it starts and two afterwards, so most would idle |
+| Shares of single cores, packed | A job that needs half of each of eight cores waits until all eight are half empty |
+| **One pool with a sum of loads, and own cores outside it** | Those with own cores start first, so nothing has to be drained for them. Each other job sees the 16 least loaded cores |
+| Let a short job pass one that does not fit | It can put a wide job off to the end. A strict order idles only a core or two |
+| `mvn verify -pl e2e -am` in a full copy for each job | It packs a jar of 100 MB each time, and there are 75 jobs |
+| **Maven's bare test goals, after a `compile` that is told to do nothing, in a copy made of hard links** | About 7 s of CPU for a job, and the poms still say how tests are run |
+| JUnit's own launcher | It would save those 7 s, and repeat the poms' settings |
+| An archive of classes for the nodes | It halved a node's start, from 9.5 to 5.0 s of CPU on a busy host, and did little for a command. Not built: it would make the restarts of fault tests milder, and saves about a minute |
+
+`verify` is still the README's command from nothing, and runs the tests of every module that has no job. So a new module lands there, and a new process test gets a job with the usual needs.
+A listener notes each class's times, and the run fails if a job's class ran no test. That would have caught `ErraticStoreIT`, which had never run.
+
+### What the jobs cost
+
+These were measured a few at a time on six cores, beside other work. The host took up to 47% of the machine's time during some of them, which tripled the CPU time of a node's start.
+
+| Job | Wall, s | CPU, s | Job | Wall, s | CPU, s |
+|---|---|---|---|---|---|
+| The build | 41 | 99 | `TogetherIT` | 453 | 1,352 |
+| `verify`, to its last module | 462 | 537 | `production` | 337 | 1,264 |
+| `engine` | 343 | 880 | `stories` | 219 | 806 |
+| `engine-legacy` | 171 | 554 | `ChartIT` | 123 | 308 |
+| `record` | 173 | 426 | `audit` | 129 | 261 |
+| `builds`, unfinished | 605 | 1,358 | `ConnectorsIT` | 134 | 236 |
+
+`TogetherIT` took 503 s in a second run. The other jobs' needs are estimates from the stages' old times, and `jobs.tsv` of a whole run should replace them.
+
+### The floor
+
+The declared needs come to 750 core-minutes, and [playing the queue](experiments/ci-queue/simulate.py) with them gives 25 minutes on 32 cores, after a minute's build. So 20 minutes cannot be had by ordering alone.
+The abuses hold 190 of those core-minutes, and the longer of their two jobs takes 16 minutes by itself. A process test keeps about two cores busy, mostly with nodes that start and with code that is never optimised.
+Only cheaper starts or a second machine would lower the floor.
+
+### Wrong guesses
+
+- That niceness protects other work. Linux shares cores between sessions first, so it orders only the jobs of one run, which is why they all stay in one session.
+- That a core is a core. While the host stole nearly half the time, a run would have started twice as many clusters as it could carry. The queue now counts a core as the share that it has lately been given.
+- That links are as good as copies. Making one changes the file's `ctime`, and `tar` fails on a file that changes as it is read. The manual's jobs get real copies.
+- That the jobs with cores of their own could all start first. The fourth found no six empty cores, and held up the whole queue until another ended. `TimelyIT` now comes last, where the disk and the host are quiet too.
+
+In one trial at idle priority beside other work, the disk stalled for two minutes while `stacked` wrote its 9 GB, and a test of three seconds took 118. If that recurs, the abuses' folders could go to memory.

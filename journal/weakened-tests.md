@@ -1,6 +1,6 @@
-# Tests that got weaker between 0.3.0 and 0.4.0
+# Tests that got weaker
 
-A reader of the 427 commits between those releases, a model, found 17 such changes. This is what has become of them.
+[Those of 0.5.0](#the-nine-of-050) come last. A reader of the 427 commits between 0.3.0 and 0.4.0, a model, found 17 such changes. This is what has become of them.
 
 ## Restored
 
@@ -77,3 +77,23 @@ Running the server's tests again and again on one core did show two races, and r
 | `BinaryProtocolTest.goesRoundAnOwnerThatAcceptsConnectionsAndNeverAnswers` | It took the port of a stopped node before that was free | 37 of 79 |
 | `HttpGateTest.aRefusedOrFloodingOperatorHoldsUpNoOther` | It took an operator's whole share of memory before the last request had given its part back | 3 of 397 |
 | `WebhookRequestsTest.aRequestThatIsStillConnectingWhenItsLaneStopsIsNeverSent` | It trusted a sleep for the request to have begun, and would have hung otherwise | None of 4 |
+
+## The nine of 0.5.0
+
+A later reader, also a model, found nine tests that had got weaker with no equally strict replacement. This is what has become of them.
+
+| Test | What had got weaker | Now |
+|---|---|---|
+| The long audit's latency | It could not fail its stage, and ran on an idle machine | **Not restored.** It runs beside the other jobs again, on eight cores of its own, but [still cannot fail](bugs/cold-cluster-misses-promise-5.md) |
+| The audit's `short_waits` | Any slow read of the last 20 s excused a longer wait | The manual allows that wait, so the excuse stays. But each story must also meet the old limit once with no such excuse, and is told again at rest if it has not. `tamper` plants a story that never does |
+| The audit's `never_stale` | A device that was ever sent a differing copy could hold any positions for a look-up | Only those that came after the copy, as the manual says. `tamper` plants one from before it |
+| `HandOverTest` | The check of order skipped erased devices | It checks them too. Only an enter straight after that device's erasure may lack an exit before it |
+| The poms of `record` and `engine-legacy` | A cap of four threads | The cap is gone. Those tests run beside the manual's examples again, though beneath them, so the load of 185 under which `bench --overload` [once failed](bugs/starved-cluster-does-not-settle.md) does not come back |
+| `Settling` | Slow devices got more time, after only 1,000 devices of each operator had been asked | Every device of an unsettled operator is asked, for as long as that time lasts. The time stays, since a slow device's last position may be held for three intervals and then wait 15 minutes |
+| `TogetherIT` | A retention that grows, a deadline that leaves out faults, and a stated margin | **Not restored.** The first two replaced [claims that are not promised](bugs/together-races-its-own-work.md). See below for the margin |
+| `HiddenGapTest`, `ErasureTwinTest` | Cases became expected failures | Their bugs are fixed, and the marks are gone. `TwinsTest` marks each of its rarest seeds by itself |
+| `RepeatedImportTest` | A case of a postponed date was deleted | It is back, as `soDoesALaterDateOfAShape`, and passes |
+
+We took the margin out of `TogetherIT`, on the guess that [the bug that it hid](bugs/cold-review-moves-settled-exits.md) was gone. In one run, three of the strict operator's trucks then had a wrong stay in the redrawn zone: two that were extra, of 2 and 5 s,
+and one that ended at 251 s in place of 246.5 s. In one run with the margin, on somewhat later code, the laws held. The cause has not been traced, so the margin stays, and may still hide a bug.
+That second run failed for another reason: three faults in a row struck the shard that a backup was copying, and a backup tries a shard three times.
