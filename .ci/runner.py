@@ -41,7 +41,7 @@ def gist(log: Path) -> list[str]:
             or [line for line in lines if re.match(r"\[(ERROR|WARNING)\] .*(\.java|Failed to execute)", line)]
             or lines[-25:])
     seeds = [line for line in lines if re.search(r"-Dwaypost.seed=-?\d+$", line)]
-    return [line[:500] for line in told[:40] + seeds[-1:]]
+    return [line[:500] for line in told if not line.startswith("[INFO]")][:40] + seeds[-1:]
 
 
 class Runner:
