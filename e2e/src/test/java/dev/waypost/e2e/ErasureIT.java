@@ -132,6 +132,7 @@ class ErasureIT {
                       .findValuesAsText("reason")
                       .equals(List.of("it does not answer")));
       assertThat(get(http, "erasures").findValuesAsText("state")).containsOnly("erasing");
+      assertIsNotAwaitedAgainForALaterCheckpoint(cluster.node(1), http, id);
       cluster.start(0).awaitHealthy();
       http.post("/v1/erasures?operator=vans", "{\"device\": \"%s\"}".formatted(GONE.getFirst()));
       cluster.node(1).kill();
@@ -337,6 +338,24 @@ class ErasureIT {
       }
     }
     return copies;
+  }
+
+  /// With slow disks, one is on its way to some replica nearly all the time.
+  private static void assertIsNotAwaitedAgainForALaterCheckpoint(
+      LocalNode node, HttpApi http, String id) throws IOException {
+    List<Path> incoming = new ArrayList<>();
+    for (Path replica : DurableFiles.list(node.dataFolder().resolve("state/raft/groups"))) {
+      Path file = replica.resolve("checkpoint.incoming");
+      if (Files.exists(replica.resolve("history")) && file.toFile().createNewFile()) {
+        incoming.add(file);
+      }
+    }
+    assertThat(get(http, "erasures/" + id).findValuesAsText("reason"))
+        .containsOnly("it does not answer");
+    assertThat(incoming).isNotEmpty();
+    for (Path file : incoming) {
+      Files.deleteIfExists(file);
+    }
   }
 
   /// So that the node sets that replica aside when it is back.

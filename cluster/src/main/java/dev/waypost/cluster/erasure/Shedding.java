@@ -39,6 +39,10 @@ final class Shedding {
   /// No later entry of that replica's log holds anything of that erasure.
   private final Map<Subject, Long> lastEntries = new ConcurrentHashMap<>();
 
+  /// A replica that is rid of an erasure stays so while it takes later checkpoints. Otherwise it
+  /// would ask for another during each, and all would seldom be seen clean at once.
+  private final Set<Subject> rid = ConcurrentHashMap.newKeySet();
+
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
   private final Map<String, Ask> asked = new HashMap<>();
   private long round;
@@ -59,6 +63,7 @@ final class Shedding {
   synchronized void round(List<String> open) throws IOException {
     round++;
     lastEntries.keySet().removeIf(subject -> !open.contains(subject.erasure));
+    rid.retainAll(lastEntries.keySet());
     for (Shard shard : shards.local()) {
       if (wanted.remove(shard.group()) && shard.history().damaged().isEmpty()) {
         var _ = shard.checkpoint();
@@ -129,11 +134,16 @@ final class Shedding {
         || !shard.history().hasPurged(erasure)
         || !KeptAmendments.erasedBy(shard, erasure).isEmpty()) {
       lastEntries.remove(subject);
+      rid.remove(subject);
       return false;
     }
     long applied = group.appliedIndex();
-    return applied >= 0
+    if (!rid.contains(subject)
+        && applied >= 0
         && group.shedThrough(lastEntries.computeIfAbsent(subject, _ -> applied))
-        && shard.history().isRidOf(erasure);
+        && shard.history().isRidOf(erasure)) {
+      rid.add(subject);
+    }
+    return rid.contains(subject);
   }
 }
