@@ -49,7 +49,7 @@ class TwinsTest {
   /// learnt its noise before a night, or an import fills a gap that reaches beyond a job's period.
   private static final int[] RAREST = {
     11_116, 20_365, 21_238, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080,
-    100_341, 21_814, 20_210, 10_518, 102_258
+    100_341, 21_814, 20_210, 10_518, 102_258, 20_939, 103_092
   };
 
   @TempDir Path folder;
@@ -264,13 +264,11 @@ class TwinsTest {
         });
   }
 
-  /// In the first a date passes by our clock while a device with a slow one sleeps. In the second
-  /// the delay of a batch sender shrinks in a sleep, which looks like a leap of its clock.
-  @ParameterizedTest
-  @ValueSource(ints = {20_939, 102_181})
+  /// The delay of a batch sender shrinks in a sleep, which looks like a leap of its clock.
+  @Test
   @KnownBug("rare-stories-differ-from-their-twins")
-  void alsoInTheRarestStories(int seed) {
-    hold("rarest", IntStream.of(seed), this::afterImport);
+  void alsoInTheRarestStories() {
+    hold("rarest", IntStream.of(102_181), this::afterImport);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.judge.UnseenSilence;
 import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Operator;
@@ -20,6 +21,7 @@ import dev.waypost.geo.zone.Horizon;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Alert;
+import dev.waypost.model.Provision;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -91,10 +93,24 @@ public final class Silence {
     long silence = device.now() - device.heardAt();
     if (silence >= LONG_SILENCE_MILLIS) {
       UnseenSilence.beforeSweep(world, device, edits);
-      reclassify(device, world.version, world.wallMillis);
-      return NEVER;
+      long lagMillis = lagMillis(device);
+      reclassify(device, world.version, world.wallMillis - lagMillis);
+      return lagMillis > 0 && device.isBehindEdits()
+          ? device.now() + Math.min(lagMillis, LONG_SILENCE_MILLIS)
+          : NEVER;
     }
     return Math.min(sweepSoon(device), device.heardAt() + LONG_SILENCE_MILLIS);
+  }
+
+  /// How far the clock of a live device is behind ours. It will go on timing positions before a
+  /// date for so long after that has passed.
+  private long lagMillis(Device device) {
+    long millis = world.wallMillis - clockAt(device, world.wallMillis);
+    return millis <= Limits.LATE_BACKLOG_MILLIS
+            && Pace.isLive(device.pace())
+            && world.has(Provision.DATES_ARE_SWEPT_BY_A_SLOW_CLOCK)
+        ? millis
+        : 0;
   }
 
   /// Reclassifies a device with [Device#SWEEP_SOON] after a short silence, or returns when it will.
