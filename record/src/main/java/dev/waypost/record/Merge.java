@@ -245,7 +245,8 @@ final class Merge {
         overlapping(Side.FOUND, span)
             .max(Comparator.comparingLong(visit -> overlapMillis(visit, span)))
             .orElse(null);
-    if (start.equals(end) && keepsItsUnobservedTime(start, run)) {
+    boolean isTrusted = run != null && trust.covers(start.enteredAtMillis(), end.endMillis());
+    if (start.equals(end) && !isTrusted && keepsItsUnobservedTime(start, run)) {
       return start;
     }
     boolean goesOn = run != null && run.exitedAtMillis() == null && end.exitedAtMillis() == null;

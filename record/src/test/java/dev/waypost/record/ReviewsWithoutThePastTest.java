@@ -11,12 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
+import dev.waypost.record.Merge.Side;
 import dev.waypost.store.Visit;
 import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -113,6 +115,31 @@ class ReviewsWithoutThePastTest {
       Jobs.apply(shard, Jobs.begin(shard, CALL_MILLIS, shard.nowMillis()));
       assertThat(shard.visits()).hasSize(west == 150 ? 2 : 1);
     }
+  }
+
+  /// No run has the gap, since each sweeps a zone's end sooner than a live engine that was held up.
+  @Test
+  void aTrustedRunGivesAVisitItsUnobservedTimeThoughAllRunsAgree() throws Exception {
+    LoneShard shard = afterRetention(Van.without(call, 15, 35));
+    Visit published = shard.visits().getFirst();
+    List<Visit> run = List.of(Splice.joined(published, published, 0));
+    Present present = Reviewer.presentOf(shard, new Reviewer.Case(OPERATOR, Story.DEVICE));
+    var merge =
+        new Merge(
+            Map.of(
+                Side.PUBLISHED,
+                List.of(published),
+                Side.FOUND,
+                run,
+                Side.EARLIER,
+                run,
+                Side.CONTROL,
+                run),
+            CALL_MILLIS,
+            Merge.Trust.over(run),
+            new UnobservedTime(shard.archive(), present));
+    assertThat(published.unobservedMillis()).isPositive();
+    assertThat(merge.visits()).map(Visit::unobservedMillis).containsExactly(0L);
   }
 
   private LoneShard afterRetention(List<Position> heard) throws IOException {

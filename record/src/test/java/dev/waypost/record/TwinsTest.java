@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -112,7 +113,11 @@ class TwinsTest {
   @ValueSource(
       ints = {1, 74, 83, 84, 110, 114, 139, 167, 187, 198, 217, 232, 269, 270, 274, 278, 339, 380})
   void ourOwnClockTellsWhereTheyBelong(int seed) {
-    hold("placed", IntStream.of(seed), (story, _) -> afterStep(story));
+    // The live engine may name its own guess at their order, which excuses no visit here.
+    hold(
+        "placed",
+        IntStream.of(seed),
+        (story, _) -> afterStep(story, each -> each.cause() != Unjudged.Cause.ORDER));
     assertThat(namedAfterAStep).hasValue(0);
   }
 
@@ -129,6 +134,10 @@ class TwinsTest {
   }
 
   private List<String> afterStep(Story story) throws IOException {
+    return afterStep(story, _ -> true);
+  }
+
+  private List<String> afterStep(Story story, Predicate<Unjudged> counts) throws IOException {
     int from = story.random.nextInt(story.positions.size());
     long stepMillis =
         (story.random.nextBoolean() ? 1 : -1) * story.random.nextLong(4 * MINUTE, 2 * HOUR);
@@ -150,7 +159,8 @@ class TwinsTest {
     LoneShard shard =
         Story.shardWith(folder, List.of()).deliver(timely).settle().send(late).settle();
     LoneShard twin = Story.shardWith(folder, List.of()).deliver(all);
-    List<Unjudged> named = Unjudged.since(shard.record.notes, null, 0);
+    List<Unjudged> named =
+        Unjudged.since(shard.record.notes, null, 0).stream().filter(counts).toList();
     List<String> wrong = butForClocks(differences(shard, twin));
     if (named.isEmpty()) {
       return wrong;
