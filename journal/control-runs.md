@@ -18,6 +18,8 @@ A cluster test with a retention of 120 s had 12 of 821 right exits moved by a se
 
 ## How it works
 
+Where a run lacks the device's past or has newer rules, [a merge](reviews-without-the-past.md) has since taken the place of what follows.
+
 `Control` groups the visits to each zone that overlap. A group stays as published if both runs agree on it and no correction has touched it, so what 0.4.0 miscorrected is still put right.
 The control run lacks imported and overtaken positions, and meets a dated revision only once that was saved. It is made only for a device in which the first run finds something.
 

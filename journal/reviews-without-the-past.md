@@ -42,5 +42,6 @@ A review that came just then took nothing off, and the engine added the gap afte
 
 ## What failed
 
+- A visit kept its published unobserved time wherever all runs agreed on theirs. On a cluster, a job zone expired within a gap that only the live engine had counted. A trusted run now gives it.
 - A recomputation first trusted its run for every corrected visit if an earlier job was noted. But applying a job replaces that note, so a preview and its application differed. It now goes by the visit's revision.
 - The first run without the late positions also dropped overtaken ones from before the stretch, and a glitch among those split a visit.
