@@ -75,6 +75,7 @@ class DroppedPeriodTest {
     assertThat(nodes.get("visits?" + NOVEMBER).path("visits")).hasSize(1);
     assertThat(nodes.run("positions", "--from", "2025-11-01").exitCode()).isOne();
     assertThat(nodes.run("positions", "--from", "2025-11-01", "--partial").exitCode()).isZero();
+    assertThat(nodes.run("operators", "create", "other").exitCode()).isZero();
     assertThat(nodes.run("positions", "--operator", "other", "--from", "2025-11-01").exitCode())
         .isZero();
   }
