@@ -178,8 +178,8 @@ def quick(cores: int, changed: list[str]) -> list[Job]:
     jobs = [
         *(module_tests(module, cores) for module in whole),
         Job("lint", Needs(30, 1), LINT, COMPUTING),
-        process_tests("stored-releases", Needs(200, 2.5), "StoredDataIT,StoredHistoryIT",
-                      side_by_side(at_once(3, cores)), ELECTIONS),
+        process_tests("stored-data", Needs(180, 2), "StoredDataIT", side_by_side(at_once(3, cores)), ELECTIONS),
+        process_tests("StoredHistoryIT", USUAL, "StoredHistoryIT"),
         Job("kill-and-power-cut", Needs(130, 1.5),
             f"{QUICK_START} ./waypost faults --only kill,power-cut --count 2 --scale 0.0001"),
     ]
