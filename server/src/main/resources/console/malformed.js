@@ -28,9 +28,7 @@ export function followMalformed(signal) {
   const list = element("div", { id: "malformed" }, quiet("Loading…"));
   byId("malformed-page").replaceChildren(
     element("h2", {}, "Malformed messages"),
-    quiet(
-      "Their positions were not saved, unless the cause says so. Repeats are shown as one, with the latest text.",
-    ),
+    quiet("Their positions were not saved, unless the cause says so. Repeats are shown as one, with the latest text."),
     list,
   );
   void keepCurrent(list, PAUSE_MILLIS, signal, async () => {
