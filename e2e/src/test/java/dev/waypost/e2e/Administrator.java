@@ -123,6 +123,13 @@ final class Administrator implements AutoCloseable {
     Shell.Job removal = shell.start("waypost cluster remove " + id + " --wait");
     Thread.sleep(random.nextInt(3_000));
     saboteur.kill(List.of(other), length());
+    // The node that has restarted may wait for the dead one.
+    if (dead) {
+      cluster.await(
+          "serve or ask",
+          status -> status.path("serving").asBoolean() || !status.path("waits").isEmpty());
+      shell.lines("waypost cluster confirm disks");
+    }
     removal.output();
     node.kill();
     DurableFiles.deleteTree(node.dataFolder());
