@@ -29,7 +29,8 @@ def parse() -> argparse.Namespace:
 
 def chosen(names: list[str], cores: int) -> list[Job]:
     every = jobs.every(cores)
-    known = every + [job for job in jobs.quick(cores, sources.modules()) if job.name not in [j.name for j in every]]
+    quick = jobs.quick(cores, []) + jobs.quick(cores, sources.modules())
+    known = list({job.name: job for job in quick + every}.values())
     for name in names:
         if not any(fnmatchcase(job.name, name) for job in known):
             sys.exit(f"No job is named {name}. `.ci/run --list` names them.")
