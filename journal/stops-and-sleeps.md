@@ -34,6 +34,7 @@ Two cases stay as they were. A glitch right after a stop's first position, at on
 
 The first position after a sleep is now held like any jump from a standstill. It costs about 6% more alerts that wait for a later position in `rough` (90,823 against 85,523 of 263,328), and one of the 112,054 deep visits of the Warsaw buses.
 It removed two of the four splits of `rough` seed 903.
+At first it also held trips that were typed by hand, which then waited minutes for an alert after each long step. A track with no noise and four decimals or fewer is now exempt.
 
 A tracker that slows down to hourly heartbeats learns an hour as its usual interval, and would wait three hours to presume a theft. One bit of the track says that it once reported often. It then waits 2 minutes. A tracker that was always slow is believed at once.
 

@@ -108,13 +108,12 @@ class RebootTest {
 
   /// That is also what a tracker sends as it wakes, so it is judged at once.
   @ParameterizedTest
-  @CsvSource({"false, true", "true, true", "false, false", "true, false"})
-  void oneThatIsTheVeryNextOfTheOldCountIsNotReversedByItsBacklog(
-      boolean newestFirst, boolean strict) {
-    List<Position> old = (strict ? trip.strict() : trip).stay(OUT, 149).record(OUT, 50);
+  @ValueSource(booleans = {false, true})
+  void oneThatIsTheVeryNextOfTheOldCountIsNotReversedByItsBacklog(boolean newestFirst) {
+    List<Position> old = trip.stay(OUT, 149).record(OUT, 50);
     trip.seq = 1;
     List<Position> backlog = join(old, trip.record(OUT, 135), trip.record(IN, 14));
-    trip.stay(IN, 1).expect(strict ? new String[] {"enter A 150"} : new String[0]);
+    trip.stay(IN, 1).expect("enter A 150");
     trip.send(newestFirst ? backlog.reversed() : backlog).stay(IN, 20).seconds(100);
     trip.expect("enter A 150");
     assertThat(trip.engine.takeLate()).hasSize(1);

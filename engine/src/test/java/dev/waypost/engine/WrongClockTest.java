@@ -289,7 +289,7 @@ class WrongClockTest {
 
   @Test
   void butTheTimeSinceARecordingHasPassed() {
-    trip.strict().send(shifted(trip.record(IN, 20), -Limits.HOUR)).seconds(5);
+    trip.send(shifted(trip.record(IN, 20), -Limits.HOUR)).seconds(5);
     trip.send(trip.record(IN.east(600), 1)).seconds(3).expect("enter A 1 first_seen", "exit A 21");
     assertThat(trip.alerts().getLast().enteredAtMillis()).isEqualTo(START_MILLIS - Limits.HOUR);
   }
