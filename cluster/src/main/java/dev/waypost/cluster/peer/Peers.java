@@ -308,7 +308,8 @@ public final class Peers implements AutoCloseable {
     while (cause.getCause() != null) {
       cause = cause.getCause();
     }
-    return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    String kind = cause instanceof TimeoutException ? "no answer came in time" : cause.toString();
+    return Objects.requireNonNullElse(cause.getMessage(), kind);
   }
 
   private Counter counter(String name, String help, String method) {
