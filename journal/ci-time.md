@@ -76,7 +76,7 @@ Each module and each process test is now a job. A job declares the cores that it
 | Shares of single cores, packed | A job that needs half of each of eight cores waits until all eight are half empty |
 | **One pool with a sum of loads, and own cores outside it** | Those with own cores start first, so nothing has to be drained for them. Each other job sees the 16 least loaded cores |
 | Let a short job pass one that does not fit | It can put a wide job off to the end. A strict order idles only a core or two |
-| `mvn verify -pl e2e -am` in a full copy for each job | It packs a jar of 100 MB each time, and there are 75 jobs |
+| `mvn verify -pl e2e -am` in a full copy for each job | It packs a jar of 100 MB each time, and there are 70 jobs |
 | **Maven's bare test goals, after a `compile` that is told to do nothing, in a copy made of hard links** | About 7 s of CPU for a job, and the poms still say how tests are run |
 | JUnit's own launcher | It would save those 7 s, and repeat the poms' settings |
 | An archive of classes for the nodes | It halved a node's start, from 9.5 to 5.0 s of CPU on a busy host, and did little for a command. Not built: it would make the restarts of fault tests milder, and saves about a minute |
@@ -98,6 +98,9 @@ These were measured a few at a time on six cores, beside other work. The host to
 | `builds`, unfinished | 605 | 1,358 | `ConnectorsIT` | 134 | 236 |
 
 `TogetherIT` took 503 s in a second run. The other jobs' needs are estimates from the stages' old times, and `jobs.tsv` of a whole run should replace them.
+
+The quick check has been timed only on six busy cores, with no module changed. Its jobs took about five minutes there, most of it in `StoredDataIT`. A changed `engine` adds 15 core-minutes, and `cluster` takes 333 s by itself.
+`StoredDataIT` opens up to three archives at a time there. `StoredHistoryIT` failed when run so, since its store's address is set for the whole JVM.
 
 ### The floor
 
