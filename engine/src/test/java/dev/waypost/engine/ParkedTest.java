@@ -3,10 +3,13 @@ package dev.waypost.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +62,29 @@ class ParkedTest {
     assertThat(wrong).isEmpty();
   }
 
+  /// One position shows no stop, so the track is not steady. The van may have passed through the
+  /// depot, called at the yard and come back, and would then send just these positions.
+  @ParameterizedTest
+  @CsvSource({"60, 1, 400", "60, 1, -400", "45, 1, 150", "20, 2, 150"})
+  void aJumpAfterAStopsFirstPositionMayBeACallNearby(int seconds, int length, int meters) {
+    for (int before = 1; before <= 6; before++) {
+      Courier van = arriving(seconds, true).zone("yard", meters, 40).repeat(0, before);
+      van.report(meters, length, p -> p).repeat(0, within(600, seconds));
+      assertThat(van.log())
+          .as("after %d", before)
+          .isEqualTo(
+              before > 1
+                  ? List.of("enter depot", "linger depot")
+                  : List.of(
+                      "enter depot",
+                      "exit depot",
+                      "enter yard",
+                      "exit yard",
+                      "enter depot",
+                      "linger depot"));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void soItDoesIfTheDeviceThenSleeps(int before) {
@@ -75,6 +101,12 @@ class ParkedTest {
       van.report(meters, 1, p -> p).repeat(0, 1);
     }
     assertThat(van.log()).containsExactly("enter depot", "exit depot", "enter yard", "exit yard");
+  }
+
+  @Test
+  @KnownBug("held-place-that-is-resent-hides-a-departure")
+  void norDoesOneThatWasItselfStillHeld() {
+    aLastPlaceThatIsResentInTurnWithTrueOnesHidesNoDeparture(1);
   }
 
   @ParameterizedTest
@@ -130,6 +162,31 @@ class ParkedTest {
     assertThat(van.alerts().getLast())
         .extracting(Alert::type, Alert::timeMillis, alert -> alert.has(Alert.PRESUMED))
         .containsExactly(Alert.Type.EXIT, wokeMillis, false);
+  }
+
+  /// Whoever types these positions expects the exit at once, and a receiver can send the same.
+  @Test
+  void aShortTrackOfFourDecimalsWithNoNoiseIsTakenForATypedTrip() {
+    Courier van = wakingWithFourDecimals(6);
+    assertThat(van.log()).containsExactly("enter depot", "exit depot");
+    assertThat(van.report(0, 3, typed(0)).log()).endsWith("exit depot", "enter depot");
+  }
+
+  @Test
+  @KnownBug("bad-first-fix-splits-a-stay-of-four-decimals")
+  void aLongOneIsNot() {
+    assertThat(wakingWithFourDecimals(400).report(0, 20, typed(0)).log())
+        .containsExactly("enter depot", "linger depot");
+  }
+
+  private static Courier wakingWithFourDecimals(int stood) {
+    Courier van = new Courier(0, 10, true).zone("depot", 0, 60);
+    return van.report(0, stood, typed(0)).sleep(900).report(150, 1, typed(150));
+  }
+
+  private static UnaryOperator<Position> typed(double meters) {
+    double lon = Math.round(1e4 * Trip.IN.east(meters).lon()) / 1e4;
+    return p -> Trip.at(new Trip.Place(lon, Trip.IN.lat()), p.seq(), p.timeMillis());
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -209,6 +210,13 @@ class SpeedingTest {
         assertThat(polled(24, fixSeconds, pollSeconds, phase, strict)).hasSize(1);
       }
     }
+  }
+
+  /// No timing of its fixes lets a bus that keeps the limit cover these 10 km so soon.
+  @Test
+  @KnownBug("polled-feed-hides-slight-speeding")
+  void aPolledBusThatIsAFifthTooFastIsCaught() throws IOException {
+    assertThat(polled(17, 30, 20, 0, false)).hasSize(1);
   }
 
   private static List<Alert> polled(

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// `unobserved_s` is the sum of a stay's own silences, to the nearest tenth of a second.
 class UnobservedTest {
@@ -78,6 +80,14 @@ class UnobservedTest {
     }
     Alert exit = van.road.alerts(Alert.Type.EXIT).getFirst();
     assertThat(exit.unobservedMillis()).isLessThanOrEqualTo(atRandom ? exit.dwellMillis() / 50 : 0);
+  }
+
+  /// The first pauses cannot be told from losses, but these come before the stay.
+  @ParameterizedTest
+  @ValueSource(strings = {"1 1 1 1 16", "2 2 2 2 2 20", "1 1 1 1 1 1 1 1 1 51"})
+  @KnownBug("pauses-between-long-bursts-are-unobserved")
+  void soAreThePausesBetweenLongBursts(String steps) {
+    unevenStepsAreObserved(steps, false, false);
   }
 
   @ParameterizedTest
