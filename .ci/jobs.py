@@ -95,7 +95,7 @@ def process_tests(name: str, needs: Needs, tests: str, options: str = "", nice: 
     """`tests` is as Failsafe takes it."""
     return Job(name, needs, f"{BUILT} -pl e2e failsafe:integration-test failsafe:verify -Dit.forks=1 -Dwaypost.long"
                             f" -Dfailsafe.failIfNoSpecifiedTests=false -Dit.test='{tests}' {options}", nice,
-               [f"dev.waypost.e2e.{test.partition('#')[0]}" for test in tests.split(",") if test[0] != "!"])
+               named("e2e", *(test.partition("#")[0] for test in tests.split(",") if test[0] != "!")))
 
 
 def module_tests(module: str, cores: int) -> Job:
@@ -104,7 +104,7 @@ def module_tests(module: str, cores: int) -> Job:
 
 
 def named(module: str, *names: str) -> list[str]:
-    by_name = {short(each): each for each in classes(module)}
+    by_name = {short(each): each for each in classes(module, "")}
     return [by_name[name] for name in names]
 
 

@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Alert;
@@ -171,5 +172,20 @@ class EarlierTripTest {
                     counted ? POSITIONS * Math.max(0L, number) + i + 1 : ABSENT,
                     startMillis + 30_000L * i))
         .toList();
+  }
+
+  /// A review would otherwise add the visit first, and it would be listed twice.
+  @Test
+  void aDeviceShowsAWaitUntilTheLateAlertsOfItsRecordingAreLogged() {
+    Trip late = Trip.nearA();
+    late.timeMillis -= 100 * Limits.DAY;
+    List<Position> sent =
+        Trip.join(late.record(Trip.FAR, 1), late.record(Trip.IN, 1), late.record(Trip.FAR, 1));
+    late.send(List.of(sent.getFirst(), sent.getLast())).seconds(10).send(sent.get(1)).expect();
+
+    assertThat(late.engine.queries().device(Trip.OPERATOR, Trip.TRUCK).orElseThrow().waits())
+        .extracting(DeviceStatus.Wait::reason)
+        .contains("late_backlog");
+    late.seconds(1).expect("enter A 2 late", "exit A 3 late");
   }
 }

@@ -160,6 +160,7 @@ final class Past {
           && SoundClock.orders(ledger, runs, costs)) {
         if (mayGoOn) {
           leaveUnsettled(ledger, unsettledAt, now);
+          ledger.mayBeLate = !SoundClock.isAhead(ledger.judged.getLast(), runs.getFirst());
         } else if (takeEarlier(device, ledger, runs, now)) {
           continue;
         }
