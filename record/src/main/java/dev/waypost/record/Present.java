@@ -56,6 +56,11 @@ record Present(
     return waitsFor("late_backlog");
   }
 
+  /// Whether the engine has yet to decide where some positions belong.
+  boolean holdsPositions() {
+    return status != null && status.held() > 0;
+  }
+
   private boolean waitsFor(String reason) {
     return status != null
         && !isEnd

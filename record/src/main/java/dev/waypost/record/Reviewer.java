@@ -144,7 +144,8 @@ public final class Reviewer {
     if (dossier.need() == Need.NOTHING || present.isBusy()) {
       return Optional.empty();
     }
-    boolean isBetterLater = present.awaitsBacklog() && (sparing || present.doubt() != null);
+    boolean isBetterLater =
+        present.awaitsBacklog() && (sparing || present.doubt() != null || present.holdsPositions());
     if (agenda.holds(dossier, isBetterLater, nowMillis)) {
       return Optional.empty();
     }
