@@ -79,6 +79,8 @@ public enum Provision {
   UNPROVEN_POSITIONS_ARE_NO_SILENCE(Rules.V6),
   /// A clock that nothing contradicts orders a device's uploads, whatever their places suggest.
   SOUND_CLOCKS_ORDER_UPLOADS(Rules.V6),
+  /// With no `seq`, a batch that shows our time is seldom the past of a clock in our future.
+  OUR_TIME_FOLLOWS_A_FAST_CLOCK(Rules.V6),
   /// A jump that is on the beat of a batch is a glitch, and no position by another clock.
   JUMPS_IN_A_BATCH_ARE_GLITCHES(Rules.V6),
   /// A position that may be a copy proves no new count, and is not judged by itself.

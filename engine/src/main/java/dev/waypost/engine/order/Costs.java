@@ -516,7 +516,16 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
     return BEFORE_FIRST
         + (set ? SET_CLOCK : 0)
         + (restarted ? RESTART : 0)
-        + (drivesOn || (set && run.size == 1) ? LARGE_GAP : 0);
+        + (drivesOn || (set && run.size == 1) ? LARGE_GAP : 0)
+        + (run.byTime && correctsFastClock(run) ? OUR_TIME : 0);
+  }
+
+  /// Whether a run showed our time when it came, while the front is in our future.
+  private boolean correctsFastClock(Run run) {
+    return front != null
+        && isInOurFuture(front)
+        && Pace.isOurs(run.pace, CLOCK_TOLERANCE_MILLIS)
+        && rhythm.rules().has(Provision.OUR_TIME_FOLLOWS_A_FAST_CLOCK);
   }
 
   /// What it costs for a run that may be a copy to be one.

@@ -21,7 +21,10 @@ final class SoundClock {
   /// contradicts.
   static boolean orders(Ledger ledger, List<Run> runs, Costs costs) {
     Run front = ledger.front();
-    if (front == null || !costs.hasArrivals() || !ledger.held.areFew()) {
+    if (front == null
+        || !costs.hasArrivals()
+        || !ledger.held.areFew()
+        || lagMillis(front, costs) < -Limits.CLOCK_TOLERANCE_MILLIS) {
       return false;
     }
     Run before = null;
@@ -47,7 +50,7 @@ final class SoundClock {
           || Times.isWild(run.toMillis, front.toMillis)
           || costs.isInOurFuture(run)
           || costs.isCurrent(run)
-          || run.toMillis > costs.wallMillis() - Limits.CLOCK_TOLERANCE_MILLIS
+          || lagMillis(run, costs) < Limits.CLOCK_TOLERANCE_MILLIS
           || Pace.arrivals(run.pace) > 1
           || (!isAhead(front, run)
               && (holeOf(ledger, run) == null || isNewClock(ledger, run, costs)))) {
@@ -56,6 +59,12 @@ final class SoundClock {
       before = run;
     }
     return true;
+  }
+
+  /// How old a run's times were when they came. Its age now also counts the time that we held it.
+  private static long lagMillis(Run run, Costs costs) {
+    long ageMillis = costs.wallMillis() - run.toMillis;
+    return run.pace == Pace.UNKNOWN ? ageMillis : Pace.lagMillis(run.pace, ageMillis);
   }
 
   static boolean isAhead(Run front, Run run) {
