@@ -34,4 +34,4 @@ The stricter wait for a disk deadlocked with the rescue of a second cluster. The
 
 ## The one switch
 
-`--same-serials` is off because it makes deletions wait after each power cut. A node cannot see that its serial number is shared: the disk of the machine on which this was written calls itself `overlayblk`.
+`--same-serials` is off because it makes deletions wait after each power cut. The first version trusted any serial number. A second reader objected that this left the default unsafe, since a virtual disk's `serial` is often a label that every copy shares. Now only a `wwid` counts, and the switch is for platforms that copy even those.

@@ -17,9 +17,9 @@ final class Volume {
   static final Path LINUX_DEVICES = Path.of("/sys/dev/block");
   static final Path LINUX_BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
-  /// Each driver has its own place for it.
-  private static final List<String> SERIALS =
-      List.of("wwid", "serial", "device/wwid", "device/serial", "loop/backing_file");
+  /// Only ids that are meant to be unique in the world. A virtual disk's plain `serial` is a label,
+  /// which its copies often share.
+  private static final List<String> SERIALS = List.of("wwid", "device/wwid", "loop/backing_file");
 
   private Volume() {}
 

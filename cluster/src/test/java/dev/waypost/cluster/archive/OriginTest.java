@@ -60,11 +60,9 @@ class OriginTest {
 
   @Test
   void soDoesAnotherDiskAtTheSameAddress() throws Exception {
-    Process stat = new ProcessBuilder("stat", "--printf=%Hd:%Ld", state.toString()).start();
-    String number = new String(stat.getInputStream().readAllBytes(), UTF_8);
     Path partition = Files.createDirectories(devices.resolve("nvme1n1/p1"));
     Files.createFile(partition.resolve("partition"));
-    Path parts = Files.createDirectories(devices.resolve(number).resolve("slaves"));
+    Path parts = Files.createDirectories(disk().resolve("slaves"));
     Files.createSymbolicLink(parts.resolve("p1"), partition);
     Files.writeString(devices.resolve("nvme1n1/wwid"), "vol-1\n");
     admit("a");
@@ -75,6 +73,22 @@ class OriginTest {
     Files.writeString(devices.resolve("nvme1n1/wwid"), "vol-2\n");
 
     assertThat(start(HOME).remains()).isTrue();
+  }
+
+  @Test
+  void aLabelThatACopyMayShareIsNoSerialNumber() throws Exception {
+    Files.writeString(Files.createDirectories(disk()).resolve("serial"), "data");
+    admit("a");
+    assertThat(start(HOME).remains()).isFalse();
+
+    boot();
+
+    assertThat(start(HOME).remains()).isTrue();
+  }
+
+  private Path disk() throws IOException {
+    Process stat = new ProcessBuilder("stat", "--printf=%Hd:%Ld", state.toString()).start();
+    return devices.resolve(new String(stat.getInputStream().readAllBytes(), UTF_8));
   }
 
   /// Such a copy has the same input as a power cut.
