@@ -26,4 +26,4 @@ Afterwards, 3 of the new stories 40,000 to 40,999 fail one of the four laws. Of 
 | 102,181 | A steady delay of minutes shrinks after a sleep, which looks like a leap of the clock, to a review's engine too | Open. The stretch is named, unless an import fills it |
 | 661 | A recomputation leaves a stay that is still going on | Open |
 
-Before that last fix, none of stories 40,000 to 40,299 failed one of four laws, and 3 of 103,000 to 103,099 did. One was 103,092. In 103,018 and 103,066, both recordings, a run differs from the live engine, and in the first a review changes `unobserved_s` for that. Those two have not been traced.
+Before that last fix, none of stories 40,000 to 40,299 failed one of four laws, and 3 of 103,000 to 103,099 did. One was 103,092. In 103,018 and 103,066, both recordings, a run differs from the live engine, and in the first a review changes `unobserved_s` for that. A run plays a recording at its own times, so its clock vouches for a position with no fix after a pause. The live engine passes over that time, and counts one step more as unobserved.

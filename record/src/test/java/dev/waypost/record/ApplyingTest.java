@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,6 +141,38 @@ class ApplyingTest extends WithVan {
       assertThat(Jobs.apply(shard, job)).isEqualTo(Omissions.NONE);
     }
     assertThat(van.visits()).endsWith("70 to 75");
+  }
+
+  /// The stay has a gap that retention drops, and one in the street.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug("stay-from-before-the-track-is-named")
+  void aStayWhoseStartIsDroppedIsLengthenedIntoThePeriod(boolean isImported) throws IOException {
+    shard.edit(Van.DOCK);
+    stay(DOCK, 70).stay(STREET, 90).stay(AWAY, 100);
+    List<Position> heard = Van.without(Van.without(rows, 74, 78), 34, 36);
+    for (List<Position> part : List.of(heard.subList(30, 40), heard.subList(40, heard.size()))) {
+      if (isImported) {
+        shard.passUntil(part.getLast().timeMillis());
+        shard.importHistory(part);
+      } else {
+        van.drive(part);
+      }
+      shard.history().cut();
+    }
+    Jobs.apply(shard, van.job());
+    assertThat(van.visits()).containsExactly("30 to 70");
+    shard.dropPositions(minute(60));
+    assertThat(shard.keptFromMillis).isGreaterThan(minute(40));
+
+    shard.edit(
+        Zone.of(OPERATOR, "dock", Town.box(-100, -100, 500, 100)).withEffectiveAt(minute(0)));
+    Recomputation job = Jobs.begin(shard, minute(80), minute(100));
+    assertThat(Jobs.apply(shard, job)).isEqualTo(Omissions.NONE);
+    assertThat(van.visits()).containsExactly("30 to 90");
+    assertThat(shard.visits().getFirst().unobservedMillis()).isEqualTo(minute(8) - minute(0));
+    assertThat(Jobs.preview(shard, Jobs.begin(shard, minute(80), minute(100))))
+        .isEqualTo(Jobs.Preview.NOTHING);
   }
 
   private ApplyingTest stay(int eastMeters, int untilMinute) {

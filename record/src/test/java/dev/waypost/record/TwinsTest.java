@@ -102,6 +102,12 @@ class TwinsTest {
   }
 
   @Test
+  @KnownBug("rare-stories-differ-from-their-twins")
+  void alsoIfARecordingHasNoFixAfterAPause() {
+    hold("blind", IntStream.of(103_018), (_, twin) -> found(twin, 0, twin.nowMillis() + DAY));
+  }
+
+  @Test
   void latePositionsBesideAStepOfTheClockGiveTheTwinsVisitsOrAreNamed() {
     hold("stepped", IntStream.range(2, 40), (story, _) -> afterStep(story));
     assertThat(namedAfterAStep).hasValueLessThanOrEqualTo(2);
