@@ -52,7 +52,10 @@ public record RuleChange(long fromMillis, long toMillis, Rules before, Rules aft
   /// `early` are those that a reader had before this period, which only the old rules may explain.
   void pickCalmRuns(Offline calm, ByDevice logged, ByDevice early, Consumer<byte[]> reference) {
     ByDevice unchanged = run(calm, 0, 0);
-    ByDevice changed = nearestWithinPeriod(calm, logged, early);
+    ByDevice changed =
+        differing(logged, unchanged).isEmpty()
+            ? unchanged
+            : nearestWithinPeriod(calm, logged, early);
     ByDevice best =
         differing(logged, unchanged).size() < differing(logged, changed).size()
             ? unchanged
