@@ -13,7 +13,16 @@ With no `seq`, any step of 1.5 times the median of the last three was a gap. Pai
 | Three of the last four intervals agree, and are no burst | 2.2% of a stay with steps of 12 to 59 s |
 | **And the step is a multiple of them** | Under 2% for every set in the test, and 0 for pairs and bursts |
 
-A burst of five or more positions a second or more apart still looks like a steady tracker that then loses some. Four intervals are all that a device's row keeps.
+By those four intervals, a burst of five or more positions a second or more apart looks like a steady tracker that then loses some. The bits of missed numbers reach further back.
+
+| A gap is a pause between bursts if | Outcome |
+|---|---|
+| The step is under a minute and the beat is fast | Not built. A 1 Hz tracker's real losses would vanish |
+| Most of the last 32 beats were missed | Not built. The bits start as missed, so a real loss soon after a start or a sleep would vanish |
+| The gap before it was as long | Not built. Single losses are all as long as each other, and a pause of 31 beats fills the bits |
+| **It and the gap before it lack four or more, and followed equally many positions** | 0 s of a 35-minute stay with five positions a minute, against 1,960 s. Reviews and recomputations agree |
+
+Each long gap takes four bits, so two bursts of 11 fit. [Longer ones are still wrong](bugs/pauses-between-long-bursts-are-unobserved.md). The price is that a burst which is lost whole counts only if the silence is over a minute.
 
 ## A feed that is timed by its polls
 

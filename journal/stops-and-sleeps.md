@@ -28,8 +28,8 @@ While a glitch was held, each return to a held place counted as an old fix, so n
 | At once if it was already repeated, else the second time in a row | 2.69, 1.98. One lost position puts two old fixes in a row, and from then on the place looked held |
 | **At once if a repeat of it is itself held, else the second time in a row, or the fourth for a receiver that wanders** | 2.15, 1.62 |
 
-Two cases stay as they were. A glitch right after a stop's first position is believed, at one position a minute or if it has two at one in 20 s. That track is not yet steady, and a call nearby sends the same positions, as `ParkedTest` shows.
-And a resent place that was itself still held as a surprise [hides a departure](bugs/held-place-that-is-resent-hides-a-departure.md) for as long as it is resent.
+One case stays as it was. A glitch right after a stop's first position is believed, at one position a minute or if it has two at one in 20 s. That track is not yet steady, and a call nearby sends the same positions, as `ParkedTest` shows.
+A resent place that was itself still held as a surprise needed [a fix of its own](bugs/held-place-that-is-resent-hides-a-departure.md).
 
 ## A bad first fix
 

@@ -94,19 +94,13 @@ class ParkedTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 10})
+  @ValueSource(ints = {0, 1, 2, 3, 10})
   void aLastPlaceThatIsResentInTurnWithTrueOnesHidesNoDeparture(int stood) {
     Courier van = arriving(5, true).zone("yard", 600, 100).stand(stood).repeat(0, 1);
     for (int meters = 50; meters < 1_500; meters += 100) {
       van.report(meters, 1, p -> p).repeat(0, 1);
     }
     assertThat(van.log()).containsExactly("enter depot", "exit depot", "enter yard", "exit yard");
-  }
-
-  @Test
-  @KnownBug("held-place-that-is-resent-hides-a-departure")
-  void norDoesOneThatWasItselfStillHeld() {
-    aLastPlaceThatIsResentInTurnWithTrueOnesHidesNoDeparture(1);
   }
 
   @ParameterizedTest

@@ -84,10 +84,33 @@ class UnobservedTest {
 
   /// The first pauses cannot be told from losses, but these come before the stay.
   @ParameterizedTest
-  @ValueSource(strings = {"1 1 1 1 16", "2 2 2 2 2 20", "1 1 1 1 1 1 1 1 1 51"})
-  @KnownBug("pauses-between-long-bursts-are-unobserved")
+  @ValueSource(
+      strings = {
+        "1 1 1 1 16",
+        "2 2 2 2 2 20",
+        "1 1 1 1 1 1 1 1 1 51",
+        "1 1 1 1 1 1 1 1 1 1 6",
+        "1 1 1 1 14 1 1 1 1 19"
+      })
   void soAreThePausesBetweenLongBursts(String steps) {
     unevenStepsAreObserved(steps, false, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 1, 19", "5, 5, 15"})
+  @KnownBug("pauses-between-long-bursts-are-unobserved")
+  void andThoseOfStillLongerBurstsOrOfAFewBeats(int burst, int step, int pause) {
+    unevenStepsAreObserved((step + " ").repeat(burst - 1) + pause, false, false);
+  }
+
+  /// A tracker that loses its positions so regularly sends the same as one that sends bursts.
+  @ParameterizedTest
+  @CsvSource({"8, 8, 1", "8, 9, 2", "9, 8, 2", "20, 20, 2"})
+  void aSecondLossIsAPauseOnlyAfterAsFewPositionsAsTheFirst(int first, int second, int losses) {
+    Courier van = new Courier(0, 1, false).zone("depot", 0, 60);
+    van.stand(first).sleep(10).stand(second).sleep(10).stand(20).report(500, 10, p -> p);
+    assertThat(van.road.alerts(Alert.Type.EXIT).getFirst().unobservedMillis())
+        .isEqualTo(11_000L * losses);
   }
 
   @ParameterizedTest

@@ -169,7 +169,7 @@ public final class Timeline {
         fix.byTime || fix.epoch != device.epoch()
             ? missing
             : Math.max(0, fix.seq - device.seq() - 1);
-    device.setMissed(Missed.after(device.missed(), skipped));
+    Missed.note(device, fix, skipped);
     device.set(Device.STEADY, !fix.byTime && skipped <= Limits.SMALL_GAP_POSITIONS);
     device.setEpoch(fix.epoch);
     device.setSeq(fix.seq);

@@ -15,6 +15,7 @@ import dev.waypost.geo.grid.Clearance;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
 import java.util.stream.Stream;
 
 /// Runs a device's usable positions through the [TrackFilter], keeps those that it suspects, and
@@ -451,7 +452,8 @@ public final class Tracker {
   }
 
   /// Rules on as many of the `count` [#suspects] as it can, and keeps the rest.
-  private void review(Device device, int count, boolean last, int flags) {
+  private void review(Device device, int held, boolean last, int flags) {
+    int count = held;
     long newestSeq = suspects[count - 1].seq;
     device.dropSuspects();
     place.wasHeld = true;
@@ -470,8 +472,37 @@ public final class Tracker {
       }
       if (note(verdict, device, suspects[first], place) == Verdict.BELIEVE) {
         judge.believe(device, suspects[first], place, newestSeq, flags);
+        count = last ? count : screenRepeats(device, first, count);
       }
     }
+  }
+
+  /// The filter knows a place only once it is believed. If that of a suspect was resent while it
+  /// was held, this screens those repeats as if they came now. Returns the new count of suspects.
+  private int screenRepeats(Device device, int believed, int count) {
+    int next = believed + 1;
+    if (count - next < 2
+        || count - next > window.size()
+        || isSamePlace(suspects[next], suspects[believed])
+        || !world.has(Provision.PLACES_THAT_STAY_ARE_NO_OLD_FIXES)) {
+      return count;
+    }
+    window.clear();
+    addToWindow(device, suspects[next]);
+    for (int i = next + 1; i < count; i++) {
+      Fix fix = suspects[i];
+      addToWindow(device, fix);
+      Verdict verdict =
+          isSamePlace(fix, suspects[believed])
+              ? filter.screenNewest(device.row(), device.filterAt(), window)
+              : Verdict.WAIT;
+      if (note(verdict, device, fix, place) == Verdict.WAIT) {
+        suspects[believed + window.size()].set(fix);
+      } else {
+        window.removeLast();
+      }
+    }
+    return next + window.size();
   }
 
   /// Takes in the filter's verdict and returns it. If it is belief, settles the device's new place.

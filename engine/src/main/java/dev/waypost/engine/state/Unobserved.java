@@ -34,7 +34,7 @@ public final class Unobserved {
   }
 
   /// For a step that seems to lack positions: whether it does. If only its length says so, the
-  /// device must have kept a beat, and have missed it.
+  /// device must have kept a beat, and have missed it, other than as it does after each burst.
   public static boolean isGap(Device device, Fix fix, long millis) {
     if (!(fix.byTime || Habits.measuresGapsByTime(device))
         || !device.follows(Provision.UNEVEN_STEPS_ARE_OBSERVED)) {
@@ -45,7 +45,8 @@ public final class Unobserved {
     return beat >= BURST_MILLIS
         && millis > 3 * beat / 2 + ROUNDING_MILLIS
         && Math.min(millis % beat, beat - millis % beat) <= slack + ROUNDING_MILLIS
-        && Intervals.countNear(device.intervals(), beat, slack) >= ON_BEAT;
+        && Intervals.countNear(device.intervals(), beat, slack) >= ON_BEAT
+        && !(fix.byTime && Missed.showsBursts(device));
   }
 
   /// Adds the time before a position, if it is known.

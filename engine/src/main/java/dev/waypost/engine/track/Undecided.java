@@ -33,6 +33,10 @@ public final class Undecided {
     }
   }
 
+  public void removeLast() {
+    size--;
+  }
+
   boolean startsAt(int lat, int lon) {
     return latE7[0] == lat && lonE7[0] == lon;
   }
