@@ -17,6 +17,7 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -504,13 +505,17 @@ class WrongClockTest {
     assertThat(trip.engine.takeGuesses()).isEmpty();
   }
 
-  /// The rows just before and after the visit are then the same, in every field, as rows of the new
-  /// clock. A sender that lost those, and sends the new ones again, gives the same request, and
-  /// then nothing says when the visit began. So it is left to a review, and named.
+  /// Some positions of the two clocks are then the same in every field.
   @Test
-  void atTheVerySamePlaceItsRowsCannotBeToldFromCopiesAndAreNamed() {
+  @KnownBug("equal-rows-of-two-clocks-hide-a-visit")
+  void alsoIfTheTruckIsBackAtTheVerySamePlace() {
     setBackOverAnOutage(OUT);
-    assertThat(trip.alerts()).isEmpty();
+    assertThat(trip.alerts()).extracting(Alert::timeMillis).containsExactly(timeOf(26), timeOf(31));
+  }
+
+  @Test
+  void thatVisitIsAtLeastNamed() {
+    setBackOverAnOutage(OUT);
     assertThat(trip.engine.takeGuesses())
         .anyMatch(guess -> guess.fromMillis() < timeOf(26) && timeOf(26) <= guess.toMillis())
         .anyMatch(guess -> guess.fromMillis() < timeOf(31) && timeOf(31) <= guess.toMillis());
