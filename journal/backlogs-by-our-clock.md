@@ -15,7 +15,7 @@ Of stories 0 to 299 of `TwinsTest`, 11 ended wrong outside any named stretch, an
 | **Also choose the fits together, so that chains which came in a row go on from each other** | 1 | 2 |
 
 The last has 4 wrong and unnamed, and 2 named, among stories 0 to 499. Two of the four were then cured: a counter that restarts within its gap no longer rules that gap out, and a clock that is seen to go back is no longer overruled.
-In the other two [the live engine takes the backlog for a restart](bugs/clock-steps-amid-late-positions.md).
+In the other two [the live engine took the backlog for a restart](bugs/clock-steps-amid-late-positions.md), which is fixed too.
 
 ## How it works
 

@@ -26,7 +26,7 @@ Only runs with no retention compare `replay` of the exports with the cluster. In
 | Reviews named stretches that were still kept | A review left out the oldest minute, in case a clock was ahead, although retention notes the latest time that it drops | The slack is only as long as that device's clock is ahead. `OldestKeptMinuteTest` |
 | Erasures did not end | [Followers kept one another busy](bugs/erasures-never-end-on-slow-disks.md) | A clean replica stays clean |
 | A warning printed `TimeoutException` | The control group had no quorum for a moment, and that exception has no message | It is said in words |
-| Imported stays were named as begun before what is kept | Such a stay begins at the first kept position, and its published version ends before the period. `Splice.agreedBy` goes back to the stay's start, past the moments at which both sides were inside. The check also looks for a cut in the visits, when only positions had been dropped | Open. `Splice.of` needs the fallback that `reaching` has, to a moment at which both are inside. Reviews share that code |
+| Imported stays were named as begun before what is kept | Such a stay begins at the first kept position, and its published version ends before the period. `Splice.agreedBy` goes back to the stay's start, past the moments at which both sides were inside. The check also looks for a cut in the visits, when only positions had been dropped | `Splice.reachingBack` goes to the last moment at which both were inside. Only recomputations use it. `ApplyingTest` shows it, and the recorded run has not been repeated |
 | The 4 visits and the guess of 6303 | Two were job zones that expired in a gap before its first late position. Two were open stays that began before the kept track. The guess was a noisy device's | They did not show in 6304 or 6305, and these runs prove no fix |
 | Visits kept their `unobserved_s` | In seed 5707, devices with no `seq` that sent late positions every minute, and had no correction. No such device failed once reviews stopped waiting for those | See [the reviews](correcting-visits.md) |
 

@@ -19,6 +19,7 @@ The developer, a model, measured each on `Shuttle` trucks: six minutes, a backlo
 | The same, solved from what the last review had learned | 15 of 300, with up to 40 runs a review |
 | **`Merge`, and saved states of the whole filter** | 6 of 600: five in `unobserved_s` alone |
 | The same, with the changes to unobserved time below | 3 of 300, in `unobserved_s` alone. One more change then cured one of them |
+| The same, with [four more](bugs/unobserved-time-of-long-stays.md#gaps-that-the-engine-has-yet-to-add) | 0 of 600, and of 300 fresh ones |
 
 The third and fourth are in `experiments/noise-from-the-present.patch`.
 

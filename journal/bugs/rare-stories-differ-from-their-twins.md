@@ -23,7 +23,8 @@ Afterwards, 3 of the new stories 40,000 to 40,999 fail one of the four laws. Of 
 | 10,518, 20,210, 21,814 | Not traced, or the engine doubted the clock of a backlog that was hours late | They pass under rules 6, and are in every run. Which change cured each is not known |
 | 102,258 | A late row with no fix started no review, so its gap stayed unobserved | Fixed, if its time is of the last day |
 | 20,939, 103,092 | After an hour's silence a sweep applied dates by our clock, though the device's was two hours slow. A review went by the device's, and added visits | Fixed. The sweep goes by a live device's clock, and comes again when that has caught up |
-| 102,181 | A steady delay of minutes shrinks after a sleep, which looks like a leap of the clock, to a review's engine too | Open. The stretch is named, unless an import fills it |
-| 661 | A recomputation leaves a stay that is still going on | Open |
+| 102,181 | A steady delay of minutes shrinks after a sleep, which looks like a leap of the clock, to a review's engine too | Open. A recomputation names the stretch, and leaves its visits |
+| 661 | A recomputation leaves a stay that is still going on | Open. It is named. Moving it would change which zones the record has the device in now, which no recomputation does |
+| 103,018, 103,066 | A run plays a recording at its own times, so its clock vouched for a position with no fix after a pause. The live engine had passed over that time, and counted one step more as unobserved | Fixed. A run's clock vouches for no such position of a recording |
 
-Before that last fix, none of stories 40,000 to 40,299 failed one of four laws, and 3 of 103,000 to 103,099 did. One was 103,092. In 103,018 and 103,066, both recordings, a run differs from the live engine, and in the first a review changes `unobserved_s` for that. A run plays a recording at its own times, so its clock vouches for a position with no fix after a pause. The live engine passes over that time, and counts one step more as unobserved.
+Before the last two fixes, none of stories 40,000 to 40,299 failed one of four laws, and 3 of 103,000 to 103,099 did. Those three are fixed.

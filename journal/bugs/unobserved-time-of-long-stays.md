@@ -64,6 +64,15 @@ All but the third test were seen to fail. The other two estimates on a cut track
 
 ## Gaps that the engine has yet to add
 
-This is partly open. Trucks under a retention of 200 s [showed it](../reviews-without-the-past.md#unobserved-time), and about 1 in 100 still keeps 2 or 3 s on a stay whose start is gone, with nothing named.
-`ReviewsWithoutThePastTest.alsoIfSeveralGapsLieCloseTogether` has two. In both the published stay, the run without the late positions and the dossier disagree about which gaps were counted.
+Trucks under a retention of 200 s [showed this](../reviews-without-the-past.md#unobserved-time): about 1 in 100 kept 2 to 4 s on a stay whose start was gone, with nothing named.
+With the whole stay in its window, the next review repairs such an error. Without it, the error passes for time from before the window, and stays.
+
+| Truck | Cause | Fix |
+|---|---|---|
+| 52 | The live engine had added a gap. The run without the late positions had given it up too, but still doubted the positions after it | Such a gap counts among those that a run awaits |
+| 210 | The engine mended two stragglers that changed none of its own stays. A review had lengthened one over them, and the next did not know that they were late | They are latecomers while a device is under review. They count as taken off only for stays that the engine had open |
+| 524 | The run had added a gap, and the live engine added it again afterwards | `Joinery.lead` takes off what a run has counted beyond the published stay |
+| 489 | The stay's exit was in dispute, so the review passed over its zone and forgot the late positions | That review waits too, for up to a minute |
+
+With the first two fixes, 2 of trucks 0 to 599 were wrong, and those gave the other two. With all four none is. Nor is any of the fresh trucks 600 to 899.
 Saving the count with each state of the filter would replace the subtraction, and has not been tried. The two estimates on a cut track that were only read are unchanged.

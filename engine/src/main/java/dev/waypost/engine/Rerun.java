@@ -94,7 +94,7 @@ public final class Rerun {
   /// Says whether the next positions are those of a recording, which meet every edit that has been
   /// made, whatever their times.
   public void setRecorded(boolean isRecorded) {
-    pipeline.meetsEditsAtOnce = isRecorded;
+    pipeline.playsRecording = isRecorded;
   }
 
   /// Plays the pause between two uploads of a recording as the live engine saw it, and then the

@@ -179,6 +179,9 @@ public enum Provision {
 
   /// A date reaches a silent device whose clock is slow when that clock shows it.
   DATES_ARE_SWEPT_BY_A_SLOW_CLOCK(Rules.V6),
+
+  /// A straggler that changes none of the engine's visits is a latecomer to a dossier under review.
+  MENDED_STRAGGLERS_ARE_LATECOMERS(Rules.V6),
   ;
 
   final Rules since;

@@ -11,6 +11,8 @@ import dev.waypost.model.Erasure;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.LateStretch.Spot;
 import dev.waypost.model.Mending;
+import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 import dev.waypost.store.Visit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -116,10 +118,10 @@ record Dossier(
   }
 
   /// After an entry has mended a straggler. What that changes holds only if all was right before.
-  Dossier mended(long entry, Mending mended) {
+  Dossier mended(long entry, Mending mended, Rules rules) {
     long millis = mended.timeMillis();
     if (!mended.wasReported()) {
-      return mendedAtOnce(entry, mended);
+      return mendedAtOnce(entry, mended, rules);
     }
     boolean wasAllAmiss = stragglers.size() == 1 && toMillis == millis;
     return wasAllAmiss && !mended.changesVisits()
@@ -127,9 +129,16 @@ record Dossier(
         : lateAt(entry, millis).with(entry, stays, wasAllAmiss ? mended : null, counted);
   }
 
-  private Dossier mendedAtOnce(long entry, Mending mended) {
+  private Dossier mendedAtOnce(long entry, Mending mended, Rules rules) {
     long millis = mended.timeMillis();
-    Dossier next = mended.changesVisits() ? lateAt(entry, millis) : alerted(entry, millis);
+    // After a review, the record may have a visit there that the engine lacks.
+    boolean mayDiffer =
+        need != Need.NOTHING
+            && mending == null
+            && stragglers.isEmpty()
+            && rules.has(Provision.MENDED_STRAGGLERS_ARE_LATECOMERS);
+    Dossier next =
+        mended.changesVisits() || mayDiffer ? lateAt(entry, millis) : alerted(entry, millis);
     if (next.latecomers.equals(Latecomers.NONE)) {
       return next;
     }
@@ -328,9 +337,14 @@ record Dossier(
     return latecomers.mayHave(row) && row.timeMillis() <= toMillis;
   }
 
-  /// The times of those of them that a published visit has as observed all the same.
+  /// The times of those of them that a published visit has as observed all the same. The engine
+  /// takes a gap off only the stays that it has open.
   Set<Long> countedIn(Visit visit) {
+    if (staysByEpisode().get(visit.episode()) instanceof OpenStay.Added) {
+      return Set.of();
+    }
     return counted.stream()
+        .filter(each -> visit.endMillis() > each.throughMillis())
         .filter(
             each ->
                 each.logged().stream().noneMatch(stay -> stay.episode().equals(visit.episode())))

@@ -96,7 +96,9 @@ public final class Dossiers {
     } else {
       guesses.add(engine.takeGuesses(), stamp / 1000);
       List<Mending> mended = engine.takeMended();
-      mended.stream().filter(Dossiers::asksForAnything).forEach(each -> follow(stamp, each));
+      mended.stream()
+          .filter(Dossiers::asksForAnything)
+          .forEach(each -> follow(stamp, engine.rules(), each));
       for (CloseCall call : engine.takeCloseCalls()) {
         if (hashes.containsKey(DeviceKey.tableHash(call.key(), 0))) {
           put(get(call.key()).closeCall(stamp, call));
@@ -110,7 +112,9 @@ public final class Dossiers {
       }
       follow(stamp, engine.rules(), alerts, engine.takeAmendments(), engine.takeLate(), verdicts);
       // These matter only to a review, which this entry may just have called for.
-      mended.stream().filter(each -> !asksForAnything(each)).forEach(each -> follow(stamp, each));
+      mended.stream()
+          .filter(each -> !asksForAnything(each))
+          .forEach(each -> follow(stamp, engine.rules(), each));
     }
   }
 
@@ -118,9 +122,9 @@ public final class Dossiers {
     return mending.changesVisits() || mending.wasReported();
   }
 
-  private void follow(long stamp, Mending mending) {
+  private void follow(long stamp, Rules rules, Mending mending) {
     if (asksForAnything(mending) || hashes.containsKey(DeviceKey.tableHash(mending.key(), 0))) {
-      put(get(mending.key()).mended(stamp, mending));
+      put(get(mending.key()).mended(stamp, mending, rules));
     }
   }
 

@@ -53,7 +53,7 @@ final class Joinery {
   List<Visit> visitsOf(Splice splice) throws IOException, UnreviewableException {
     List<Visit> visits = new ArrayList<>();
     for (Graft graft : splice.grafts()) {
-      long millis = graft.visit().unobservedMillis() + outside(graft, splice);
+      long millis = Math.max(0, graft.visit().unobservedMillis() + outside(graft, splice));
       visits.add(Splice.joined(graft.start(), graft.end(), millis));
     }
     return visits;
@@ -71,7 +71,7 @@ final class Joinery {
       long later =
           ofStart == 0 || last == null
               ? 0
-              : countAfter(last, graft.start()) - truth.awaitedIn(last);
+              : countAfter(last, graft.start()) - lead(graft.start(), last, truth);
       return Math.max(0, ofStart - later) + countAfter(graft.visit(), graft.end());
     }
     if (!graft.beginsOutside() && !graft.endsOutside()) {
@@ -79,7 +79,9 @@ final class Joinery {
     }
     boolean isCounted = graft.beginsOutside() && graft.end().equals(graft.start());
     long ofEnd = graft.endsOutside() && !isCounted ? left(graft.end(), splice.untilMillis()) : 0;
-    return ofStart + ofEnd + truth.awaitedIn(graft.visit());
+    return ofStart
+        + ofEnd
+        + lead(graft.endsOutside() ? graft.end() : graft.start(), graft.visit(), truth);
   }
 
   /// What a published visit has on both sides of the window together. It is [#UNKNOWN] if the run
@@ -103,8 +105,22 @@ final class Joinery {
             && part.lastInsideAtMillis() < Math.min(dossier.toMillis(), lastMillis(published)))) {
       return UNKNOWN;
     }
-    long inside = part.unobservedMillis() + earlier.run.awaitedIn(part);
+    long inside = part.unobservedMillis() + lead(published, part, earlier.run);
     return Math.max(0, published.unobservedMillis() - inside);
+  }
+
+  /// How much more a published visit has counted at its end than a run's visit that goes on. An
+  /// engine adds a gap only with a position inside after it, and either may have believed that one
+  /// first.
+  private long lead(Visit published, Visit visit, TimelyRun run)
+      throws IOException, UnreviewableException {
+    if (lastMillis(published) > lastMillis(visit)) {
+      return run.awaitedIn(visit);
+    }
+    boolean bothGoOn = published.exitedAtMillis() == null && visit.exitedAtMillis() == null;
+    return bothGoOn && visit.unobservedMillis() > 0
+        ? -unobserved.between(lastMillis(published), lastMillis(visit)).millis()
+        : 0;
   }
 
   private long countBefore(Visit visit, Visit published) throws IOException, UnreviewableException {

@@ -379,6 +379,10 @@ final class Review {
           || (canGoOn && splice.untilMillis() < until)) {
         return null;
       }
+      if (lacksPast && splice.untilMillis() < earliest - 1 && mayWaitToSubtract()) {
+        // The end of a stay from before the track is in dispute, so its gaps cannot come off yet.
+        return ReviewVerdict.of(dossier, List.of());
+      }
       rightUntil = Math.min(rightUntil, splice.untilMillis());
       findings.replace(splice.replaced(), joinery.visitsOf(splice));
     }
@@ -399,18 +403,23 @@ final class Review {
   /// A stay that began before the track has its filled gaps taken off what was published. An engine
   /// adds a gap to a stay only with a position inside after it, so that is worth a short wait.
   private boolean isTooSoonToSubtract(List<Visit> published, List<Visit> found) {
-    DeviceStatus status = present.status();
-    long waitedMillis = present.nowMillis() - dossier.latecomers().firstCameMillis();
-    if (status == null
-        || present.isEnd()
-        || dossier.latecomers().firstCameMillis() == Long.MAX_VALUE
-        || waitedMillis > Math.min(MINUTE, MINUTE / 2 + 2 * status.usualIntervalMillis())) {
+    if (!mayWaitToSubtract()) {
       return false;
     }
     Set<String> zones = openFromBefore(published).map(Visit::zone).collect(toSet());
     return Stream.concat(published.stream(), found.stream())
         .filter(visit -> visit.exitedAtMillis() == null && zones.contains(visit.zone()))
         .anyMatch(visit -> visit.lastInsideAtMillis() <= dossier.toMillis());
+  }
+
+  private boolean mayWaitToSubtract() {
+    DeviceStatus status = present.status();
+    long cameMillis = dossier.latecomers().firstCameMillis();
+    return status != null
+        && !present.isEnd()
+        && cameMillis != Long.MAX_VALUE
+        && present.nowMillis() - cameMillis
+            <= Math.min(MINUTE, MINUTE / 2 + 2 * status.usualIntervalMillis());
   }
 
   /// Up to when the engine has added gaps to the open stays whose start the next review may lack.

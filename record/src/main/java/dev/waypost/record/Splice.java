@@ -74,6 +74,19 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
     return joint == PRESENT ? this : new Splice(published, truth, afterMillis, joint);
   }
 
+  /// Moves the first joint, if that lies beyond `after`, back to the last moment since `earliest`
+  /// at which both were inside. A stay that began before the truth did can then still get another
+  /// end.
+  Splice reachingBack(long earliest, long after) {
+    long joint =
+        Stream.concat(published.stream(), truth.stream())
+            .mapToLong(visit -> visit.endMillis() - 1)
+            .filter(last -> last >= earliest && last <= after && disputedAt(last) == null)
+            .max()
+            .orElse(afterMillis);
+    return afterMillis <= after ? this : new Splice(published, truth, joint, untilMillis);
+  }
+
   /// The `others`, with the `truth` in their place for a period and the stays that cross its ends.
   static List<Visit> widely(List<Visit> others, List<Visit> truth, long after, long until) {
     Splice splice = of(others, truth, Long.MIN_VALUE, after, until).reaching(until, PRESENT);

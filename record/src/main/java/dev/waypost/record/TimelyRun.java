@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /// @param visits with the episodes of an engine that began at the track's first position
 /// @param status the device at the end, unless it was retired
 /// @param lastDoubtMillis the time of the last position that the engine did not take as it came
-/// @param awaitedMillis the gaps at the track's end that the engine had yet to give up
+/// @param awaitedMillis the gaps at the track's end that the engine had yet to give up, or after
+///   which it believed no position
 /// @param decidedMillis up to when no position that came straight after the last could change them
 record TimelyRun(
     List<Visit> visits,
@@ -32,7 +33,7 @@ record TimelyRun(
     END_OF_FILE
   }
 
-  /// The unobserved time that one of its visits lacks, and that the live engine has counted.
+  /// The unobserved time that one of its visits lacks, and that the live engine may have counted.
   long awaitedIn(Visit visit) {
     return visit.exitedAtMillis() == null ? awaitedMillis : 0;
   }

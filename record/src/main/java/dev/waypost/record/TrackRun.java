@@ -317,7 +317,7 @@ final class TrackRun {
     long givenUpMillis = run.unobservedMillis();
     run.engine().finish(run.alerts());
     return new TimelyRun(
-        visits, status, doubtMillis, run.unobservedMillis() - givenUpMillis, decidedMillis);
+        visits, status, doubtMillis, run.allUnobservedMillis() - givenUpMillis, decidedMillis);
   }
 
   /// Lets the silence after the last position pass. No edit is left waiting that the live engine is

@@ -319,6 +319,14 @@ record TrueVisits(
                   || splice.replaced().stream()
                       .allMatch(each -> Findings.differInTime(each, rough)));
       OptionalLong counted = mayDiffer ? unobserved.of(graft) : OptionalLong.empty();
+      // Where a stay that began before the track is lengthened, all that was published of it
+      // stands.
+      if (mayDiffer
+          && counted.isEmpty()
+          && graft.beginsOutside()
+          && (!stretch.hasImports || graft.start().endMillis() == splice.afterMillis() + 1)) {
+        counted = unobserved.withEndOf(graft.start(), graft.end());
+      }
       visits.add(
           counted.isEmpty()
               ? rough
@@ -346,8 +354,9 @@ record TrueVisits(
     }
     long until = Math.min(wanted, latest);
     Splice splice = Splice.of(theirs, ours, earliest, after, until).reaching(until, latest);
+    outcome.needsEarlier |= stretch.start == Edge.CUT && splice.afterMillis() > after;
+    splice = stretch.start == Edge.FAULT ? splice : splice.reachingBack(earliest, after);
     if (splice.afterMillis() > after) {
-      outcome.needsEarlier |= stretch.start == Edge.CUT;
       Unjudged.Cause cause =
           stretch.start == Edge.FAULT ? Unjudged.Cause.CLOCK : Unjudged.Cause.NOT_KEPT;
       outcome.unjudged.add(job.unjudged(device, after, splice.afterMillis(), cause));

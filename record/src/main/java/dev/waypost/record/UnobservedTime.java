@@ -67,6 +67,14 @@ final class UnobservedTime {
         : OptionalLong.empty();
   }
 
+  /// What a published visit has once it ends as another does, if the difference can be counted.
+  OptionalLong withEndOf(Visit published, Visit other) throws IOException, UnreviewableException {
+    Count tail = signed(Joinery.lastMillis(published), Joinery.lastMillis(other));
+    return tail.isSure
+        ? OptionalLong.of(Math.max(0, published.unobservedMillis() + tail.millis))
+        : OptionalLong.empty();
+  }
+
   private Count signed(long fromMillis, long toMillis) throws IOException, UnreviewableException {
     Count count = between(Math.min(fromMillis, toMillis), Math.max(fromMillis, toMillis));
     return fromMillis <= toMillis ? count : new Count(-count.millis, count.isSure);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,7 +145,6 @@ class ApplyingTest extends WithVan {
   /// The stay has a gap that retention drops, and one in the street.
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug("stay-from-before-the-track-is-named")
   void aStayWhoseStartIsDroppedIsLengthenedIntoThePeriod(boolean isImported) throws IOException {
     shard.edit(Van.DOCK);
     stay(DOCK, 70).stay(STREET, 90).stay(AWAY, 100);

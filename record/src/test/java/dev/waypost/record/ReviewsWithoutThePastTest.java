@@ -13,7 +13,6 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.record.Merge.Side;
 import dev.waypost.store.Visit;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -173,9 +172,10 @@ class ReviewsWithoutThePastTest {
     compareWithTwin(seed);
   }
 
+  /// In these, the engine and a run have believed other positions after a gap, the engine mends a
+  /// gap of a visit that only the record has, or the stay's end is in dispute.
   @ParameterizedTest
-  @ValueSource(ints = {52, 210})
-  @KnownBug("unobserved-time-of-long-stays")
+  @ValueSource(ints = {52, 524, 210, 489})
   void alsoIfSeveralGapsLieCloseTogether(int seed) throws IOException {
     compareWithTwin(seed);
   }

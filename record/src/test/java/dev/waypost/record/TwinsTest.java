@@ -47,10 +47,11 @@ class TwinsTest {
   };
 
   /// In these, a date passes while a batch is on its way or within a long sleep, the filter has
-  /// learnt its noise before a night, or an import fills a gap that reaches beyond a job's period.
+  /// learnt its noise before a night, an import fills a gap that reaches beyond a job's period, or
+  /// a recording has no fix after a pause.
   private static final int[] RAREST = {
     11_116, 20_365, 21_238, 21_241, 21_331, 21_341, 21_345, 21_377, 21_626, 22_348, 22_485, 100_080,
-    100_341, 21_814, 20_210, 10_518, 102_258, 20_939, 103_092
+    100_341, 21_814, 20_210, 10_518, 102_258, 20_939, 103_092, 103_018, 103_066
   };
 
   @TempDir Path folder;
@@ -102,12 +103,6 @@ class TwinsTest {
   }
 
   @Test
-  @KnownBug("rare-stories-differ-from-their-twins")
-  void alsoIfARecordingHasNoFixAfterAPause() {
-    hold("blind", IntStream.of(103_018), (_, twin) -> found(twin, 0, twin.nowMillis() + DAY));
-  }
-
-  @Test
   void latePositionsBesideAStepOfTheClockGiveTheTwinsVisitsOrAreNamed() {
     hold("stepped", IntStream.range(2, 40), (story, _) -> afterStep(story));
     assertThat(namedAfterAStep).hasValueLessThanOrEqualTo(2);
@@ -133,10 +128,12 @@ class TwinsTest {
     assertThat(namedAfterAStep).hasValue(1);
   }
 
-  @Test
-  @KnownBug("clock-steps-amid-late-positions")
-  void alsoIfTheEngineTakesThemForARestart() {
-    hold("amid", IntStream.of(134), (story, _) -> afterStep(story));
+  /// They fill a gap that the engine has forgotten, at times that the clock has passed twice.
+  @ParameterizedTest
+  @ValueSource(ints = {134, 441})
+  void aFewFromBeforeAStepBackAreNoRestart(int seed) {
+    hold("amid", IntStream.of(seed), (story, _) -> afterStep(story));
+    assertThat(namedAfterAStep).hasValue(0);
   }
 
   private List<String> afterStep(Story story) throws IOException {

@@ -139,7 +139,7 @@ public final class Arrivals {
   private void setVersion(long inForce) {
     version = world.undatedBy(inForce);
     lastEditMillis = version == 0 ? 0 : world.catalog.editTimeMillis(version);
-    if (pipeline.meetsEditsAtOnce) {
+    if (pipeline.playsRecording) {
       lastEditMillis = Long.MIN_VALUE;
     }
   }
@@ -337,7 +337,8 @@ public final class Arrivals {
     boolean onTime = Math.abs(aheadMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
     boolean keptTime = device.has(Device.KEEPS_TIME);
     boolean checkable = keptTime && world.hasTrueClock;
-    fix.vouched = checkable && onTime;
+    fix.vouched =
+        checkable && onTime && !(pipeline.playsRecording && Tracker.isUnusable(device, fix));
     fix.refuted = aheadMillis > Limits.FUTURE_TIME_MILLIS && checkable && isEstablished(device);
     fix.corrected =
         !keptTime

@@ -43,9 +43,10 @@ public final class Pipeline {
   public final Timers timers;
   public final Digest digest = new Digest();
 
-  /// Whether a position meets even the undated edits that were made after its time. Only a `Rerun`
-  /// sets this, for a recording, whose device seems to keep that run's time.
-  public boolean meetsEditsAtOnce;
+  /// Only a `Rerun` sets this, for a recording, whose device seems to keep that run's time. Its
+  /// positions meet even the undated edits that were made after their times, and that clock vouches
+  /// for none that is unusable.
+  public boolean playsRecording;
 
   final Transitions transitions;
   final LateVisits lateVisits;

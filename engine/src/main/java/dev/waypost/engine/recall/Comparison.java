@@ -2,12 +2,14 @@ package dev.waypost.engine.recall;
 
 import dev.waypost.engine.tick.Limits;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -119,13 +121,41 @@ public final class Comparison {
     long millis = one.timeMillis();
     long reachMillis = lookUp.reachMillis();
     Step step = stepAt(former, one);
-    return Verdict.on(
-        one,
-        all.getOrDefault(millis, List.of()),
-        nearest(all.subMap(millis - reachMillis, true, millis, true).descendingMap()),
-        nearest(all.subMap(millis, true, millis + reachMillis, true)),
-        step != null && !step.isGap(lookUp.intervalMillis()),
-        this::isAsked);
+    Verdict verdict =
+        Verdict.on(
+            one,
+            all.getOrDefault(millis, List.of()),
+            nearest(all.subMap(millis - reachMillis, true, millis, true).descendingMap()),
+            nearest(all.subMap(millis, true, millis + reachMillis, true)),
+            step != null && !step.isGap(lookUp.intervalMillis()),
+            this::isAsked);
+    return verdict == Verdict.NEW && fillsGapOfOneClock(one) ? Verdict.ABSENT : verdict;
+  }
+
+  /// Whether a clock has passed a position's time more than once, and one of those passes lacks it.
+  /// The others then lie elsewhere, and show nothing. Passes are told apart by when they came.
+  private boolean fillsGapOfOneClock(Sighting one) {
+    long reachMillis = lookUp.reachMillis();
+    List<Sighting> near =
+        all
+            .subMap(one.timeMillis() - reachMillis, true, one.timeMillis() + reachMillis, true)
+            .values()
+            .stream()
+            .flatMap(List::stream)
+            .filter(saved -> saved.cameBefore(one) && !isAsked(saved))
+            .sorted(Comparator.comparingLong(Sighting::arrivalMillis))
+            .toList();
+    List<NavigableMap<Long, Sighting>> passes = new ArrayList<>();
+    for (int i = 0; i < near.size(); i++) {
+      if (i == 0 || near.get(i).arrivalMillis() - near.get(i - 1).arrivalMillis() > reachMillis) {
+        passes.add(new TreeMap<>());
+      }
+      passes.getLast().putIfAbsent(near.get(i).timeMillis(), near.get(i));
+    }
+    List<Step> steps =
+        passes.stream().map(pass -> stepAt(pass, one)).filter(Objects::nonNull).toList();
+    return steps.size() > 1
+        && steps.stream().anyMatch(step -> step.lacks(one, lookUp.intervalMillis()));
   }
 
   private boolean isAsked(Sighting saved) {
