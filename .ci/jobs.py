@@ -18,9 +18,9 @@ QUICK_START = "WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1"
 LINT = """
 shellcheck -x waypost .ci/run comparisons/run testing/seaweedfs e2e/src/test/resources/scenes.sh
 (cd server && npm run --silent check)
-flake8 --config audit/setup.cfg .ci audit e2e/src/test/clients
+flake8 --config audit/setup.cfg .ci audit e2e/src/test/clients journal/index.py
 mypy --config-file audit/setup.cfg -p audit
-mypy --config-file audit/setup.cfg .ci/*.py
+mypy --config-file audit/setup.cfg .ci/*.py journal/index.py
 mypy --config-file audit/setup.cfg --ignore-missing-imports e2e/src/test/clients/use_python.py
 python3 -m unittest discover .ci
 """

@@ -1,5 +1,7 @@
 # A standby writes the devices of a checkpoint itself
 
+Subject: Replication and failover. Status: current.
+
 ## Problem
 
 At scale 1, with standbys that judge, Raft's messages came to 73 bytes a position. About half are the log. The rest are checkpoints of about 58 MB, sent to both followers every 48 s.

@@ -1,5 +1,7 @@
 # A wild time in a young count
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 Five journeys were wrong on both routes, and had not been traced. They had three causes.

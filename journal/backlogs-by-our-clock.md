@@ -1,5 +1,7 @@
 # Placing a backlog by our own clock
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 A live device's clock steps once, and some stretches of its trip come late. A review placed those by their counter, or by their times within a sound stretch. With no `seq`, a time that the clock had passed twice had no place, and a step within a gap looked like a silence.

@@ -1,5 +1,7 @@
 # Backups in a bucket
 
+Subject: History and backups. Status: current.
+
 A backup needed a folder as large as the whole history, and a scheduler. At 480 GB of history a day that is a second set of disks, in the same
 building as the first. The aim was a backup every five minutes to an S3 bucket, with no local copy.
 

@@ -1,5 +1,7 @@
 # The baseline, and what changed after it
 
+Subject: Measurements. Status: a record of runs.
+
 The baseline is commit ac7d4c6, tagged `baseline`. Later commits are compared with it alternately, three runs each, on an otherwise idle
 32-core AMD EPYC virtual machine. Figures are median (lowest to highest).
 

@@ -1,5 +1,7 @@
 # A second checker, written from the documentation
 
+Subject: Tests. Status: current.
+
 **Problem.** The engine, `replay` and `check` come from one reading of the contract. Comparing a cluster with `replay` shows
 that failures change nothing, but not that either is right. [audit/](../audit/README.md) was written from the contract, the
 manual and the OpenAPI file, in another language, without sight of the product's source.

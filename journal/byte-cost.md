@@ -1,5 +1,7 @@
 # What a byte costs between the socket and the engine
 
+Subject: The data path's speed. Status: current.
+
 ## Problem
 
 A row is 31 bytes, yet carrying it to three disks cost about 1,750 ns of the cluster's 4,900. Once followers rest, that is most of what is left.

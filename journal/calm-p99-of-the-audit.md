@@ -1,5 +1,7 @@
 # Where the audit's calm p99 comes from
 
+Subject: Measurements. Status: a record of runs.
+
 ## Problem
 
 The audit of 90 s failed on a busy machine, with a calm p99 of 5.00 s. Its last lines did not name the checks. Its record, which turned up later, had a p99 just over 5 s after all nodes stalled for 0.9 s in the first second, and [a wrong epoch](bugs/several-differing-copies-begin-an-epoch.md). Elsewhere it had had 3.6 to 7 s.

@@ -1,5 +1,7 @@
 # Compacting the zone catalog
 
+Subject: Zones and the catalog. Status: current.
+
 ## Problem
 
 The catalog is one journal that only grows, with an index that numbers its revisions in 31 bits and its versions in 32. A dispatcher makes and ends a zone for each job. At the

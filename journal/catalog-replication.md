@@ -1,5 +1,7 @@
 # The catalog group orders records, and every node keeps them
 
+Subject: Zones and the catalog. Status: current.
+
 ## Problem
 
 Every node needs every zone: 20M of them, about 2 GB as records, at up to 1,000 nodes. Edits need one order, because a shard's

@@ -1,5 +1,7 @@
 # Catalog storage: a mapped journal, not tiles from RocksDB
 
+Subject: Zones and the catalog. Status: current.
+
 ## Problem
 
 Each node needs every revision of 20M zones, at 300 bytes a zone, loaded in 5 minutes and back 30 s after a restart. A node

@@ -1,5 +1,7 @@
 # The cell index: a hashed grid, with tiles only where it is crowded
 
+Subject: Zones and the catalog. Status: current.
+
 ## Problem
 
 Two workloads pull apart. On an ordinary day there are 20M small zones, a position is in less than one, and the cost is

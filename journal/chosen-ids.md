@@ -1,5 +1,7 @@
 # What an operator can do by choosing ids, and replacing the admin key
 
+Subject: Waits and overload. Status: current.
+
 ## Chosen ids
 
 A device's slot is the top of a public hash of its id. The worry was that one operator could aim at others with it.

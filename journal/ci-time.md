@@ -1,5 +1,7 @@
 # How long CI takes
 
+Subject: Tests. Status: current.
+
 A full run took 54 minutes on 32 cores, and most of those cores were idle for most of it. Six stages ran one after another (2,969 s), each began with its own Maven build, and
 seven of the manual's examples built the tree from nothing. The aim was 25 minutes with no test dropped, and no fault test's limits, timing, workload or seed changed.
 

@@ -1,5 +1,7 @@
 # Keeping a sender's order through failures
 
+Subject: Waits and overload. Status: current.
+
 ## The problem
 
 The contract says that server failures and retries never reorder what one client sent. A pipelined client has several batches

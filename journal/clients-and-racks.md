@@ -1,5 +1,7 @@
 # Clients and racks
 
+Subject: Membership and upgrades. Status: current.
+
 Clients of 0.3.0 ignored racks, and clouds charge for each byte between them. With three racks and owners spread evenly, a byte passes between racks so many times on average.
 These are counts of hops, and no bill was measured.
 

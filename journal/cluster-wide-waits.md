@@ -1,5 +1,7 @@
 # When waits stand still
 
+Subject: Waits and overload. Status: superseded by [our-delay](our-delay.md).
+
 A wait for a missing position must not run down while we may be the ones who hold it up. Stopping too little breaks promise 6. Stopping too
 much delays every device that has lost a position: at 0.5% loss and one position in 5 s, 6% of devices after a minute.
 

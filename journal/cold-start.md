@@ -1,5 +1,7 @@
 # A cold start, and what did not shorten it
 
+Subject: Replication and failover. Status: current.
+
 ## Problem
 
 Nodes that start under the full load should carry it within 10 s. In 0.1.0 that took 20 to 50 s at scale 1. **The target is missed.**

@@ -1,5 +1,7 @@
 # A folder that cannot be trusted becomes a new node
 
+Subject: Membership and upgrades. Status: current.
+
 ## Problem
 
 Raft assumes that a voter's disk remembers. In earlier trials, both Ratis and SOFAJRaft lost acknowledged entries to this: stop B, write

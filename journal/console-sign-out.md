@@ -1,5 +1,7 @@
 # A sign-out that Back cannot undo
 
+Subject: Requests, files and sinks. Status: current.
+
 ## The problem
 
 Signing out cleared the tab's storage and reloaded the page. Two things outlived that.

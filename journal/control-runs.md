@@ -1,5 +1,7 @@
 # Publishing only what new input changes
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 A recomputation or a review judged a saved track again, and published every way in which the result differed from the record. But a second run knows less than the live engine did.

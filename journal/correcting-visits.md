@@ -1,5 +1,7 @@
 # Late positions correct visits, by judging saved track again off the live path
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 Release 0.3.0 read a late backlog inside the engine, as a twin device. That could log a whole visit as `late`, or move the time of an alert at the outage's end. It could not split a stay, add a second visit, or see into a small gap,

@@ -1,5 +1,7 @@
 # What the fixes of 0.5.0 cost
 
+Subject: Measurements. Status: a record of runs.
+
 Release 0.5.0 only fixes bugs, and a fix was kept even if it cost speed. This entry compares the sum of them with release 0.4.0 (793c6637). Nothing was tuned.
 Each bug's own file in [bugs](bugs/) says what that fix cost.
 

@@ -1,5 +1,7 @@
 # What the fixes of 0.3.0 cost
 
+Subject: Measurements. Status: a record of runs.
+
 Release 0.3.0 only fixes bugs, and a fix was kept even if it cost speed. This entry compares the sum of them with release 0.2.0 (75d04ff). Nothing was tuned.
 
 ## The main number

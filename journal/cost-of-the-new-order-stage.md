@@ -1,5 +1,7 @@
 # What the new order stage and corrected visits cost
 
+Subject: Measurements. Status: a record of runs.
+
 The order stage was rebuilt, and reviews, job zones, erasure and watching were added, before any of it had run at scale 1. Timings of the engine alone had suggested a loss of under 10%.
 This is `waypost bench day --scale 1 --warm-up 60s --duration 90s`, with release 0.3.0 and commit 13003092 in turns on a quiet machine of 32 cores. Every promise held in every run.
 

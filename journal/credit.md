@@ -1,5 +1,7 @@
 # Credit in place of refusing
 
+Subject: Waits and overload. Status: current.
+
 This replaces the admission rules in [overload.md](overload.md). What our delay does to waits is in [our-delay.md](our-delay.md).
 
 ## Problem

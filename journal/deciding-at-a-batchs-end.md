@@ -1,5 +1,7 @@
 # Deciding at a batch's end, and by the whole way
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 [Places](what-places-say-of-order.md) left 56 of 20,000 fresh journeys wrong, and 82 on the streets. Three more faults needed no wrong clock at all.

@@ -1,5 +1,7 @@
 # What a row costs outside the engine
 
+Subject: The data path's speed. Status: current.
+
 ## Problem
 
 A profile of `day` showed each row parsed six times, hashed by operator twice and ranked twice, before any of the engine's work.

@@ -1,5 +1,7 @@
 # Resting standbys are deleted
 
+Subject: Replication and failover. Status: current.
+
 This supersedes [hand-offs](hand-offs.md).
 
 ## The problem

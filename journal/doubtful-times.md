@@ -1,5 +1,7 @@
 # A time that is in doubt dates nothing and erases nothing
 
+Subject: Membership and upgrades. Status: current.
+
 ## Problem
 
 Three earlier fixes made a majority of clocks decide the time. Two faults were left.

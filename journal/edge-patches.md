@@ -1,5 +1,7 @@
 # Patches: the edges near a place, in place of its zones
 
+Subject: Zones and the catalog. Status: current.
+
 ## Problem
 
 On the peers' `port` files the engine took about 3 µs a position. A truck in motion crosses 13.5 edges a step and has 17

@@ -1,5 +1,7 @@
 # Data lost at the edges
 
+Subject: Requests, files and sinks. Status: current.
+
 Each fault here lost or misplaced data while every status said that all was well. None was in the cluster: they lay between us and other
 people's clients. `ConnectorsIT` has seven cases with real ones (Kafka 4.4, HiveMQ's client 1.4.2, Mosquitto 2.0, nginx 1.22, npm's `eventsource` 3 and Chromium).
 All seven fail against release 0.1.0, each at the step that shows its fault, and all pass now. No throughput was measured for this entry.

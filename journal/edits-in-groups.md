@@ -1,5 +1,7 @@
 # Committing zone edits in groups
 
+Subject: Zones and the catalog. Status: current.
+
 ## The problem
 
 A dispatcher makes and ends zones all day, one a request. The target is 2,000 edits a second for under one core in all, at a p99 of 250 ms.

@@ -1,5 +1,7 @@
 # A living majority must get a leader
 
+Subject: Replication and failover. Status: current.
+
 ## The test that failed once
 
 `aReplicaBehindTheTrimmedLogGetsTheCheckpoint` once waited 30 s for a leader, and then passed 67 times alone.

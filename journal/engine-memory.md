@@ -1,5 +1,7 @@
 # Laying out four million devices
 
+Subject: The engine's state and speed. Status: current.
+
 ## The problem
 
 The engine has about 300 ns a position, and on our machines one dependent read from memory costs 300 to 450 ns, against 16 ns for one that

@@ -1,5 +1,7 @@
 # What an entry costs: batch interval, shard count and the collector
 
+Subject: The data path's speed. Status: current.
+
 ## Problem
 
 The budget for the whole cluster is 2 µs of CPU a position, or 1.6 cores at 800,000 positions/s. The first cluster used 2.9 cores

@@ -1,5 +1,7 @@
 # What an erasure leaves of a device
 
+Subject: Erasure. Status: current.
+
 ## The problem
 
 In 0.4.0 a device that touched the period was removed from the engine whole. That was sure to take every erased place, but it also took waiting positions, due reviews and the marks of what had been judged.

@@ -1,5 +1,7 @@
 # Erasing an operator's zones
 
+Subject: Erasure. Status: current.
+
 An erased operator's zones were hidden, but their shapes, ids and properties [stayed in the files](bugs/erased-operators-zones-stay.md) of every node and in each new backup.
 Only a compaction rewrites the catalog, and one began only under a retention.
 

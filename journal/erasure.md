@@ -1,5 +1,7 @@
 # Erasing a device's history
 
+Subject: Erasure. Status: current.
+
 This is the design of 0.4.0. What it does to the engine has since [changed](erasing-only-the-period.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # A fault test that uses every feature at once
 
+Subject: Tests. Status: current.
+
 CI passed on release 0.4.0, and testers then found over a hundred bugs in an hour. Most lay where two features meet, and the worst needed only a retention on more than three nodes. `TogetherIT` is the test that was missing.
 
 ## The oracle

@@ -1,5 +1,7 @@
 # Each kind of load at its limit
 
+Subject: Waits and overload. Status: current.
+
 No operator may kill a node or slow another. So one operator brought each of these loads to a node of 1,200 MB on one or two cores, while a second raised four alerts a second.
 The node was then killed and started again. No node died, and each came back. Each row is one run on a busy machine.
 

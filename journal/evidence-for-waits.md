@@ -1,5 +1,7 @@
 # A wait runs down only on evidence
 
+Subject: Waits and overload. Status: current.
+
 This adds to [our-delay.md](our-delay.md), whose rule for a known delay stands.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Exact geometry, the same on every CPU
 
+Subject: Zones and the catalog. Status: current.
+
 ## Problem
 
 Three replicas and `replay` must agree on every alert, so a test of one point against one shape may not depend on the

@@ -1,5 +1,7 @@
 # The fault test
 
+Subject: Tests. Status: current.
+
 ## Cutting links without privileges
 
 The test must cut any direction between any two local nodes, in an ordinary user's build.

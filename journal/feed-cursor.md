@@ -1,5 +1,7 @@
 # A feed cursor that is short at any size, with nothing stored
 
+Subject: Requests, files and sinks. Status: current.
+
 ## Problem
 
 A reader's place is a place in every shard's log. It must fit a URL, work on any node, and survive failovers and splits. At about 7 characters a shard, 12 shards take

@@ -1,5 +1,7 @@
 # The figures of release 0.1.0
 
+Subject: Measurements. Status: a record of runs.
+
 The page of figures that the release had, kept as the base for comparisons. Its commands are those of that release.
 
 Every target, and what was measured against it. [Benchmarks](../docs/benchmarks.md) explains the commands and their keys, and

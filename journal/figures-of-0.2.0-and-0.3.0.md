@@ -1,5 +1,7 @@
 # The figures of 0.2.0 and 0.3.0
 
+Subject: Measurements. Status: a record of runs.
+
 This was the manual's page on performance until release 0.4.0.
 
 A figure is of release 0.2.0 unless it is said to be of 0.3.0, which only fixes bugs. [The journal](cost-of-the-fixes.md) has what those fixes cost.

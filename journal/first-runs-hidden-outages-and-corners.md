@@ -1,5 +1,7 @@
 # First runs, hidden outages and corners
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 [The search](the-likeliest-way.md) left six kinds of wrong journey, each with a fix to try. This is the account of three. In none was the fix that we had listed the one that we kept.

@@ -1,5 +1,7 @@
 # An owner, a standby and a keeper
 
+Subject: Replication and failover. Status: current.
+
 ## Problem
 
 In 0.1.0 [both followers rested](who-evaluates.md) under strain and both judged in calm. At scale 1 that was the worst of each. A calm cluster judged and archived every

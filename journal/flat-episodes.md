@@ -1,5 +1,7 @@
 # Episodes in flat cells
 
+Subject: The engine's state and speed. Status: current.
+
 ## The problem
 
 The collector took 8% of the CPU on `day` at scale 1. A histogram at scale 0.15 showed where the objects were: four devices in five are in a zone, and each had an

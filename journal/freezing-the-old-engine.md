@@ -1,5 +1,7 @@
 # Getting the rules of earlier releases out of the engine
 
+Subject: Membership and upgrades. Status: current.
+
 ## The problem
 
 The engine of 0.3.0 asked which rules it was under in 290 places, in 53 of its 123 files, and had no flag left in a device's row. The order stage was to be

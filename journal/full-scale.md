@@ -1,5 +1,7 @@
 # All three disasters on three small machines
 
+Subject: Measurements. Status: a record of runs.
+
 ## Problem
 
 `bench all --scale 1` is 800,000 live positions a second, an edit that reclassifies 2M devices, 108M positions of backlog, and a node killed 5 s in. On three machines of 4 cores it

@@ -1,5 +1,7 @@
 # Garbage is charged what it costs
 
+Subject: Waits and overload. Status: current.
+
 ## Problem
 
 An operator's work is metered in units of about 100 ns, so that it gets a quarter of a shard's time. The order stage's charges had been guessed.

@@ -1,5 +1,7 @@
 # An OpenAPI file that clients can be generated from
 
+Subject: Requests, files and sinks. Status: current.
+
 ## The problem
 
 The file was valid, and the server took its query parameters from it, but nobody had generated a client. A trial did. Python's client dropped a zone's own

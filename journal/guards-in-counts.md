@@ -1,5 +1,7 @@
 # Guards for the hot path that count, and do not time
 
+Subject: Tests. Status: current.
+
 The hot path is about to be rebuilt, and no test would have noticed a position that cost twice the garbage or bytes. A limit in time fails on a busy machine, so these guards count.
 
 ## Bytes for a position

@@ -1,5 +1,7 @@
 # Speeds whose unit is a guess
 
+Subject: Jitter and alerts. Status: current.
+
 A plain `speed` in the OsmAnd protocol is in knots from some apps and in metres a second from others. The node guesses from the sender's marks. A wrong guess [raised](bugs/knots-under-okhttp-give-false-speeding.md) or [missed](bugs/speeding-missed-behind-traccar.md) `speeding`.
 Only the engine has the track that could tell, and it did not know which speeds were guesses.
 

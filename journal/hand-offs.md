@@ -1,5 +1,7 @@
 # Judging once: hand-offs to the standby's memory
 
+Subject: Replication and failover. Status: superseded by [deleting-resting-standbys](deleting-resting-standbys.md).
+
 They make scale 1 1.18 times as fast, for 42 more bytes a position. [The last section](#the-decision) has the runs that decided to keep them.
 
 ## Problem

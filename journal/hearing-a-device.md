@@ -1,5 +1,7 @@
 # Hearing a device by its beat and its places
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 [Runs and holes](runs-and-holes.md) failed `DeafnessTest` on 30 to 55 of 10,000 seeds, where release 0.3.0 had failed about 4. Nothing in the model said that a device must be heard. That only followed from the costs, most of the time.

@@ -1,5 +1,7 @@
 # The Helm chart
 
+Subject: Membership and upgrades. Status: current.
+
 ## The problem
 
 Nothing helped to run a cluster on Kubernetes, and the usual StatefulSet does not fit a node that is never ready alone. There was no

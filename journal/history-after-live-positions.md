@@ -1,5 +1,7 @@
 # History that is sent after live positions
 
+Subject: Visits and recomputing. Status: current.
+
 In 0.3.0, `send --wait` of a year's history after a few live positions saved 727,521 rows, gave no visit and exited 0.
 
 The first plan was to have `send` count the rows that are over a day older than their device's present. That needs no help from the cluster, but cannot tell

@@ -1,5 +1,7 @@
 # History in a bucket
 
+Subject: History and backups. Status: current.
+
 Each copy of the history grows by 480 GB a day at scale 1, and could only be dropped. The aim was to keep a day on the disks and the rest in an S3 store, with one truck's day
 coming back in under 2 s.
 

@@ -1,5 +1,7 @@
 # How history is laid out on disk
 
+Subject: History and backups. Status: current.
+
 The manual held these details, which only a maintainer needs. [history-once.md](history-once.md) has the reasons and their numbers.
 
 ## Segments and packs

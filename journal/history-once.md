@@ -1,5 +1,7 @@
 # History is coded once, and merged without coding it again
 
+Subject: History and backups. Status: current.
+
 ## Problem
 
 At scale 1 the history took 1.27 µs of a position's 5.5: each of three replicas hashed, sorted and coded every row. A shard also made two files at each cut and never merged them, 755 on a node for 195M positions, and each checkpoint

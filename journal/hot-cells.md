@@ -1,5 +1,7 @@
 # The port files: many small costs, and no large one
 
+Subject: Zones and the catalog. Status: current.
+
 ## Problem
 
 On the peers' `port` files (5,000 zones, 4,000 trucks, 7.85 alerts a position) the engine did about 265,000 positions per

@@ -1,5 +1,7 @@
 # Filter each device's track, then keep a margin for each pair
 
+Subject: Jitter and alerts. Status: current.
+
 [Near an edge](yards.md) has what was changed later, the noise estimator among it.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Job zones
 
+Subject: Zones and the catalog. Status: current.
+
 A dispatcher makes a zone for one truck and one load, and wants it to end by itself. In a trial of 0.3.0, 36 of a job's 52 webhooks were about other trucks.
 The target is 2,000 such edits a second among 50M zones and 40M devices, at no cost to the devices that they do not name.
 

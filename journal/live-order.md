@@ -1,5 +1,7 @@
 # The order of a live device
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 Of 6,000 generated workdays with one fault, from seed 61,000,000, 58 had a wrong alert: 7 with a reboot, 24 with a step of the clock, 16 with both, and 11 with a differing copy. None had lost a position or sent one late. All were traced.

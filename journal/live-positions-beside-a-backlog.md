@@ -1,5 +1,7 @@
 # Live positions beside a backlog
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 Four known journeys were wrong on the streets after [the search](the-likeliest-way.md), and had not been traced. All four can be decided from their input.

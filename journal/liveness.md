@@ -1,5 +1,7 @@
 # Liveness apart from load
 
+Subject: Replication and failover. Status: current.
+
 ## Problem
 
 Heartbeats and votes shared one connection and one thread with relayed batches, and a heartbeat was a whole Ratis append, behind locks that are held while the disk works.

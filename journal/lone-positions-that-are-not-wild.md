@@ -1,5 +1,7 @@
 # Lone positions that others bear out
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 Four journeys on the streets were still wrong after [the search](the-likeliest-way.md). We traced each.

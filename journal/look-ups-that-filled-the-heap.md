@@ -1,5 +1,7 @@
 # Look-ups that filled the heap
 
+Subject: The engine's state and speed. Status: current.
+
 ## Problem
 
 In one run of the outside check, all three nodes died of `OutOfMemoryError`, with heaps of 1,200 MB and only 20,000 devices. That cluster had been unhealthy

@@ -1,5 +1,7 @@
 # Looking up each position that may be a copy
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 The engine knows a judged run by its two ends. A position whose `seq` and time both fitted between them was dropped as a copy. After a restart and a step back, new positions fit there too.

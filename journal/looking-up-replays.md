@@ -1,5 +1,7 @@
 # Telling a replay from a clock that was set back
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 With no `seq`, the engine knows a device's past only as spans of time. Positions inside such a span are a replay, or come from a clock that was set back. It decided by pace: five that came live were new, and any others were copies.

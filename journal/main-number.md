@@ -1,5 +1,7 @@
 # The main number: where 0.2.0 stands, and why
 
+Subject: Measurements. Status: a record of runs.
+
 **Goal.** Three times 0.1.0 on `day` at scale 1: about 1.85 µs a position over all three nodes, from 5.5. Wrong answers and lost data came first, and they took
 most of the release. This entry has the roofline, the profiles, and what the first speed work did and did not bring.
 

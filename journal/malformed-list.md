@@ -1,5 +1,7 @@
 # Where the list of malformed messages lives
 
+Subject: Requests, files and sinks. Status: current.
+
 A tracker's message that cannot be read has to be acknowledged, or it blocks the device. Release 0.3.0 left a counter and one log line in 10 s, neither of which an operator can see.
 That is how every position of a Traccar server could be dropped unnoticed. The list must show on any node and outlive a node, and a flood must not harm others.
 

@@ -1,5 +1,7 @@
 # From 6 to 100 machines: what held, and what did not
 
+Subject: Measurements. Status: a record of runs.
+
 ## The control plane
 
 Real processes on one machine, idle, grown from three nodes. Calls served a second, from `waypost_peer_calls_total`, as the median node and the busiest:

@@ -1,5 +1,7 @@
 # Making a sink cost what it delivers
 
+Subject: Requests, files and sinks. Status: current.
+
 ## The problem
 
 The target is 30,000 webhooks for under one core. In 0.3.0, 3,000 nearly tripled a node's CPU and opened 7,200 connections.

@@ -1,5 +1,7 @@
 # Many small senders
 
+Subject: The data path's speed. Status: current.
+
 Release 0.3.0 was run from 1,000 processes by a script that needed 110 GiB and did not test promise 5.
 
 ## One command

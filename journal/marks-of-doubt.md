@@ -1,5 +1,7 @@
 # Telling users what a clock leaves in doubt
 
+Subject: Order and clocks. Status: current.
+
 Two cases cannot be decided from what arrives: a slow clock that is set right, against a sleep; and a leap of weeks in a recording's last row, against a wrong date.
 The engine chose quietly, so a bill could be an hour short or a month long with nothing to show it. Alerts and visits now have `doubtful_s` and `doubtful_time`.
 

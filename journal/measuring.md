@@ -1,5 +1,7 @@
 # How the benchmark measures
 
+Subject: Measurements. Status: current.
+
 ## Latency counts from the schedule
 
 A sender that waits for the cluster hides the cluster's stalls. Each gateway therefore has a fixed timetable of batches, sends missed

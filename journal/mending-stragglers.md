@@ -1,5 +1,7 @@
 # The engine mends a straggler, so that nothing is left to review
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 In `day`, 1 position in 1,000 comes 12 to 30 s late, which is 800 a second at full scale. Each changes what the filter learns, so [each was reviewed](no-review-left-out.md) with 512 positions on either side.

@@ -1,5 +1,7 @@
 # Metering the judging
 
+Subject: Waits and overload. Status: current.
+
 ## The problem
 
 An ordinary key saved 50,000 identical zones and posted 3,000 positions inside them, 83 kB. That is 150M enters and 150M open pairs, 1.2 GB at 8 bytes

@@ -1,5 +1,7 @@
 # The order stage names its guesses
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 Two rounds of special cases left the order stage with 85 misjudged trips among 22,000 of four generators, and it said nothing of any. Only reviews, recomputations and imports could name a stretch.

@@ -1,5 +1,7 @@
 # A busy node shelves reviews, and drops none
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 A node whose reviews took over 1% of a thread dismissed stragglers that looked harmless, and ran the others with a quarter of the warm-up. That left 4 of 1,200 trips with other visits than in time, and each dismissed gap in `unobserved_s`.

@@ -1,5 +1,7 @@
 # How long a node with an old or empty disk must wait
 
+Subject: Membership and upgrades. Status: superseded by [waiting-for-an-administrator](waiting-for-an-administrator.md).
+
 ## Problem
 
 Such a node must catch up before it votes or answers. But a snapshot looks like a disk after a power cut, and a wiped disk like a new one. Two scripts lost acknowledged positions in these ways. The options were compared by reasoning, and only the chosen ones were built.

@@ -1,5 +1,7 @@
 # Old or new: counters and clocks that go wrong
 
+Subject: Order and clocks. Status: superseded by [runs-and-holes](runs-and-holes.md).
+
 ## The problem
 
 Release 0.1.0 knew a replay by one test: its `seq` and time are behind. A counter stuck at 0 and a clock corrected from local time to UTC pass that

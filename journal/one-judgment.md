@@ -1,5 +1,7 @@
 # What one judgment of live traffic costs
 
+Subject: The engine's state and speed. Status: current.
+
 The new order stage and mending had made the engine 60% dearer than that of 0.3.0, on the same traffic. This entry wins back two fifths of that, with the same alerts. The aim was to go below 0.3.0, and that is missed.
 
 ## How it was measured

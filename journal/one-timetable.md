@@ -1,5 +1,7 @@
 # One way of judging a saved track again
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 Testers, all models, showed 31 ways in which a review, a recomputation or an import gave wrong or missing visits. Most had one cause.

@@ -1,5 +1,7 @@
 # The new order stage was taken out once
 
+Subject: Order and clocks. Status: superseded by [hearing-a-device](hearing-a-device.md).
+
 The model of runs and holes (commit 0755dea6) passed the engine's own tests, and got about 2% of 20,000 troubled trips wrong where the old stage gets 19%. The first full CI on it failed in four ways that
 those tests could not see, so commit bcf638b7 reverts it.
 

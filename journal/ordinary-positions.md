@@ -1,5 +1,7 @@
 # The ordinary position: a third off, and no single cause
 
+Subject: The engine's state and speed. Status: current.
+
 ## Problem
 
 On the peers' `day` files the engine judged about 2.0M positions per CPU-second, under six times S2ShapeIndex against a target of ten. The

@@ -1,5 +1,7 @@
 # One rule for our delay
 
+Subject: Waits and overload. Status: current.
+
 This replaces the rules in [cluster-wide-waits.md](cluster-wide-waits.md). What happens when no report comes is in [evidence-for-waits.md](evidence-for-waits.md).
 
 ## Problem

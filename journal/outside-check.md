@@ -1,5 +1,7 @@
 # The outside check of corrected visits
 
+Subject: Tests. Status: a record of runs.
+
 **Problem.** A recording load test, kept apart from this repository, drives three nodes through faults and holds all that its clients sent and got against each promise. It was older than
 promise 8, and failed on two seeds. Someone who had written none of the code sorted its failures, and taught it that promise in [a patch](experiments/outside-checker.patch).
 

@@ -1,5 +1,7 @@
 # Overload: refusing is not free
 
+Subject: Waits and overload. Status: current.
+
 ## Problem
 
 In a storm, senders offer far more than shards can judge. The queue must stay with the senders, live positions must get through, and

@@ -1,5 +1,7 @@
 # Undoing the loss after a disk went back
 
+Subject: Replication and failover. Status: current.
+
 ## Problem
 
 A and C acknowledge an entry while B is down. C's disk is rolled back to a snapshot, and B and C start without A. Their disks hold the same bytes as if the entry had never been sent, so they must

@@ -1,5 +1,7 @@
 # Packing the rows of a log entry
 
+Subject: The data path's speed. Status: current.
+
 ## Problem
 
 An estimated 96 bytes pass between nodes for each position, and across a cloud's zones they cost more than the cores. The target is 48. The log is 61 of them: a row of 30 bytes, to two followers.

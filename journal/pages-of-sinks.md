@@ -1,5 +1,7 @@
 # What a sink holds while its receiver fails
 
+Subject: Requests, files and sinks. Status: current.
+
 A lane, which is one sink in one shard, kept its page of up to 8,000 alerts through all its tries. 160 webhooks on 12 shards so took 4.6 GB, and killed a node of 3 GB at each start.
 Only the option that was chosen was built. The others lost by reasoning.
 

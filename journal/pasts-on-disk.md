@@ -1,5 +1,7 @@
 # Devices' pasts on disk
 
+Subject: The engine's state and speed. Status: current.
+
 ## Problem
 
 A device's *past* is its ledger of runs and the outages that are remembered with it. Pasts [filled the memory budget](bugs/remembered-outages-keep-an-operator-refused.md), and only shrank after a day.

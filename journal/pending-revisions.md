@@ -1,5 +1,7 @@
 # Pending revisions, and replaying an export
 
+Subject: Zones and the catalog. Status: current.
+
 ## The problem
 
 Release 0.1.0 read a zone "as last saved". After `DELETE ...?effective_at=TOMORROW` the zone was gone from reads and exports, and went on alerting. The highest revision

@@ -1,5 +1,7 @@
 # Saying that a period is no longer whole
 
+Subject: History and backups. Status: current.
+
 After `--max-size` had dropped alerts, a month's visits came as 688 of 3,296, with exit 0 and no sign. That is an invoice cut to a fifth.
 Retention goes by arrival, and a query goes by the devices' own times, so a shard did not even know which periods it had cut into.
 

@@ -1,5 +1,7 @@
 # Placement: a pure planner, and owners that carry out its plan
 
+Subject: Membership and upgrades. Status: current.
+
 ## Problem
 
 Replicas must move for deaths, drains, racks and growth, and shards must split, while any node can crash at any step, and with no part of

@@ -1,5 +1,7 @@
 # The platform on twelve machines, and 6 nodes against 24
 
+Subject: Measurements. Status: a record of runs.
+
 ## The questions
 
 One machine of 32 cores can answer neither, since the nodes alone need 96.

@@ -1,5 +1,7 @@
 # The platform workload
 
+Subject: Measurements. Status: current.
+
 `day` has ten times too few devices and no edits, so it cannot show what stops a logistics platform. `platform` has 40M devices, 50M zones, 2,000 single edits a second and 30,000 webhooks.
 
 ## Choices

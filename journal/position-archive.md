@@ -1,5 +1,7 @@
 # The position archive: one bit stream per device, coded when a segment is written
 
+Subject: History and backups. Status: current.
+
 ## Problem
 
 The target is 8 bytes a position and replica, and a row as it is logged takes 29. All three replicas do the work, so each nanosecond counts three

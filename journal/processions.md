@@ -1,5 +1,7 @@
 # Hearing a tracker by its beat
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 Four faults were left after [deciding at a batch's end](deciding-at-a-batchs-end.md). One erratic tracker in 3,000 lost or swapped positions. Our delays changed the epochs of one in 2,500.

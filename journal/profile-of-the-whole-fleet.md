@@ -1,5 +1,7 @@
 # Where a position's time goes at scale 1
 
+Subject: Measurements. Status: a record of runs.
+
 ## Problem
 
 The [new order stage](cost-of-the-new-order-stage.md) made the cluster 30% slower than 0.3.0. Harnesses of one shard then showed gains in the [engine](one-judgment.md), the [log](packed-entries.md) and

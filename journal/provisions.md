@@ -1,5 +1,7 @@
 # One engine for rules 4 and 5
 
+Subject: Membership and upgrades. Status: current.
+
 ## The problem
 
 Many fixes change what the engine decides, and an entry that 0.4.0 logged must still give the alerts and the digest that it gave. Release 0.4.0 met that by freezing a copy of its predecessor's engine, which has about 19,000 lines.

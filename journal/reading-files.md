@@ -1,5 +1,7 @@
 # Reading files
 
+Subject: Requests, files and sinks. Status: current.
+
 Positions and zones come as people saved them, and the same readers sit on the HTTP path. The contract asks that a bad
 row cost no other, and the budget for a whole position is about 2 µs of CPU.
 

@@ -1,5 +1,7 @@
 # Recomputing a period, and importing history
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 A back-dated correction of a dock gave 200 and no new visit. `replay` found the missing stays, but nothing took them back in. History could be sent only before going live, and one month of it fired 547 webhooks.

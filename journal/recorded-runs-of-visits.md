@@ -1,5 +1,7 @@
 # Recorded runs of visits, corrections and erasures
 
+Subject: Visits and recomputing. Status: a record of runs.
+
 A recording load test, written by a model that wrote none of the product, drives 19 operators with 30 devices each through faults. It then checks what was sent and read against the promises.
 On 0.5.0 it failed in every run. This is each run since, and what each failure turned out to be. All nodes of a run shared six cores. Retention means 200 s of it, over 300 s of load.
 

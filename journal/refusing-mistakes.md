@@ -1,5 +1,7 @@
 # Refusing mistakes by name
 
+Subject: Requests, files and sinks. Status: current.
+
 ## The problem
 
 A model that billed with 0.5.0 misspelt a zone, then an operator, and then reversed a period. Each request gave 200 and no visits, which a billing job turns into an empty invoice.

@@ -1,5 +1,7 @@
 # Repeats after a silence
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 A tracker restarts its counter and its clock from the same values, loses its first 32 positions, and sends the next in a batch. By number and time they are a retry.

@@ -1,5 +1,7 @@
 # `replay` of a file whose rows are in no order
 
+Subject: Requests, files and sinks. Status: current.
+
 ## The problem
 
 A bus archive that was grouped by trip lacked 57 of 1,042 alerts in `replay`, which exited 0. File order stood for arrival and the clock was the greatest

@@ -1,5 +1,7 @@
 # The replicated log: Ratis, with our own transport and checkpoints
 
+Subject: Replication and failover. Status: current.
+
 ## Problem
 
 A position is acknowledged only once a majority has synced it, and alerts must be a pure function of what was committed.

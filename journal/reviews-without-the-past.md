@@ -1,5 +1,7 @@
 # Reviews that lack the device's past
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 The track filter remembers some 500 positions. Once retention had left a device fewer, a review began with a cold filter, which has another exit margin, and published that run's visits.

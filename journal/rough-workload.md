@@ -1,5 +1,7 @@
 # A fleet that misbehaves
 
+Subject: Measurements. Status: current.
+
 **Problem.** Release 0.1.0 scored about 1 wrong visit in 10,000 on `day`, and yet billed one stop in three bays and went deaf to real
 trackers. The simulator's devices all counted from 1, kept true time and never parked along a fence, so the score could not see any of it.
 

@@ -1,5 +1,7 @@
 # Passing over a row without decoding it
 
+Subject: The data path's speed. Status: current.
+
 ## The problem
 
 A profile of `bench day` at scale 1 came to 4,330 ns a position. Outside the engine, Raft and checkpoints it was flat. Three costs did no useful work:

@@ -1,5 +1,7 @@
 # Running the manual
 
+Subject: Tests. Status: current.
+
 `sh` blocks were run from the start. Whatever needed more than a running cluster was fenced as `console`, or put in a table, and so escaped: some ninety commands and requests.
 
 Copying each command into a test would leave two texts to drift apart. So `ManualIT` takes them from the pages, shrinks their loads by rule, and plays each in a scene that is chosen by a pattern. A new `bench` line

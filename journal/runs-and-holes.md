@@ -1,5 +1,7 @@
 # Runs and holes: one model for order
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 Release 0.3.0 gave a position its epoch when it arrived, from a few rows. What it doubted lay in five buffers (gaps, strays, stale rows, the leap and late backlogs), each of which saw a part

@@ -1,5 +1,7 @@
 # The finders' scripts before release 0.5.0
 
+Subject: Tests. Status: a record of runs.
+
 All 246 scripts with which testers had shown bugs of 0.4.0 and earlier releases ran once on commit 928d59fb, which lacks the last fixes before the release. Twelve ran at a time on twelve cores. Of them, 241 saw the right behaviour.
 
 | Script | Result | Why |

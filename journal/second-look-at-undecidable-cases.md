@@ -1,5 +1,7 @@
 # A second look at the cases that cannot be decided
 
+Subject: Order and clocks. Status: current.
+
 A bug may be called undecidable only if two real situations with different right answers give the same input. For each case below, a model that did not write its rule looked for a field
 that tells the two apart. This was done by reading, and nothing was run.
 

@@ -1,5 +1,7 @@
 # Reading what real senders send
 
+Subject: Requests, files and sinks. Status: current.
+
 Four failures of 0.3.0 had one cause: the format was chosen by the topic or URL, and then only our own names were read. I read each sender's source or documents for its defaults.
 None of these programs was run for this; the test messages are written from those sources.
 

@@ -1,5 +1,7 @@
 # Silence, speeding and the nearest devices
 
+Subject: Jitter and alerts. Status: current.
+
 In a trial of 0.3.0, a jammed trailer raised nothing, and polling could not tell a dead tracker from our own outage. Only the engine knows that difference, because its waits run on a clock that leaves out our delay.
 The options below that have no numbers were thought through and not built.
 

@@ -1,5 +1,7 @@
 # A simulator that stores nothing, and a truth that can be argued with
 
+Subject: Measurements. Status: current.
+
 ## Problem
 
 Every accuracy and latency figure rests on the simulator. At scale 1 it has 20M zones and 4M devices, it must run in up to

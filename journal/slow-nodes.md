@@ -1,5 +1,7 @@
 # A node that is slow but alive
 
+Subject: Membership and upgrades. Status: current.
+
 ## Problem
 
 In 0.3.0, one node with syncs 700 ms slower made the p99 of alerts 5.0 s, and one with links of 2 Mbit/s made it 8.6 s. Such a node still sends heartbeats, so it keeps

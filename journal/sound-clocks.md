@@ -1,5 +1,7 @@
 # One test of the saved track says whether its clock is sound
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 Reviews erred both ways. They trusted wrong times that no counter exposed, and so changed 96 of 2,000 trips that had a wrong clock and no late position. And they never overruled the engine,

@@ -1,5 +1,7 @@
 # Speeds and steps that mislead
 
+Subject: Jitter and alerts. Status: current.
+
 Three wrong results of release 0.5.0 came from taking one step at its word. `UnobservedTest` and `SpeedingTest` have them, and fail with the provisions off.
 
 ## Uneven steps counted as unobserved

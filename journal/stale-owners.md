@@ -1,5 +1,7 @@
 # A stale owner cannot alert, because it cannot commit
 
+Subject: Replication and failover. Status: current.
+
 ## Problem
 
 An owner freezes with lingers due. Another takes over and fires them. The first wakes, and must neither fire them again nor

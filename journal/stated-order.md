@@ -1,5 +1,7 @@
 # The order that a sender states wins
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 The order stage searches for the likeliest way through held positions, and prices each step in whole usual intervals. Its generator, `Journey`, shared that assumption: no truck stood, hurried or batched.

@@ -1,5 +1,7 @@
 # What a receiver does at a stop, and after a sleep
 
+Subject: Jitter and alerts. Status: current.
+
 Models that tested release 0.5.0 as users found five wrong results that need only an ordinary tracker. All come from rules that were tuned on simulated receivers, which never
 hold their place, never fall back on a mast and never wake with a bad fix. Each fix is behind its own provision. `SleeperTest` and `ParkedTest` have them, and fail with the provisions off.
 

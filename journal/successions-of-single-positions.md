@@ -1,5 +1,7 @@
 # Successions of single positions
 
+Subject: Order and clocks. Status: current.
+
 Positions are chained into runs as they come. In a batch with a reboot or a mistimed position, those chains can cross the break, and then no order of whole runs is right. With no times, a new count's numbers were also dropped as copies before its first one came.
 
 | Option | Wrong of 2,000 trips with a reboot, a step of the clock, both, or a differing copy |

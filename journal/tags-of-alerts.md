@@ -1,5 +1,7 @@
 # The tags of an alert whose revision is gone
 
+Subject: Requests, files and sinks. Status: current.
+
 Alerts name revisions, and readers look tags and properties up in the catalog. A compaction drops revisions that two kinds of alert still name: those that it raises itself, and the `resumed` of a silence that is open.
 Sinks with a tag lost both. Only the options that were chosen were built.
 

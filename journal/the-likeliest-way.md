@@ -1,5 +1,7 @@
 # One search for the likeliest way
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 [Deciding at a batch's end](deciding-at-a-batchs-end.md) left 26 of 20,000 fresh journeys wrong, and 35 on the streets. Each round of rules had halved the count, and no more.

@@ -1,5 +1,7 @@
 # Three kinds of wrong journey that look-ups settle
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 [The search](the-likeliest-way.md) left six kinds of wrong journey, each with a fix to try. These are three of them: retries that were judged twice, one or two positions lost just before an outage, and positions lost after a wild time.

@@ -1,5 +1,7 @@
 # An average that trails, a linger just outside, and leaps
 
+Subject: Jitter and alerts. Status: current.
+
 [jitter.md](jitter.md) and [yards.md](yards.md) have the filter and the waits near an edge. Release 0.3.0 left five kinds of wrong answer in them.
 I first widened each known failing test into a sweep over rates, depths and noise (`experiments/FilterSweeps.java`). Most were far commoner than their one test had shown.
 Tuning used seeds from 100,000 and the fleets' seeds 101 to 104. `experiments/filter-switches.patch` has every option below behind a switch.

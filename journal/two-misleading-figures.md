@@ -1,5 +1,7 @@
 # Two figures that looked like held positions
 
+Subject: Measurements. Status: a record of runs.
+
 ## Settled, with 7,235 positions held
 
 `AbuseIT` failed once with counters that skip by chance: `/v1/settled` was true while `held_positions` was not 0. We guessed that some devices held runs and did not count as waiting.

@@ -1,5 +1,7 @@
 # Upgrades: the first release must already behave well
 
+Subject: Membership and upgrades. Status: current.
+
 A later release can learn to read old data. What cannot be added later is how this one treats data that is newer than itself.
 
 ## What the reading found

@@ -1,5 +1,7 @@
 # A backlog's rows skip the sorting
 
+Subject: The engine's state and speed. Status: current.
+
 ## Problem
 
 [UploadCost](experiments/UploadCost.java) gives one engine the storm's devices alone, at scale 0.02, draining in 60 s. Over half of their positions are held, since most backlogs have lost one.

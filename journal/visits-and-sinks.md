@@ -1,5 +1,7 @@
 # Visits and sinks are both readers of the alert log
 
+Subject: Requests, files and sinks. Status: current.
+
 Figures are from `HistoryBenchmark` in `e2e`: three nodes, 5,000 trucks, 2,000 docks, a month of 7.2M visits and 14.4M alerts. The machine was shared, at a load of about 55 on 32 cores.
 
 ## Visits

@@ -1,5 +1,7 @@
 # Waiting for an administrator
 
+Subject: Membership and upgrades. Status: current.
+
 ## Problem
 
 Several known bugs had one shape. Two situations left a node the same evidence, the node assumed the harmless one, and in the other it lost data or gave a wrong answer. Each had been closed as "no fix is possible", which was true only of a node that must decide alone.

@@ -1,5 +1,7 @@
 # Holding positions while a gap is open
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 In the storm, 300,000 devices replay 360 positions each, and those that send newest first can have none judged until the last arrives.

@@ -1,5 +1,7 @@
 # Waiting for hidden gaps
 
+Subject: Order and clocks. Status: current.
+
 A device with no `seq`, or one that skips unevenly, can send a position ahead of others with nothing to show a gap. Judging it at once [cost alerts](bugs/sound-trackers-still-misjudged.md) in 86 of 20,000 sound trips.
 
 | Option | Outcome |

@@ -1,5 +1,7 @@
 # What each way in costs
 
+Subject: The data path's speed. Status: current.
+
 All figures here are from a 32-core machine that other work kept at a load of 25 to 140, so CPU time per position is inflated by
 shared caches and cores. Shares of one profile, and runs made side by side, can be compared. Absolute figures are pessimistic.
 

@@ -1,5 +1,7 @@
 # Tests that got weaker
 
+Subject: Tests. Status: current.
+
 [Those of 0.5.0](#the-nine-of-050) come last. A reader of the 427 commits between 0.3.0 and 0.4.0, a model, found 17 such changes. This is what has become of them.
 
 ## Restored

@@ -1,5 +1,7 @@
 # A webhook's addresses, headers and secrets
 
+Subject: Requests, files and sinks. Status: current.
+
 ## Addresses
 
 A webhook called only the first address of its name, so a receiver on the second of two got nothing. The cause was our own guard: we look the name up ourselves,

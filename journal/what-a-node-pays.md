@@ -1,5 +1,7 @@
 # What a node pays at any rate
 
+Subject: The data path's speed. Status: current.
+
 ## Problem
 
 Three nodes spent about 0.83 cores on work that does not grow with the positions. The target for all their work at 800,000 positions/s is 1.7 cores.

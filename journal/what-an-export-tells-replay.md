@@ -1,5 +1,7 @@
 # What an export must tell `replay`
 
+Subject: Visits and recomputing. Status: current.
+
 ## The problem
 
 `replay` of a cluster's export should give the cluster's alerts. The archive kept arrivals to the second and nothing of the cluster's own delays, so `replay`

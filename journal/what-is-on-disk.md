@@ -1,5 +1,7 @@
 # Knowing what is on disk
 
+Subject: Replication and failover. Status: current.
+
 ## Problem
 
 Release 0.1.0 could lose an acknowledged entry with every disk intact. A former leader returns with three entries that were never committed. Ratis drops

@@ -1,5 +1,7 @@
 # What places say of order
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 [Runs and holes](runs-and-holes.md) left 436 of 20,000 trips wrong, and hoped that they could not be decided. A model that had not written the order stage sorted them. The hope was wrong.

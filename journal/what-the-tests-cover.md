@@ -1,5 +1,7 @@
 # What each of the project's tests covers
 
+Subject: Tests. Status: current.
+
 The manual held these details, which only a maintainer needs. [Testing](../docs/testing.md) says how to run the tests.
 
 ## Power cuts

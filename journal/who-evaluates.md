@@ -1,5 +1,7 @@
 # Followers rest on a busy shard
 
+Subject: Replication and failover. Status: superseded by [fixed-roles](fixed-roles.md).
+
 ## Problem
 
 Judging is the largest cost, and it was paid three times. In a profile of `day`, the engine was 37% of a node's CPU and the history 15%. In `port` they are nearly all of it.

@@ -1,5 +1,7 @@
 # A time that leaps: silence or nonsense?
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 A live device's wild time is refuted by our clock. A recording has no such witness, so the first rule was a threshold: a step of up to 366 days

@@ -1,5 +1,7 @@
 # Near an edge, wait and date back
 
+Subject: Jitter and alerts. Status: current.
+
 ## Problem
 
 The rules scored about 1 wrong visit in 10,000 on `day`, whose zones stand apart and whose trucks park in the middle. On `rough` (seed 1, scale 0.001, 2 h)

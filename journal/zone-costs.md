@@ -1,5 +1,7 @@
 # What one operator's zones may cost everyone
 
+Subject: Zones and the catalog. Status: current.
+
 All runs were on a shared 32-core machine at a load of 50 to 190, one run each, so times are upper bounds.
 
 ## Uploads

@@ -1,5 +1,7 @@
 # Who changed a zone, and which zones hold a point
 
+Subject: Zones and the catalog. Status: current.
+
 ## `edited_by`
 
 A disputed bill often turns on a redrawn zone, and a revision said when it was saved but not by whom.

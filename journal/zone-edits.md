@@ -1,5 +1,7 @@
 # What a zone edit does to a device
 
+Subject: Jitter and alerts. Status: current.
+
 ## The problem
 
 An edit changes answers without any position. Earlier trials collected what goes wrong elsewhere: a deleted fence leaves visits open for

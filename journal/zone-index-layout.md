@@ -1,5 +1,7 @@
 # How the zone index and journal are laid out
 
+Subject: Zones and the catalog. Status: current.
+
 The manual held this description, which only a maintainer needs. The choices and their numbers are in [cell-index.md](cell-index.md), [hot-cells.md](hot-cells.md),
 [edge-patches.md](edge-patches.md) and [catalog-storage.md](catalog-storage.md).
 

@@ -1,5 +1,7 @@
 # A zone's properties on alerts and visits
 
+Subject: Requests, files and sinks. Status: current.
+
 A receiver that wanted an alert's customer or load had to fetch that revision of its zone, and a delete's exit named a revision with no properties at all.
 
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # Knowing a zone's history after it is dropped
 
+Subject: Zones and the catalog. Status: current.
+
 ## Problem
 
 A state with a past date is old history if the zone has had it, and otherwise a correction that overrides later edits. Once a compaction has dropped the revision, [the two look alike](bugs/import-again-reverts-zone-after-compaction.md).

@@ -1,5 +1,7 @@
 # Which zones a device has left since it was first heard
 
+Subject: Order and clocks. Status: current.
+
 ## The problem
 
 A visit from before a device's first position may be logged only if the pair has had no alert since. The row had 13 bits for that, so each zone that the device had left
