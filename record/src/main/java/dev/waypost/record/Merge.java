@@ -132,6 +132,7 @@ final class Merge {
   private final UnobservedTime unobserved;
   private final List<Guess> guesses = new ArrayList<>();
   private boolean hasRecounted;
+  private boolean heedsEveryChange;
 
   /// @param firstMillis the time of the runs' first position
   Merge(Map<Side, List<Visit>> visits, long firstMillis, Trust trust, UnobservedTime unobserved) {
@@ -139,6 +140,12 @@ final class Merge {
     this.trust = trust;
     this.unobserved = unobserved;
     visits.forEach((side, all) -> sides.put(side, Review.byZone(all)));
+  }
+
+  /// For new input that is a back-dated revision. The control may have met it part of the way, in
+  /// another job's period, so a small difference between the runs can stand for a large one.
+  void heedEveryChange() {
+    heedsEveryChange = true;
   }
 
   private Collection<List<Edge>> edgesByZone() {
@@ -228,7 +235,8 @@ final class Merge {
     }
     // The runs misjudge this. A change that is smaller than their error says nothing.
     Side before = hasNews ? Side.EARLIER : Side.CONTROL;
-    if (hunk.apartMillis(Side.FOUND, before) < hunk.apartMillis(Side.PUBLISHED, before)
+    if (!heedsEveryChange
+        && hunk.apartMillis(Side.FOUND, before) < hunk.apartMillis(Side.PUBLISHED, before)
         && hunk.lastRevision(Side.FOUND) <= hunk.lastRevision(before)) {
       return Side.PUBLISHED;
     }

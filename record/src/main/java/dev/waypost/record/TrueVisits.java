@@ -188,11 +188,17 @@ record TrueVisits(
                         && visit.endMillis() >= job.fromMillis()
                         && visit.enteredAtMillis() < job.toMillis());
     var unobserved = new UnobservedTime(archive, present);
+    boolean isBackdated =
+        archive
+            .edits()
+            .hasBackdated(
+                job.operator(), device, job.catalogVersion(), job.fromMillis(), job.toMillis());
     List<Visit> sifted =
         sifted(
             standing.stream().filter(visit -> job.hasZone(visit.zone())).toList(),
             versions,
-            outdated(job, archive, standing, versions),
+            isBackdated ? outdated(job, archive, standing, versions) : List.of(),
+            isBackdated,
             archive,
             present,
             guess -> {
@@ -241,14 +247,8 @@ record TrueVisits(
 
   /// The corrections that another job may have made by a revision which has since been replaced.
   /// They differ from the control, though the run misjudges nothing.
-  private List<Visit> outdated(
+  private static List<Visit> outdated(
       Recomputation job, Archive archive, List<Visit> standing, List<Correction> versions) {
-    if (!archive
-        .edits()
-        .hasBackdated(
-            job.operator(), device, job.catalogVersion(), job.fromMillis(), job.toMillis())) {
-      return List.of();
-    }
     ZoneCatalog catalog = archive.edits().catalog();
     Revisions revisions = catalog.revisions();
     return Stream.concat(
@@ -270,6 +270,7 @@ record TrueVisits(
       List<Visit> standing,
       List<Correction> versions,
       List<Visit> outdated,
+      boolean isBackdated,
       Archive archive,
       Present present,
       Consumer<Merge.Guess> guessed)
@@ -294,6 +295,9 @@ record TrueVisits(
               stretches.getFirst().firstMillis,
               Merge.Trust.over(outdated),
               new UnobservedTime(archive, present));
+      if (isBackdated) {
+        merge.heedEveryChange();
+      }
       List<Visit> merged = merge.visits();
       merge.guesses().forEach(guessed);
       return merged;

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -200,5 +201,32 @@ class ReviewsWithoutThePastTest {
     return shard.settle().visits().stream()
         .map(visit -> Trial.times(visit) + " less " + visit.unobservedMillis() / SECOND)
         .toList();
+  }
+
+  /// The revision is dated 189.5 s, and was saved at 196 s. Another job's period began at 191 s.
+  @Test
+  void aBackDatedRevisionMovesAnExitThoughTheControlHasMetItPartOfTheWay() throws Exception {
+    LongFunction<List<Visit>> endingAt =
+        millis ->
+            List.of(new Visit("van", "yard", 6, "e", 177_000, millis, millis, 0, 0, false, 1, 0));
+    List<Visit> found = endingAt.apply(189_500);
+    var merge =
+        new Merge(
+            Map.of(
+                Side.PUBLISHED,
+                endingAt.apply(196_000),
+                Side.FOUND,
+                found,
+                Side.EARLIER,
+                found,
+                Side.CONTROL,
+                endingAt.apply(191_000)),
+            0,
+            Merge.Trust.NONE,
+            null);
+
+    merge.heedEveryChange();
+
+    assertThat(merge.visits()).extracting(Visit::exitedAtMillis).containsExactly(189_500L);
   }
 }
