@@ -203,6 +203,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The baseline, and what changed after it](baseline.md) | A record of runs |
 | [Where the audit's calm p99 comes from](calm-p99-of-the-audit.md) | A record of runs |
 | [What the fixes of 0.5.0 cost](cost-of-the-fixes-of-0.5.0.md) | A record of runs |
+| [What the fixes of 0.6.0 cost](cost-of-the-fixes-of-0.6.0.md) | A record of runs |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | A record of runs |
 | [What the new order stage and corrected visits cost](cost-of-the-new-order-stage.md) | A record of runs |
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | A record of runs |

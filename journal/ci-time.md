@@ -118,3 +118,16 @@ Only cheaper starts or a second machine would lower the floor.
 - That the jobs with cores of their own could all start first. The fourth found no six empty cores, and held up the whole queue until another ended. `TimelyIT` now comes last, where the disk and the host are quiet too.
 
 In one trial at idle priority beside other work, the disk stalled for two minutes while `stacked` wrote its 9 GB, and a test of three seconds took 118. If that recurs, the abuses' folders could go to memory.
+
+### The first whole runs
+
+The first took 32 minutes and 637 of CPU, beside other work. The second had the machine nearly to itself, and took about 29. So the aim of 20 minutes is missed, and 32 cores that never idled would only just meet it.
+
+| Job | Wall, s | CPU, s | Remark |
+|---|---|---|---|
+| `abuse` | 1,332 | 4,410 | It alone is over 20 minutes, so it must be cut in two |
+| `manual` | 708 and 1,177 | 4,625 and 4,938 | In the slower run one example passed its ten minutes |
+| `builds` | 864 and 1,221 | 2,398 and 2,446 | |
+| `stacked` | 634 | 1,705 | |
+
+For the first five minutes only five jobs run, because three of them keep 20 cores to themselves and use about half. Fifty short jobs then fit in the last seven minutes.
