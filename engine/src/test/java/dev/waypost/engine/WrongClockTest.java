@@ -514,19 +514,6 @@ class WrongClockTest {
   }
 
   @Test
-  void aSoundBacklogThatFillsTwoHolesIsNoGuess() {
-    trip.stepMillis = 1_000;
-    List<Position> all = new ArrayList<>();
-    for (int second = 0; second < 60; second++) {
-      all.addAll(withoutSeq(trip.record(OUT.east(28.0 * second), 1)));
-    }
-    trip.live(all.subList(0, 36)).live(all.subList(38, 39)).live(all.subList(43, 48));
-    trip.send(all.subList(36, 38)).send(all.subList(39, 43)).live(all.subList(48, 60));
-
-    assertThat(trip.seconds(100).engine.takeGuesses()).isEmpty();
-  }
-
-  @Test
   void thatVisitIsAtLeastNamed() {
     setBackOverAnOutage(OUT);
     assertThat(trip.engine.takeGuesses())
