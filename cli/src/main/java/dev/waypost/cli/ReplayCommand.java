@@ -8,6 +8,7 @@ import dev.waypost.cli.replay.ScratchSpill;
 import dev.waypost.engine.Replay;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.position.PositionReader;
@@ -23,7 +24,9 @@ import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertTypes;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.record.GuessNotes;
 import dev.waypost.record.Unjudged;
@@ -123,6 +126,19 @@ final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     InputFile.read(zones, this::load);
     Replay replay = new Replay(catalog.catalog(), new ScratchSpill());
+    replay.setListener(
+        new Replay.Listener() {
+          @Override
+          public void judged(
+              Tick tick,
+              boolean isTrue,
+              PositionBatch rows,
+              AlertWriter out,
+              int from,
+              Outcome outcome) {
+            guesses.add(outcome.guesses(), 0);
+          }
+        });
     long refused =
         visits
             ? printVisits(replay)
@@ -185,7 +201,6 @@ final class ReplayCommand implements Callable<Integer> {
           () -> {
             out.print(AlertCursor.over(wanted.keep(alerts.toByteArray())));
             alerts.clear();
-            guesses.add(replay.engine().takeGuesses(), 0);
           };
       IOConsumer<byte[]> judge =
           rows -> {

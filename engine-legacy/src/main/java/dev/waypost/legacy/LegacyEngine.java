@@ -11,13 +11,8 @@ import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.legacy.handover.HandOver;
 import dev.waypost.model.AlertWriter;
-import dev.waypost.model.Amendment;
-import dev.waypost.model.ClockDoubt;
-import dev.waypost.model.CloseCall;
-import dev.waypost.model.Guess;
-import dev.waypost.model.LateStretch;
 import dev.waypost.model.MalformedException;
-import dev.waypost.model.Mending;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
@@ -141,43 +136,16 @@ public final class LegacyEngine implements ShardEngine {
   }
 
   @Override
-  public List<Amendment> takeAmendments() {
-    return frozen.takeAmendments();
-  }
-
-  @Override
-  public List<Mending> takeMended() {
-    return List.of();
-  }
-
-  @Override
-  public List<CloseCall> takeCloseCalls() {
-    return List.of();
-  }
-
-  @Override
-  public List<LateStretch> takeLate() {
-    return List.of();
-  }
-
-  @Override
-  public List<ClockDoubt> takeDoubtedClocks() {
-    return List.of();
-  }
-
-  @Override
-  public List<Guess> takeGuesses() {
-    return List.of();
-  }
-
-  @Override
-  public List<Reclassification> takeReclassifications() {
-    return frozen.takeReclassifications();
-  }
-
-  @Override
-  public List<RuntimeException> takeFaults() {
-    return frozen.takeFaults();
+  public Outcome takeOutcome() {
+    return new Outcome(
+        frozen.takeAmendments(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        frozen.takeReclassifications(),
+        frozen.takeFaults());
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
@@ -78,9 +79,9 @@ final class Replica {
       }
       engine.apply(
           entry.tick(), new PositionBatch().decode(entry.rows(), 0, entry.rows().length), log);
-      assertThat(engine.takeFaults()).isEmpty();
-      if (engine instanceof Engine current) {
-        surround.take(current);
+      Outcome outcome = engine.takeOutcome().orThrowFault();
+      if (engine instanceof Engine) {
+        surround.take(outcome);
       }
     }
     return this;
@@ -98,7 +99,7 @@ final class Replica {
 
   List<Alert> finish() {
     engine.finish(log);
-    assertThat(engine.takeFaults()).isEmpty();
+    assertThat(engine.takeOutcome().faults()).isEmpty();
     assertThat(engine.queries().waiting(null)).isZero();
     return log.cursor().drain();
   }

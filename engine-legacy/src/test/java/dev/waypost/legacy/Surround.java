@@ -7,6 +7,7 @@ import dev.waypost.engine.recall.Recall;
 import dev.waypost.engine.recall.Verdict;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
+import dev.waypost.model.Outcome;
 import java.util.Random;
 
 /// Stands in for the shard round an engine: it answers look-ups by chance, and takes what the
@@ -45,21 +46,17 @@ final class Surround {
             .toList());
   }
 
-  void take(Engine engine) {
-    engine.takeAmendments().forEach(each -> each.writeTo(taken));
-    for (var late : engine.takeLate()) {
+  void take(Outcome outcome) {
+    outcome.amendments().forEach(each -> each.writeTo(taken));
+    for (var late : outcome.late()) {
       lateStretches++;
       note(late.key(), late.fromMillis(), late.toMillis());
     }
-    engine.takeMended().forEach(each -> note(each.key(), each.timeMillis(), each.throughMillis()));
-    engine
-        .takeCloseCalls()
-        .forEach(each -> note(each.key(), each.timeMillis(), each.slackMillis()));
-    engine
-        .takeDoubtedClocks()
-        .forEach(each -> note(each.key(), each.fromMillis(), each.toMillis()));
-    engine
-        .takeReclassifications()
+    outcome.mended().forEach(each -> note(each.key(), each.timeMillis(), each.throughMillis()));
+    outcome.closeCalls().forEach(each -> note(each.key(), each.timeMillis(), each.slackMillis()));
+    outcome.doubtedClocks().forEach(each -> note(each.key(), each.fromMillis(), each.toMillis()));
+    outcome
+        .reclassifications()
         .forEach(each -> note(each.key(), each.editMillis(), each.untilMillis()));
   }
 

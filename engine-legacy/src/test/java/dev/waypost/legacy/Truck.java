@@ -65,7 +65,7 @@ final class Truck {
     positions.forEach(rows::add);
     Tick tick = Tick.of(nowMillis, elapsedMillis, zones.catalog().version()).within(allowance);
     engine.apply(tick, new PositionBatch().decode(rows.array(), 0, rows.size()), log);
-    assertThat(engine.takeFaults()).isEmpty();
+    assertThat(engine.takeOutcome().faults()).isEmpty();
   }
 
   void expect(String... alerts) {

@@ -23,14 +23,9 @@ import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.model.AlertWriter;
-import dev.waypost.model.Amendment;
-import dev.waypost.model.ClockDoubt;
-import dev.waypost.model.CloseCall;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
-import dev.waypost.model.Guess;
-import dev.waypost.model.LateStretch;
-import dev.waypost.model.Mending;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
@@ -39,7 +34,6 @@ import dev.waypost.model.SlotRange;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -278,49 +272,27 @@ public final class Engine implements ShardEngine {
   }
 
   @Override
-  public List<Amendment> takeAmendments() {
-    return take(world.amendments);
+  public Outcome takeOutcome() {
+    Outcome outcome = outcome();
+    world.amendments.clear();
+    world.late.clear();
+    world.guesses.clear();
+    world.reclassifications.clear();
+    pipeline.faults.clear();
+    return outcome;
   }
 
-  @Override
-  public List<Mending> takeMended() {
-    return world.late.takeMended();
-  }
-
-  @Override
-  public List<CloseCall> takeCloseCalls() {
-    return world.late.takeCloseCalls();
-  }
-
-  @Override
-  public List<LateStretch> takeLate() {
-    return world.late.take();
-  }
-
-  @Override
-  public List<ClockDoubt> takeDoubtedClocks() {
-    return world.late.takeDoubted();
-  }
-
-  @Override
-  public List<Guess> takeGuesses() {
-    return world.guesses.take();
-  }
-
-  @Override
-  public List<Reclassification> takeReclassifications() {
-    return take(world.reclassifications);
-  }
-
-  @Override
-  public List<RuntimeException> takeFaults() {
-    return take(pipeline.faults);
-  }
-
-  private static <T> List<T> take(List<T> list) {
-    List<T> taken = List.copyOf(list);
-    list.clear();
-    return taken;
+  /// What [#takeOutcome] would take.
+  public Outcome outcome() {
+    return new Outcome(
+        world.amendments,
+        world.late.stretches(),
+        world.late.mended(),
+        world.late.closeCalls(),
+        world.late.doubted(),
+        world.guesses.named(),
+        world.reclassifications,
+        pipeline.faults);
   }
 
   @Override

@@ -6,12 +6,12 @@ import dev.waypost.engine.recall.KeptExits;
 import dev.waypost.engine.recall.KeptTracks;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.storage.Spill;
-import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
@@ -27,7 +27,12 @@ public final class Replay {
   public interface Listener {
     /// The alerts of these rows are those of `out` from the offset `from` on.
     default void judged(
-        Tick tick, boolean hasTrueClock, PositionBatch rows, AlertWriter out, int from) {}
+        Tick tick,
+        boolean hasTrueClock,
+        PositionBatch rows,
+        AlertWriter out,
+        int from,
+        Outcome outcome) {}
 
     default void retired(byte[] key) {}
 
@@ -231,17 +236,14 @@ public final class Replay {
       current.exitRecalls().answerFrom(exits);
     }
     engine.replay(tick, hasArrivalTimes, batch.decode(rows, offset, length), out);
-    throwFault();
-    listener.judged(tick, hasArrivalTimes, batch, out, from);
-    // With no listener that takes these, they would pile up.
-    engine.takeMended();
-    engine.takeCloseCalls();
+    listener.judged(tick, hasArrivalTimes, batch, out, from, engine.takeOutcome().orThrowFault());
   }
 
   /// For alerts that no tick raised.
   private void tellOfAlerts(AlertWriter out, int from) {
     Tick tick = Tick.of(tickedMillis == ABSENT ? 0 : tickedMillis, 0, catalog.version());
-    listener.judged(tick, hasArrivalTimes, batch.decode(new byte[0], 0, 0), out, from);
+    batch.decode(new byte[0], 0, 0);
+    listener.judged(tick, hasArrivalTimes, batch, out, from, engine.takeOutcome().orThrowFault());
   }
 
   /// Ends the file, and with it every wait.
@@ -254,14 +256,7 @@ public final class Replay {
     }
     int from = out.size();
     engine.finish(out);
-    throwFault();
     tellOfAlerts(out, from);
-  }
-
-  private void throwFault() {
-    if (engine.count(Counter.FAULTS) > 0) {
-      throw engine.takeFaults().getFirst();
-    }
   }
 
   public ShardEngine engine() {

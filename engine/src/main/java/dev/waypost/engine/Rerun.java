@@ -17,11 +17,13 @@ import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.EditedOperator;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.ClockDoubt;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.FilterState;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -185,7 +187,15 @@ public final class Rerun {
     passEdits(millis, catalogVersion);
     row.add(position);
     tick(millis, catalogVersion);
-    return engine.takeDoubtedClocks().isEmpty() && engine.count(Counter.LATE) == late;
+    return !takeDoubt() && engine.count(Counter.LATE) == late;
+  }
+
+  /// Whether the engine has doubted a time since the last call, or the last position.
+  public boolean takeDoubt() {
+    List<ClockDoubt> doubted = pipeline.world.late.doubted();
+    boolean any = !doubted.isEmpty();
+    doubted.clear();
+    return any;
   }
 
   /// Has the filter know the receiver as well as it did in another state, but none of its places.
@@ -245,7 +255,7 @@ public final class Rerun {
         alerts);
     row.clear();
     if (engine.count(Counter.FAULTS) > 0) {
-      throw engine.takeFaults().getFirst();
+      throw pipeline.faults.getFirst();
     }
   }
 

@@ -4,18 +4,12 @@ import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.AlertWriter;
-import dev.waypost.model.Amendment;
-import dev.waypost.model.ClockDoubt;
-import dev.waypost.model.CloseCall;
-import dev.waypost.model.Guess;
-import dev.waypost.model.LateStretch;
-import dev.waypost.model.Mending;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -65,29 +59,8 @@ public interface ShardEngine {
   /// none is behind, or one can go on now.
   long debt();
 
-  /// The amendments of visits since the last call.
-  List<Amendment> takeAmendments();
-
-  /// The positions since the last call that were not judged in their place, and may be no copies.
-  List<LateStretch> takeLate();
-
-  /// The stragglers since the last call that were judged in their place after all.
-  List<Mending> takeMended();
-
-  /// Those since the last call.
-  List<CloseCall> takeCloseCalls();
-
-  /// The devices whose own times it has not gone by, since the last call.
-  List<ClockDoubt> takeDoubtedClocks();
-
-  /// The stretches since the last call that it could only guess at, or could not judge.
-  List<Guess> takeGuesses();
-
-  /// The devices that [#reclassify] has reached since the last call.
-  List<Reclassification> takeReclassifications();
-
-  /// Why judging devices failed since the last call. Each is a bug, to be logged loudly.
-  List<RuntimeException> takeFaults();
+  /// What it has made of the ticks since the last call, besides their alerts.
+  Outcome takeOutcome();
 
   Saved capture();
 

@@ -45,7 +45,7 @@ record Compaction(CatalogWriter next, Survivors survivors) {
 
   Engine move(Engine engine, AlertWriter log) throws IOException {
     engine.prepareMove(survivors, log);
-    for (RuntimeException fault : engine.takeFaults()) {
+    for (RuntimeException fault : engine.outcome().faults()) {
       throw fault;
     }
     return engine.moveTo(next.catalog(), survivors);

@@ -127,7 +127,7 @@ class CompactionSimulationTest {
   }
 
   private static Set<String> takeMended(Replica replica) {
-    return replica.engine.takeMended().stream()
+    return replica.engine.takeOutcome().mended().stream()
         .map(each -> DeviceKey.operator(each.key(), 0) + "/" + DeviceKey.device(each.key(), 0))
         .collect(toSet());
   }

@@ -228,7 +228,7 @@ class CompactionTest {
 
     trip.compact(horizonMillis).send(late).seconds(100);
 
-    assertThat(trip.engine.takeLate()).hasSize(1);
+    assertThat(trip.engine.outcome().late()).hasSize(1);
   }
 
   @Test

@@ -44,7 +44,7 @@ class DroppedTrackTest {
     }
     assertThat(road.visited()).hasSize(seconds / 30);
     assertThat(road.trip.count(Counter.RESTARTS)).isZero();
-    assertThat(road.trip.engine.takeGuesses()).isEmpty();
+    assertThat(road.trip.engine.outcome().guesses()).isEmpty();
   }
 
   @Test
@@ -71,7 +71,7 @@ class DroppedTrackTest {
     }
 
     assertThat(road.visited()).hasSize(40 + 33);
-    assertThat(road.trip.engine.takeGuesses())
+    assertThat(road.trip.engine.outcome().guesses())
         .extracting(Guess::fromMillis, Guess::toMillis, Guess::cause)
         .containsExactly(
             tuple(

@@ -194,7 +194,7 @@ class FleetTest {
     AlertWriter out = new AlertWriter();
     engine.apply(Tick.of(trip.wallMillis, 0, 2), rows.array(), 0, rows.size(), out);
     engine.apply(Tick.of(trip.wallMillis + 5_000, 5_000, 2), new byte[0], 0, 0, out);
-    assertThat(engine.takeFaults()).hasSize(1);
+    assertThat(engine.outcome().faults()).hasSize(1);
     assertThat(out.cursor().drain())
         .extracting(Trip::line)
         .containsExactly("exit A 4", "enter A 5", "enter B 5");
@@ -216,14 +216,14 @@ class FleetTest {
     AlertWriter out = new AlertWriter();
     engine.apply(Tick.of(trip.wallMillis, 0, 1), rows.array(), 0, rows.size(), out);
     assertThat(out.cursor().drain()).extracting(Alert::device).containsExactly("d0", "d1");
-    assertThat(engine.takeFaults()).singleElement().asString().contains("d0", "afresh");
+    assertThat(engine.outcome().faults()).singleElement().asString().contains("d0", "afresh");
     Position skipped = fleet(OPERATOR, 0, 1, IN, 2).getFirst();
-    assertThat(engine.takeGuesses())
+    assertThat(engine.outcome().guesses())
         .singleElement()
         .returns(Guess.Cause.FAILED, Guess::cause)
         .returns("d0", guess -> DeviceKey.device(guess.key(), 0))
         .returns(skipped.timeMillis(), Guess::toMillis);
-    assertThat(engine.takeLate())
+    assertThat(engine.outcome().late())
         .singleElement()
         .returns(skipped.timeMillis(), LateStretch::toMillis);
     assertThat(engine.queries().device(OPERATOR, "d0").orElseThrow().waits()).isEmpty();

@@ -29,7 +29,7 @@ class GarbledTest {
     Trip unmetered = play(Allowance.UNMETERED, rows);
 
     assertThat(unmetered.alerts()).isNotEmpty();
-    assertThat(unmetered.engine.takeGuesses())
+    assertThat(unmetered.engine.outcome().guesses())
         .extracting(Guess::cause)
         .contains(Guess.Cause.LEFT_OUT);
     for (int work : new int[] {100, 1_000, 3_000, 30_000}) {
@@ -51,7 +51,7 @@ class GarbledTest {
     Trip shuffled = play(Allowance.UNMETERED, rows);
 
     assertThat(times(shuffled)).hasSize(60).isEqualTo(inOrder);
-    assertThat(shuffled.engine.takeGuesses()).isEmpty();
+    assertThat(shuffled.engine.outcome().guesses()).isEmpty();
   }
 
   private static List<Long> times(Trip trip) {

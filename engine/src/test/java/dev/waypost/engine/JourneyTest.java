@@ -223,7 +223,7 @@ class JourneyTest {
             .orElseThrow()
             .position()
             .timeMillis();
-    assertThat(trip.engine.takeGuesses())
+    assertThat(trip.engine.outcome().guesses())
         .anyMatch(guess -> guess.fromMillis() <= millis && millis <= guess.toMillis());
   }
 

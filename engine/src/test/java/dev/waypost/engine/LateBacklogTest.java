@@ -151,7 +151,7 @@ class LateBacklogTest {
     trip.seconds(150).send(trip.record(IN.east(600), 1).getFirst().withFloor(51));
     trip.stay(IN, positionsFirst).restart().send(backlog).stay(IN, 20);
     trip.expect("enter A 52");
-    assertThat(trip.engine.takeLate()).hasSize(1);
+    assertThat(trip.engine.outcome().late()).hasSize(1);
   }
 
   @Test
@@ -223,7 +223,7 @@ class LateBacklogTest {
     trip.stay(OUT, 20);
     List<Position> backlog = join(trip.record(OUT, 10), trip.record(bay, 20));
     trip.stay(bay, 15).send(backlog).expect().stay(bay, 70).expect("enter bay0 51");
-    assertThat(trip.engine.takeLate()).hasSize(1);
+    assertThat(trip.engine.outcome().late()).hasSize(1);
   }
 
   @Test
@@ -246,7 +246,7 @@ class LateBacklogTest {
     }
     own.live(all.subList(0, 9)).live(all.subList(19, 24)).seconds(100).send(all.subList(9, 19));
     own.expect("enter A 20 crossed", "exit A 20 crossed");
-    assertThat(own.engine.takeLate()).hasSize(1);
+    assertThat(own.engine.outcome().late()).hasSize(1);
   }
 
   @Test
@@ -256,7 +256,7 @@ class LateBacklogTest {
     trip.seconds(60).edit(Trip.zone("A", Shape.box(10.000, 50.000, 10.004, 50.002)));
     trip.seconds(20).stay(Trip.FAR, 20).send(backlog).seconds(100);
     trip.expect("enter A 10 r2 zone_edit presumed", "exit A 47 r2");
-    assertThat(trip.engine.takeLate()).hasSize(1);
+    assertThat(trip.engine.outcome().late()).hasSize(1);
   }
 
   @Test

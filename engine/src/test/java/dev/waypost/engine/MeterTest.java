@@ -94,7 +94,7 @@ class MeterTest {
       trip.seconds(1);
     }
     assertThat(trip.engine.isBehind(OPERATOR)).isFalse();
-    assertThat(trip.engine.takeFaults()).isEmpty();
+    assertThat(trip.engine.outcome().faults()).isEmpty();
   }
 
   /// Ticks until `alerts` have come, none of the ticks with more than its allowance and a position.
@@ -228,7 +228,7 @@ class MeterTest {
     trip.restart().send(backlog).seconds(1);
     assertThat(trip.alerts()).hasSize(40_002);
     assertThat(trip.count(Counter.LATE_VISITS)).isEqualTo(1);
-    assertThat(trip.engine.takeLate()).hasSize(1);
+    assertThat(trip.engine.outcome().late()).hasSize(1);
   }
 
   @Test

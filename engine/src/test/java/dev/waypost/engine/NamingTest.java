@@ -18,7 +18,7 @@ class NamingTest {
 
   private record Result(long seed, boolean sound, boolean right, boolean named) {
     Result(long seed, boolean sound, boolean right, Trip played) {
-      this(seed, sound, right, !played.engine.takeGuesses().isEmpty());
+      this(seed, sound, right, !played.engine.outcome().guesses().isEmpty());
     }
   }
 

@@ -98,7 +98,7 @@ class PresumedTimesTest {
     trip.seconds(400).send(backlog);
     trip.expect(ENTERED, "linger A 6 presumed", "exit A 7", "enter A 9", "exit A 11");
     assertThat(times(trip)).isSorted();
-    assertThat(trip.engine.takeAmendments())
+    assertThat(trip.engine.outcome().amendments())
         .extracting(Amendment::episode, Amendment::enteredAtMillis, Amendment::exitedAtMillis)
         .containsExactly(
             tuple(trip.alerts().get(2).episode(), Position.ABSENT, timeOf(7)),

@@ -74,7 +74,7 @@ class RebootTest {
         .send(newestFirst ? backlog.reversed() : backlog)
         .stay(IN, 20)
         .expect("enter A 81");
-    assertThat(trip.engine.takeLate()).hasSize(1);
+    assertThat(trip.engine.outcome().late()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -116,7 +116,7 @@ class RebootTest {
     trip.stay(IN, 1).expect("enter A 150");
     trip.send(newestFirst ? backlog.reversed() : backlog).stay(IN, 20).seconds(100);
     trip.expect("enter A 150");
-    assertThat(trip.engine.takeLate()).hasSize(1);
+    assertThat(trip.engine.outcome().late()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -86,7 +86,7 @@ final class Replica {
         .filter(p -> slots.contains(DeviceKey.slot(p.operator(), p.device())))
         .forEach(rows::add);
     engine.apply(tick, rows.array(), 0, rows.size(), log);
-    for (RuntimeException fault : engine.takeFaults()) {
+    for (RuntimeException fault : engine.outcome().faults()) {
       throw fault;
     }
   }
@@ -119,7 +119,7 @@ final class Replica {
 
   List<Alert> finish() {
     engine.finish(log);
-    assertThat(engine.takeFaults()).isEmpty();
+    assertThat(engine.outcome().faults()).isEmpty();
     assertThat(engine.queries().waiting(null)).isZero();
     assertThat(engine.count(Counter.DEVICES_WAITING)).isZero();
     assertThat(engine.count(Counter.HELD)).isZero();

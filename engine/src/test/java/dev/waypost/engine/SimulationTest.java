@@ -475,7 +475,7 @@ class SimulationTest {
       known[0] = second;
       List<Arrival> arrivals = bySecond.getOrDefault(second, List.of());
       replica.apply(Tick.of(Story.millis(second), 1_000, replica.versionAt(second)), arrivals);
-      for (Mending each : replica.engine.takeMended()) {
+      for (Mending each : replica.engine.takeOutcome().mended()) {
         models
             .get(List.of(DeviceKey.operator(each.key(), 0), DeviceKey.device(each.key(), 0)))
             .mendings

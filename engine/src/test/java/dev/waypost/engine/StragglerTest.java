@@ -44,8 +44,8 @@ class StragglerTest {
     trip.stay(IN, 4).send(straggler).stay(OUT, 6);
 
     assertThat(trip.alerts().getLast().unobservedMillis()).isZero();
-    assertThat(trip.engine.takeLate()).isEmpty();
-    assertThat(trip.engine.takeMended()).singleElement().matches(it -> !it.changesVisits());
+    assertThat(trip.engine.outcome().late()).isEmpty();
+    assertThat(trip.engine.outcome().mended()).singleElement().matches(it -> !it.changesVisits());
   }
 
   @Test
@@ -94,7 +94,7 @@ class StragglerTest {
     trip.stay(IN, 4).send(straggler).stay(OUT, 1).expect("enter A 12", "exit A 16");
 
     assertThat(trip.alerts().getLast().enteredAtMillis()).isEqualTo(timeOf(12));
-    Mending mending = trip.engine.takeMended().getFirst();
+    Mending mending = trip.engine.outcome().mended().getFirst();
     assertThat(mending.logged()).map(Stay::enteredAtMillis).containsExactly(timeOf(12));
     assertThat(mending.timely()).map(Stay::enteredAtMillis).containsExactly(timeOf(11));
   }
@@ -105,8 +105,8 @@ class StragglerTest {
     List<Position> stragglers = trip.record(Trip.EDGE.east(-12), 3);
     trip.stay(Trip.EDGE.east(4), 3).send(stragglers).stay(Trip.EDGE.east(4), 12).expect();
 
-    assertThat(trip.engine.takeLate()).hasSize(1);
-    assertThat(trip.engine.takeMended()).hasSizeLessThan(3);
+    assertThat(trip.engine.outcome().late()).hasSize(1);
+    assertThat(trip.engine.outcome().mended()).hasSizeLessThan(3);
   }
 
   @Test
@@ -115,8 +115,8 @@ class StragglerTest {
     List<Position> straggler = trip.record(IN, 1);
     trip.stay(IN, 12).send(straggler);
 
-    assertThat(trip.engine.takeLate()).hasSize(1);
-    assertThat(trip.engine.takeMended()).isEmpty();
+    assertThat(trip.engine.outcome().late()).hasSize(1);
+    assertThat(trip.engine.outcome().mended()).isEmpty();
   }
 
   @Test
@@ -129,6 +129,6 @@ class StragglerTest {
 
   private static List<CloseCall> closeCallsAfterStaying(int positions) {
     Trip trip = Trip.nearA(Trip.LINGER_300).stay(IN, positions).drive(IN, 19, 10);
-    return trip.engine.takeCloseCalls();
+    return trip.engine.outcome().closeCalls();
   }
 }

@@ -274,7 +274,7 @@ final class Trip {
   }
 
   List<Alert> alerts() {
-    assertThat(engine.takeFaults()).isEmpty();
+    assertThat(engine.outcome().faults()).isEmpty();
     return out.cursor().drain();
   }
 

@@ -502,7 +502,7 @@ class WrongClockTest {
   void andThatOutageKeepsItsOwn() {
     setBackOverAnOutage(OUT.east(1));
     assertThat(trip.alerts()).extracting(Alert::timeMillis).containsExactly(timeOf(26), timeOf(31));
-    assertThat(trip.engine.takeGuesses()).isEmpty();
+    assertThat(trip.engine.outcome().guesses()).isEmpty();
   }
 
   /// Some positions of the two clocks are then the same in every field.
@@ -516,7 +516,7 @@ class WrongClockTest {
   @Test
   void thatVisitIsAtLeastNamed() {
     setBackOverAnOutage(OUT);
-    assertThat(trip.engine.takeGuesses())
+    assertThat(trip.engine.outcome().guesses())
         .anyMatch(guess -> guess.fromMillis() < timeOf(26) && timeOf(26) <= guess.toMillis())
         .anyMatch(guess -> guess.fromMillis() < timeOf(31) && timeOf(31) <= guess.toMillis());
   }

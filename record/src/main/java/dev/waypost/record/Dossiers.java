@@ -3,7 +3,6 @@ package dev.waypost.record;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.Engine;
-import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.pipeline.Erasing;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
@@ -18,6 +17,7 @@ import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
@@ -87,34 +87,33 @@ public final class Dossiers {
   /// corrections of both are added to `alerts`, which have yet to be appended to `history`.
   public void follow(
       long stamp,
-      ShardEngine engine,
+      Rules rules,
+      Outcome outcome,
       AlertWriter alerts,
       List<ReviewVerdict> verdicts,
       ShardHistory history) {
-    if (engine.rules().isBeforeV4()) {
-      engine.takeAmendments().forEach(amendment -> history.amend(stamp, amendment));
+    if (rules.isBeforeV4()) {
+      outcome.amendments().forEach(amendment -> history.amend(stamp, amendment));
     } else {
-      guesses.add(engine.takeGuesses(), stamp / 1000);
-      List<Mending> mended = engine.takeMended();
-      mended.stream()
-          .filter(Dossiers::asksForAnything)
-          .forEach(each -> follow(stamp, engine.rules(), each));
-      for (CloseCall call : engine.takeCloseCalls()) {
+      guesses.add(outcome.guesses(), stamp / 1000);
+      List<Mending> mended = outcome.mended();
+      mended.stream().filter(Dossiers::asksForAnything).forEach(each -> follow(stamp, rules, each));
+      for (CloseCall call : outcome.closeCalls()) {
         if (hashes.containsKey(DeviceKey.tableHash(call.key(), 0))) {
           put(get(call.key()).closeCall(stamp, call));
         }
       }
-      List<ClockDoubt> doubted = engine.takeDoubtedClocks();
+      List<ClockDoubt> doubted = outcome.doubtedClocks();
       doubts.follow(history.lastStamp(), stamp, doubted);
       for (ClockDoubt doubt : doubted) {
         Dossier dossier = get(doubt.key());
         put(dossier.alerted(stamp, dossier.fromMillis()).withoutMending());
       }
-      follow(stamp, engine.rules(), alerts, engine.takeAmendments(), engine.takeLate(), verdicts);
+      follow(stamp, rules, alerts, outcome.amendments(), outcome.late(), verdicts);
       // These matter only to a review, which this entry may just have called for.
       mended.stream()
           .filter(each -> !asksForAnything(each))
-          .forEach(each -> follow(stamp, engine.rules(), each));
+          .forEach(each -> follow(stamp, rules, each));
     }
   }
 

@@ -8,6 +8,7 @@ import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
@@ -69,11 +70,17 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
   }
 
   @Override
-  public void judged(Tick tick, boolean trueClock, PositionBatch rows, AlertWriter out, int from) {
+  public void judged(
+      Tick tick,
+      boolean trueClock,
+      PositionBatch rows,
+      AlertWriter out,
+      int from,
+      Outcome outcome) {
     hasTrueClock = trueClock;
     version = tick.catalogVersion();
     groups.append(Arrays.copyOfRange(out.array(), from, out.size()), 0);
-    append(tick.wallMillis() * 1000, rows, List.of());
+    append(tick.wallMillis() * 1000, rows, outcome, List.of());
   }
 
   @Override
@@ -86,10 +93,16 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
     reclassified.add(event);
   }
 
-  private void append(long wallMicros, PositionBatch rows, List<ReviewVerdict> verdicts) {
+  private void append(
+      long wallMicros, PositionBatch rows, Outcome outcome, List<ReviewVerdict> verdicts) {
     long stamp = Math.max(history.lastStamp() + 1, wallMicros);
     dossiers.follow(
-        stamp, engine.get(), groups, claims.follow(groups, verdicts, SlotRange.ALL), history);
+        stamp,
+        engine.get().rules(),
+        outcome,
+        groups,
+        claims.follow(groups, verdicts, SlotRange.ALL),
+        history);
     var context =
         new ShardHistory.Context(
             version,
@@ -105,7 +118,7 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
   }
 
   void log(ReviewVerdict verdict) {
-    append(0, noRows, List.of(verdict));
+    append(0, noRows, Outcome.NONE, List.of(verdict));
   }
 
   /// Corrects all that is left to correct, once the engine has ended every wait. Returns the

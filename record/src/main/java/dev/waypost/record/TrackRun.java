@@ -146,7 +146,7 @@ final class TrackRun {
       return false;
     }
     asCame.run.engine().finish(asCame.run.alerts());
-    return asCame.run.engine().takeLate().stream()
+    return asCame.run.engine().takeOutcome().late().stream()
         .noneMatch(
             late -> late.fromMillis() <= row.timeMillis() && row.timeMillis() <= late.toMillis());
   }
@@ -309,7 +309,7 @@ final class TrackRun {
     if (ending == Ending.END_OF_FILE) {
       run.engine().finish(run.alerts());
     }
-    if (!run.engine().takeDoubtedClocks().isEmpty()) {
+    if (run.takeDoubt()) {
       doubtMillis = Objects.requireNonNull(last).row().timeMillis();
     }
     DeviceStatus status = status();
@@ -353,7 +353,7 @@ final class TrackRun {
       }
     }
     OpenVisits.of(status()).forEach(open -> byEpisode.put(open.episode(), open));
-    for (Amendment amendment : run.engine().takeAmendments()) {
+    for (Amendment amendment : run.engine().takeOutcome().amendments()) {
       byEpisode.computeIfPresent(amendment.episode(), (_, visit) -> visit.with(amendment));
     }
     return seam.joinedTo(List.copyOf(byEpisode.values()));

@@ -39,7 +39,7 @@ final class UntimedRows {
 
   private void noteLate(Rerun run) {
     run.alerts().clear();
-    for (LateStretch stretch : run.engine().takeLate()) {
+    for (LateStretch stretch : run.engine().takeOutcome().late()) {
       long fromMillis =
           cameLate(stretch.fromMillis())
               ? late.floorKey(stretch.fromMillis())

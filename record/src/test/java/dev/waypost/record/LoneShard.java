@@ -14,6 +14,7 @@ import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
@@ -207,9 +208,9 @@ final class LoneShard implements Reviewer.Host {
       }
     }
     engine.apply(tick, batch.decode(rows.array(), 0, rows.size()), alerts);
-    assertThat(engine.takeFaults()).isEmpty();
-    engine.takeReclassifications().forEach(record::reclassified);
-    record.judged(tick, true, batch, alerts, from);
+    Outcome outcome = engine.takeOutcome().orThrowFault();
+    outcome.reclassifications().forEach(record::reclassified);
+    record.judged(tick, true, batch, alerts, from, outcome);
     rows.clear();
     if (reviewing && nowMillis - reviewedMillis >= 1000) {
       reviewedMillis = nowMillis;

@@ -14,6 +14,7 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Hindrance;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
@@ -199,8 +200,8 @@ public final class ShardState {
     }
     engine.apply(tick, positions, alerts);
     devices = engine.count(Counter.DEVICES);
-    var context = contextOf(entry, hindered, engine.takeReclassifications());
-    keepResults(stamp, verdicts, context);
+    Outcome outcome = engine.takeOutcome();
+    keepResults(stamp, outcome, verdicts, contextOf(entry, hindered, outcome.reclassifications()));
     for (Command command : entry.commands()) {
       if (command instanceof Command.Reclassify edit) {
         engine.reclassify(edit.operator(), edit.editVersion());
@@ -251,13 +252,21 @@ public final class ShardState {
   }
 
   private void keepResults(
-      long stamp, List<ReviewVerdict> verdicts, ShardHistory.@Nullable Context context) {
-    for (RuntimeException fault : engine().takeFaults()) {
+      long stamp,
+      Outcome outcome,
+      List<ReviewVerdict> verdicts,
+      ShardHistory.@Nullable Context context) {
+    for (RuntimeException fault : outcome.faults()) {
       LOG.error("Shard {} failed to judge a position", ledger.slots(), fault);
     }
     new GuessNotes(notes).expire(ledger.stamp() / 1000, stamp / 1000);
     dossiers.follow(
-        stamp, engine(), alerts, claims.follow(alerts, verdicts, ledger.slots()), history);
+        stamp,
+        engine().rules(),
+        outcome,
+        alerts,
+        claims.follow(alerts, verdicts, ledger.slots()),
+        history);
     erasures.sift(stamp, engine(), dossiers, alerts);
     history.append(stamp, positions, alerts.array(), alerts.size(), context);
   }
@@ -275,13 +284,15 @@ public final class ShardState {
     positions.decode(new byte[0], 0, 0);
     alerts.clear();
     old.prepareMove(survivors, alerts);
+    Outcome outcome = old.takeOutcome();
     keepResults(
         stamp,
+        outcome,
         List.of(),
         new ShardHistory.Context(
             version,
             zones.editTimeMillis(version),
-            old.takeReclassifications(),
+            outcome.reclassifications(),
             List.of(),
             Map.of(),
             old.rules()));

@@ -34,10 +34,11 @@ public final class Guesses {
     }
   }
 
-  /// Those since the last call.
-  public List<Guess> take() {
-    List<Guess> taken = List.copyOf(named);
+  public List<Guess> named() {
+    return named;
+  }
+
+  public void clear() {
     named.clear();
-    return taken;
   }
 }

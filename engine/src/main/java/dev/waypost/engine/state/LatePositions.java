@@ -65,9 +65,8 @@ public final class LatePositions {
     mended.add(mending);
   }
 
-  /// Those since the last call.
-  public List<Mending> takeMended() {
-    return drain(mended);
+  public List<Mending> mended() {
+    return mended;
   }
 
   public void addCloseCall(Device device, long slackMillis) {
@@ -76,15 +75,8 @@ public final class LatePositions {
     }
   }
 
-  /// Those since the last call.
-  public List<CloseCall> takeCloseCalls() {
-    return drain(closeCalls);
-  }
-
-  private static <T> List<T> drain(List<T> list) {
-    List<T> taken = List.copyOf(list);
-    list.clear();
-    return taken;
+  public List<CloseCall> closeCalls() {
+    return closeCalls;
   }
 
   /// A receiver that has yet to learn the date says nothing about its device's past.
@@ -160,9 +152,8 @@ public final class LatePositions {
     }
   }
 
-  /// Those since the last call.
-  public List<ClockDoubt> takeDoubted() {
-    return drain(doubted);
+  public List<ClockDoubt> doubted() {
+    return doubted;
   }
 
   private void add(Device device, long millis, List<LateStretch.Spot> spots) {
@@ -193,13 +184,15 @@ public final class LatePositions {
         : null;
   }
 
-  /// One stretch for each device that has had any since the last call.
-  public List<LateStretch> take() {
-    if (byDevice.isEmpty()) {
-      return List.of();
-    }
-    List<LateStretch> taken = List.copyOf(byDevice.values());
+  /// One for each device that has had any.
+  public List<LateStretch> stretches() {
+    return byDevice.isEmpty() ? List.of() : List.copyOf(byDevice.values());
+  }
+
+  public void clear() {
     byDevice.clear();
-    return taken;
+    doubted.clear();
+    mended.clear();
+    closeCalls.clear();
   }
 }

@@ -57,15 +57,15 @@ class PipelineTest {
     Device truck = waitingTruck();
     pipeline.onFault(truck, new IllegalStateException());
     pipeline.onFault(truck, new IllegalStateException());
-    pipeline.world.guesses.take();
-    pipeline.world.late.take();
+    pipeline.world.guesses.clear();
+    pipeline.world.late.clear();
     pipeline.onFault(truck, new IllegalStateException());
 
     assertThat(truck.heldPositions()).isZero();
-    assertThat(pipeline.world.guesses.take())
+    assertThat(pipeline.world.guesses.named())
         .extracting(Guess::fromMillis, Guess::toMillis, Guess::cause)
         .containsExactly(tuple(MILLIS - 60_000, MILLIS, Guess.Cause.FAILED));
-    assertThat(pipeline.world.late.take())
+    assertThat(pipeline.world.late.stretches())
         .extracting(LateStretch::fromMillis, LateStretch::toMillis)
         .containsExactly(tuple(MILLIS - 60_000, MILLIS));
   }

@@ -111,19 +111,13 @@ public final class Offline {
                 Tick.Portion.UNMETERED);
         engine = engine.under(rulesAt.apply(atMillis));
         engine.apply(tick, batch.decode(rows, 0, rows.length), out);
-        // Nobody corrects visits here, and these would pile up.
-        engine.takeMended();
-        engine.takeCloseCalls();
       } else {
         engine.finish(out);
       }
+      engine.takeOutcome().orThrowFault();
       count += out.alerts();
       alerts.accept(out);
       out.clear();
-    }
-    List<RuntimeException> faults = engine.takeFaults();
-    if (!faults.isEmpty()) {
-      throw faults.getFirst();
     }
     return count;
   }

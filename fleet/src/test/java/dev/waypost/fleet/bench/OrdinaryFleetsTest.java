@@ -24,6 +24,6 @@ class OrdinaryFleetsTest {
     Engine engine = offline.newEngine();
 
     assertThat(offline.judge(engine, _ -> {})).isPositive();
-    assertThat(engine.takeGuesses()).isEmpty();
+    assertThat(engine.outcome().guesses()).isEmpty();
   }
 }
