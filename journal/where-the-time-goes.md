@@ -1,0 +1,62 @@
+# Where the time of the main job goes
+
+Subject: Measurements. Status: a record of runs.
+
+Each table is one run of `day` at scale 1 and its natural rate: 4M devices, 20M zones and 803,000 positions a second. Three nodes have four cores and 6.5 GB of heap each, on one
+virtual machine of 32 cores (AMD Zen 5, 3.3 GHz), and the generator has the other cores. [record.py](experiments/where-the-time-goes/record.py) samples the kernel's counters for each
+node's cores and threads every 2 s, and profiles the last 40 s. [report.py](experiments/where-the-time-goes/report.py) prints the figures. The job never ends, so its "time" is CPU time for each position, and the wait for each alert.
+
+With three machines, "half had finished" is the second, and 90% is the same as the last. So the tail below is from the second to the last.
+
+## The limit
+
+The prices are measured on this machine while it was busy: 12.6 ns for a line of memory when 32 reads overlap, 60 µs for an exchange over TCP and 0.5 ns for each byte, 0.3 ns for a byte of AES-GCM, and 0.2 ms of CPU and 0.5 ms of waiting for a sync. The counts are estimates.
+
+| What no design with an owner, a standby and three copies can avoid | Count for each position | ns |
+|---|---|---|
+| The device's slot and row, and the index's cells and shapes, on two replicas | 13 lines | 165 |
+| The filter's and the shapes' arithmetic, on two replicas, at four instructions a cycle | 2,500 instructions | 190 |
+| Sorting it into the history | 2 lines | 25 |
+| Its bytes from the client and to two peers, with history and checkpoints, under TLS | 120 bytes | 130 |
+| One exchange with each of 64 gateways on each node every 100 ms | 1,920 a second | 145 |
+| One sync on each node every 100 ms | 30 a second | 8 |
+| **All** | | **About 650, or half a core** |
+
+The least that has been measured in Java is about 1,050 ns: 620 for a skeleton of the data path, and twice 218 for an engine with no rules. A request needs one exchange with the client, one with a peer and one sync, which is about 1 ms, besides any wait for a batch.
+
+## Before the rebuild: 1c6b65fe, seed 8101
+
+**A position takes 9,100 ns, which is 14 times the limit.** An alert takes 125 ms at the median and 250 ms at p99 in a calm ten seconds. Over seconds 60 to 150 its p99 was 3.7 s. All promises held.
+
+| Phase | First node done | Second | Last | Why the last was last |
+|---|---|---|---|---|
+| Loading 20M zones | 118 s | 118 s | 118 s | All wait for the one node that parses the upload |
+| Cold start, until a save takes under 250 ms | 21 s | 23 s | 25 s | No difference of work. All three are short of CPU |
+| A round of checkpoints and segments that began at second 137 | 149 s | 153 s | After 153 s | Node 0 sent the most to its peers, 27.5 MB/s against 23 and 24 |
+
+Shares are of a node's four cores, as the range of the three nodes.
+
+| Phase | Computing | In the kernel | Network interrupts | Idle on the disk | Idle | Threads queued for a core | What the idle wait for |
+|---|---|---|---|---|---|---|---|
+| Loading zones | 58% on one, 13% on two | 8 to 9% | Under 1% | 2% | 30% and 75% | 0.3 to 1.3 | The parser |
+| Cold, seconds 0 to 20 | 70 to 74% | 22 to 25% | Under 1% | 1 to 2% | 2 to 4% | 5.8 to 6.3 | |
+| Warming, 20 to 60 | 58 to 60% | 5 to 6% | Under 1% | 3% | 31 to 33% | 2.4 to 2.7 | The next batch |
+| Warm, 60 to 109 | 54 to 55% | 5% | Under 1% | 4% | 35 to 37% | 1.9 to 2.2 | The next batch |
+| That round, 130 to 148 | 70 to 72% | 15 to 16% | 1% | 2% | 10 to 13% | 5.7 to 6.5 | |
+
+A warm save takes 130 to 150 ms on average. Of that, 60 to 66 ms are the commit and 25 ms the applying, and the rest is the wait for the next entry. The commit is a hundred times what the disk needs. All shards log on one beat, so their threads queue for four cores, and the collector's pauses fall among them.
+
+| ns a position, by thread | Cold | Warming | Warm | That round |
+|---|---|---|---|---|
+| Applying, which is nearly all the engine | 5,869 | 3,070 | 4,343 | 5,399 |
+| Collector | 440 | 739 | 1,868 | 2,309 |
+| Compiler | 4,304 | 3,156 | 667 | 708 |
+| Peers and Ratis | 1,004 | 635 | 669 | 1,243 |
+| Clients and owners | 710 | 578 | 559 | 630 |
+| History and checkpoints | 224 | 382 | 376 | 1,265 |
+| Others | 2,082 | 1,057 | 646 | 803 |
+
+The profile of the last 40 s has 10,600 ns. Its largest parts are the collector with 2,150, stowing devices' pasts and fetching them back with about 1,500, the rest of the engine with 2,500, Raft and peers with 930, and checkpoints and shipping segments with 800.
+
+**So the machines are busy, and each must be given less to do.** They hardly wait for disks, the network or each other, and no node lags the others by more than 4 s.
+The surprise was the pasts. On this heap they begin to spill after about 80 s, and then each ordinary position of a device that once lost one fetches its past back, only to stow another's. The main number's own run has larger heaps, and hides that.
