@@ -149,6 +149,10 @@ public final class PositionCursor {
     return keyLength;
   }
 
+  int flags() {
+    return flags;
+  }
+
   public long keyHash() {
     return DeviceKey.hash(in.array(), offset);
   }

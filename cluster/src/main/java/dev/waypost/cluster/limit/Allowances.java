@@ -4,10 +4,9 @@ import dev.waypost.engine.tick.Allowance;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.model.DeviceKey;
-import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionBatch;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
@@ -59,13 +58,13 @@ public final class Allowances {
     }
   }
 
-  /// @param batches the entry's rows
+  /// @param rows the entry's
   /// @param coresPerShard this node's cores, over the shards that it has replicas of
-  public Allowance next(List<byte[]> batches, double coresPerShard, long nowNanos) {
+  public Allowance next(PositionBatch rows, double coresPerShard, long nowNanos) {
     long owedNanos = Math.min(nowNanos - lastNanos, MOST_OWED.toNanos());
     long turnNanos = Math.clamp(owedNanos, SHORTEST_TURN.toNanos(), LONGEST_TURN.toNanos());
     lastNanos = nowNanos - Math.max(0, owedNanos - turnNanos);
-    price(batches);
+    price(rows);
     return new Allowance(
         Math.max(1, (long) (WORK_PER_CORE_MILLI * coresPerShard * turnNanos / 1e6)),
         Map.copyOf(prices),
@@ -84,7 +83,7 @@ public final class Allowances {
 
   /// A crowded operator's price follows how thick its zones lie where its positions are. The rows
   /// that show it are drawn at random, so that none can be placed to be missed.
-  private void price(List<byte[]> batches) {
+  private void price(PositionBatch rows) {
     Set<String> crowded = zones.crowdedOperators();
     prices.keySet().retainAll(crowded);
     if (crowded.isEmpty()) {
@@ -92,17 +91,13 @@ public final class Allowances {
     }
     crowded.forEach(operator -> prices.putIfAbsent(operator, FIRST_PRICE));
     Map<String, LongSummaryStatistics> near = new HashMap<>();
-    int skip = random.nextInt(ROWS_PER_SAMPLE);
-    for (byte[] rows : batches) {
-      for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
-        if (skip-- == 0) {
-          skip = random.nextInt(2 * ROWS_PER_SAMPLE - 1);
-          String operator = DeviceKey.operator(rows, row.offset());
-          if (prices.containsKey(operator)) {
-            near.computeIfAbsent(operator, _ -> new LongSummaryStatistics())
-                .accept(probe.zonesNear(zones.operator(operator), row.lonE7(), row.latE7()));
-          }
-        }
+    for (int row = random.nextInt(ROWS_PER_SAMPLE);
+        row < rows.size();
+        row += 1 + random.nextInt(2 * ROWS_PER_SAMPLE - 1)) {
+      String operator = DeviceKey.operator(rows.keys(), rows.offset(row));
+      if (prices.containsKey(operator)) {
+        near.computeIfAbsent(operator, _ -> new LongSummaryStatistics())
+            .accept(probe.zonesNear(zones.operator(operator), rows.lonE7(row), rows.latE7(row)));
       }
     }
     near.forEach(

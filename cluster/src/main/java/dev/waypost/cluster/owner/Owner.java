@@ -18,6 +18,7 @@ import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.Entry;
 import dev.waypost.cluster.shard.EntryPacking;
+import dev.waypost.cluster.shard.ErasedArrivals;
 import dev.waypost.cluster.shard.Followers;
 import dev.waypost.cluster.shard.LogTally;
 import dev.waypost.cluster.shard.Ownership;
@@ -27,6 +28,7 @@ import dev.waypost.cluster.shard.Surroundings;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
@@ -386,7 +388,8 @@ public final class Owner implements Ownership {
     rules = rules.atLeast(owners.rules());
     // This thread may have been starved since `now`, and batches may have come meanwhile.
     LogClock.Date date = clock.date(System.nanoTime());
-    List<Command> commands = new ArrayList<>(List.of(meter(batches, now)));
+    PositionBatch rows = packer.gather(batches.stream().map(batch -> batch.rows).toList());
+    List<Command> commands = new ArrayList<>(List.of(meter(rows, now)));
     Set<String> refused = refusals.take();
     if (!refused.isEmpty()) {
       commands.add(new Command.Refused(refused));
@@ -404,17 +407,18 @@ public final class Owner implements Ownership {
             draft.backlog(),
             commands,
             rules);
-    byte[] bytes = shard.erasedArrivals().sift(encode(entry, batches));
+    ErasedArrivals.Rows left = shard.erasedArrivals().sift(new ErasedArrivals.Rows(entry, rows));
+    EntryPacking.Packed packed = packer.pack(left.entry(), left.rows());
     if (!taken.isEmpty() && taken.getLast().command() instanceof Command.Split split) {
       slots = new SlotRange(slots.from(), split.at());
       refuseWaiting();
       scheduler.onOutage(Holdup.BRIEF, now);
     }
-    node.metrics().loggedBytes.increment(bytes.length);
+    node.metrics().loggedBytes.increment(packed.plainBytes());
 
     CompletableFuture<Boolean> applied =
         group
-            .submitIn(term, packer.pack(bytes))
+            .submitIn(term, packed.bytes())
             .handle((reply, _) -> answer(ShardMachine.wasApplied(reply), batches, taken));
     flights.add(applied);
     var _ =
@@ -427,8 +431,7 @@ public final class Owner implements Ownership {
             });
   }
 
-  private Command meter(List<Batch> batches, long now) {
-    List<byte[]> rows = batches.stream().map(batch -> batch.rows).toList();
+  private Command meter(PositionBatch rows, long now) {
     allowances.priceBy(shard.zones());
     return new Command.Meter(allowances.next(rows, coresPerShard(), now));
   }
@@ -458,15 +461,6 @@ public final class Owner implements Ownership {
       bytes += order.bytes();
     }
     return taken;
-  }
-
-  private static byte[] encode(Entry entry, List<Batch> batches) {
-    ByteWriter head = new ByteWriter();
-    entry.writeTo(head);
-    int rowBytes = BatchQueue.Load.bytesOf(batches);
-    ByteWriter whole = new ByteWriter(head.size() + rowBytes).raw(head.array(), 0, head.size());
-    batches.forEach(batch -> whole.raw(batch.rows));
-    return whole.array();
   }
 
   private boolean answer(boolean applied, List<Batch> batches, List<Order> taken) {

@@ -5,6 +5,7 @@ import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.MalformedException;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.model.pack.RowUnpacker;
@@ -12,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /// The head of one entry in a shard's log. Position rows follow it to the entry's end, and are
@@ -101,27 +101,26 @@ public record Entry(
     commands.forEach(command -> command.writeTo(out));
   }
 
-  /// Refuses an entry that was logged by a later release, rather than judge it differently. The
-  /// reader is left at the rows, which have been unpacked, and so may be in another array.
+  /// As [#readHead], but the rows have been unpacked, and so may be in another array.
   public static Entry readFrom(ByteReader in) {
-    return readFrom(in, RowUnpacker::new);
+    int start = in.position();
+    Entry entry = readHead(in);
+    if ((in.array()[start + FLAGS_AT] & PACKED) != 0) {
+      PositionBatch rows = new RowUnpacker().unpack(in, new PositionBatch());
+      in.wrap(rows.array(), 0, rows.end());
+    }
+    return entry;
   }
 
-  static Entry readFrom(ByteReader in, Supplier<RowUnpacker> unpacker) {
+  /// Refuses an entry that was logged by a later release, rather than judge it differently. The
+  /// reader is left at the rows.
+  static Entry readHead(ByteReader in) {
     int format = in.u8();
     int flags = in.u8();
     if (format != FORMAT) {
       throw new MalformedException(
           "the shard's log needs format %d, and this release has %d".formatted(format, FORMAT));
     }
-    Entry entry = readFields(in, flags);
-    if ((flags & PACKED) != 0) {
-      unpacker.get().unpack(in);
-    }
-    return entry;
-  }
-
-  private static Entry readFields(ByteReader in, int flags) {
     Rules rules = Rules.of(in.varint());
     return new Entry(
         in.i64(),

@@ -2,20 +2,34 @@ package dev.waypost.cluster.shard;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.pack.RowPacker;
 import dev.waypost.model.pack.RowUnpacker;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/// Packs the rows of the entries that a replica logs, and unpacks those that it applies. An entry
-/// of its own is remembered until it comes back, so only followers pay for unpacking.
+/// Packs the rows of the entries that a replica logs, and unpacks those that it applies. The batch
+/// of an entry of its own is kept until the entry comes back, so an owner decodes its rows once and
+/// only followers unpack.
 public final class EntryPacking {
   /// More than an owner has in flight.
   private static final int MOST_REMEMBERED = 8;
 
-  private record Made(byte[] packed, byte[] plain) {}
+  /// The bytes to log, and how many they would be with plain rows.
+  public record Packed(byte[] bytes, int plainBytes) {}
+
+  /// A logged entry, whose rows are lent until it is closed.
+  record Opened(Entry entry, PositionBatch rows, int plainBytes) implements AutoCloseable {
+    @Override
+    public void close() {
+      BatchPool.SHARED.giveBack(rows);
+    }
+  }
+
+  private record Made(byte[] packed, PositionBatch rows) {}
 
   private final Queue<Made> remembered = new ArrayDeque<>();
   private final RowUnpacker unpacker = new RowUnpacker();
@@ -26,22 +40,27 @@ public final class EntryPacking {
     private final RowPacker packer = new RowPacker();
     private final ByteWriter out = new ByteWriter();
 
-    /// The bytes to log for an encoded entry. They are the same while a member may run release
-    /// 0.3.0, and if packing gains nothing.
-    public byte[] pack(byte[] plain) {
-      var rows = new ByteReader(plain);
-      if (Entry.readFrom(rows).rules().isBeforeV4()) {
-        return plain;
-      }
+    /// The rows of an entry, which the caller may read until it passes them to [#pack].
+    public PositionBatch gather(List<byte[]> batches) {
+      PositionBatch rows = BatchPool.SHARED.take();
+      batches.forEach(batch -> rows.append(batch, 0, batch.length));
+      return rows;
+    }
+
+    /// The rows stay plain while a member may run release 0.3.0, and if packing gains nothing.
+    public Packed pack(Entry entry, PositionBatch rows) {
       out.clear();
-      out.raw(plain, 0, rows.position());
-      if (!packer.pack(plain, rows.position(), rows.remaining(), out)) {
-        return plain;
+      entry.writeTo(out);
+      int plainBytes = out.size() + rows.rowBytes();
+      if (entry.rules().isBeforeV4() || !packer.pack(rows, out)) {
+        out.raw(rows.array(), rows.end() - rows.rowBytes(), rows.rowBytes());
+        BatchPool.SHARED.giveBack(rows);
+        return new Packed(out.toByteArray(), plainBytes);
       }
       byte[] packed = out.toByteArray();
       Entry.markPacked(packed);
-      remember(new Made(packed, plain));
-      return packed;
+      remember(new Made(packed, rows));
+      return new Packed(packed, plainBytes);
     }
   }
 
@@ -49,17 +68,26 @@ public final class EntryPacking {
     return new Packer();
   }
 
-  /// For the thread that applies. The rows are valid until its next call.
-  ErasedArrivals.Rows read(ByteBuffer logged) {
-    byte[] own = recall(logged);
-    ByteReader rows = own == null ? copy(logged) : new ByteReader(own);
-    return new ErasedArrivals.Rows(Entry.readFrom(rows, () -> unpacker), rows);
+  /// For the thread that applies, which closes it before its next call.
+  Opened read(ByteBuffer logged) {
+    Made own = recall(logged);
+    ByteReader in = own == null ? copy(logged) : new ByteReader(own.packed());
+    Entry entry = Entry.readHead(in);
+    int headBytes = in.position();
+    PositionBatch rows = own == null ? BatchPool.SHARED.take() : own.rows();
+    if (!Entry.isPacked(logged)) {
+      rows.decode(in.array(), in.position(), in.remaining());
+    } else if (own == null) {
+      unpacker.unpack(in, rows);
+    }
+    return new Opened(entry, rows, headBytes + rows.rowBytes());
   }
 
   private ByteReader copy(ByteBuffer logged) {
     int length = logged.remaining();
-    if (scratch.length < length) {
-      scratch = new byte[length + length / 4];
+    // Without spare bytes at the end, the unpacker would make a copy that has them.
+    if (scratch.length < length + 2 * Long.BYTES) {
+      scratch = new byte[length + length / 4 + 2 * Long.BYTES];
     }
     logged.get(logged.position(), scratch, 0, length);
     return new ByteReader(scratch, 0, length);
@@ -67,18 +95,19 @@ public final class EntryPacking {
 
   private synchronized void remember(Made made) {
     if (remembered.size() == MOST_REMEMBERED) {
-      remembered.remove();
+      BatchPool.SHARED.giveBack(remembered.remove().rows());
     }
     remembered.add(made);
   }
 
   /// Entries come back in order, so those before this one were lost, and are forgotten too.
-  private synchronized byte @Nullable [] recall(ByteBuffer logged) {
+  private synchronized @Nullable Made recall(ByteBuffer logged) {
     while (!remembered.isEmpty() && Entry.isPacked(logged)) {
       Made made = remembered.remove();
       if (ByteBuffer.wrap(made.packed()).equals(logged)) {
-        return made.plain();
+        return made;
       }
+      BatchPool.SHARED.giveBack(made.rows());
     }
     return null;
   }

@@ -1,19 +1,19 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.engine.tick.Tick;
-import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
-import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Erased;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /// Drops the positions that come after their period has been erased. Immutable.
 public final class ErasedArrivals {
-  /// An entry, and its rows from the reader's position on.
-  record Rows(Entry entry, ByteReader rows) {}
+  /// An entry and its rows.
+  public record Rows(Entry entry, PositionBatch rows) {}
 
   private final Erased erased;
 
@@ -34,25 +34,14 @@ public final class ErasedArrivals {
     return endMillis;
   }
 
-  /// An encoded entry without such rows, so that they never reach a disk.
-  public byte[] sift(byte[] entry) {
+  /// The same without such rows, so that they never reach a disk. If it drops any, the rest are in
+  /// a new batch.
+  public Rows sift(Rows all) {
     if (endMillis == Long.MIN_VALUE) {
-      return entry;
+      return all;
     }
-    var in = new ByteReader(entry);
-    var all = new Rows(Entry.readFrom(in), in);
-    Rows left = sift(all);
-    if (left.equals(all)) {
-      return entry;
-    }
-    var out = new ByteWriter(entry.length);
-    left.entry.writeTo(out);
-    return out.raw(left.rows.array(), left.rows.position(), left.rows.remaining()).toByteArray();
-  }
-
-  Rows sift(Rows all) {
     List<Command> commands = all.entry.commands().stream().map(this::siftImported).toList();
-    return siftLive(new Rows(all.entry.with(commands), all.rows));
+    return siftLive(all.entry.with(commands), all.rows);
   }
 
   private Command siftImported(Command command) {
@@ -60,41 +49,40 @@ public final class ErasedArrivals {
       return command;
     }
     var kept = new ByteWriter(rows.length);
-    for (var row = PositionCursor.over(rows); row.next(); ) {
-      if (!isErased(row)) {
-        kept.raw(rows, row.offset(), row.length());
+    PositionBatch all = new PositionBatch().decode(rows, 0, rows.length);
+    for (int row = 0; row < all.size(); row++) {
+      if (!isErased(all, row)) {
+        all.copyRow(row, kept);
       }
     }
     return new Command.Import(kept.toByteArray());
   }
 
-  private Rows siftLive(Rows all) {
-    byte[] bytes = all.rows.array();
-    int end = all.rows.position() + all.rows.remaining();
-    Tick.Portion backlog = all.entry.backlog();
+  private Rows siftLive(Entry entry, PositionBatch rows) {
+    if (IntStream.range(0, rows.size()).noneMatch(row -> isErased(rows, row))) {
+      return new Rows(entry, rows);
+    }
+    Tick.Portion backlog = entry.backlog();
     int backlogBytes = backlog.rowBytes();
-    var kept = new ByteWriter(0);
-    int next = all.rows.position();
-    for (var row = new PositionCursor().wrap(bytes, next, end - next); row.next(); ) {
-      if (isErased(row)) {
-        kept.raw(bytes, next, row.offset() - next);
-        next = row.offset() + row.length();
-        backlogBytes -= row.offset() >= end - backlog.rowBytes() ? row.length() : 0;
+    var kept = new ByteWriter(rows.rowBytes());
+    for (int row = 0; row < rows.size(); row++) {
+      if (!isErased(rows, row)) {
+        rows.copyRow(row, kept);
+      } else if (rows.offset(row) >= rows.end() - backlog.rowBytes()) {
+        backlogBytes -= rows.length(row);
       }
     }
-    if (next == all.rows.position()) {
-      return all;
-    }
     return new Rows(
-        all.entry.with(new Tick.Portion(backlogBytes, backlog.heldPositions())),
-        new ByteReader(kept.raw(bytes, next, end - next).toByteArray()));
+        entry.with(new Tick.Portion(backlogBytes, backlog.heldPositions())),
+        new PositionBatch().decode(kept.array(), 0, kept.size()));
   }
 
-  private boolean isErased(PositionCursor row) {
-    long millis = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
+  private boolean isErased(PositionBatch rows, int row) {
+    long time = rows.timeMillis(row);
+    long millis = time == Position.ABSENT ? rows.receivedAtMillis(row) : time;
     return millis != Position.ABSENT
         && millis < endMillis
-        && erased.of(row.array(), row.offset()).stream()
+        && erased.of(rows.keys(), rows.offset(row)).stream()
             .map(Erased.Logged::order)
             .filter(Erasure::takesRows)
             .anyMatch(order -> millis >= order.fromMillis() && millis < order.endMillis());

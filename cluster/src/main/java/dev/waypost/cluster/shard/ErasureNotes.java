@@ -10,10 +10,10 @@ import dev.waypost.engine.pipeline.ErasedCrossings;
 import dev.waypost.engine.pipeline.Erasing;
 import dev.waypost.engine.query.OpenEpisode;
 import dev.waypost.model.AlertWriter;
-import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Provision;
 import dev.waypost.record.Dossiers;
 import dev.waypost.store.AlertPlace;
@@ -77,7 +77,7 @@ public final class ErasureNotes {
   ErasedArrivals.Rows follow(
       long stamp,
       Entry entry,
-      ByteReader rows,
+      PositionBatch rows,
       ShardEngine engine,
       Dossiers dossiers,
       AlertWriter alerts) {

@@ -13,8 +13,8 @@ import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Roles.Candidate;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.tick.Counter;
-import dev.waypost.model.ByteReader;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.DamagedSegmentException;
 import dev.waypost.store.ShardHistory;
@@ -306,13 +306,15 @@ public final class ShardMachine implements Machine {
 
   @Override
   public byte[] apply(long index, ByteBuffer bytes) throws IOException {
+    try (EntryPacking.Opened opened = packing.read(bytes)) {
+      checkpoints.onUnpacked(opened.plainBytes() - bytes.remaining());
+      return apply(index, opened.entry(), opened.rows(), opened.plainBytes());
+    }
+  }
+
+  private byte[] apply(long index, Entry entry, PositionBatch rows, int length) throws IOException {
     Shard current = running();
     ShardState state = current.state();
-    ErasedArrivals.Rows read = packing.read(bytes);
-    Entry entry = read.entry();
-    ByteReader rows = read.rows();
-    int length = Math.max(bytes.remaining(), rows.remaining());
-    checkpoints.onUnpacked(length - bytes.remaining());
     if (!state.ledger().accepts(entry)) {
       return PASSED_OVER;
     }

@@ -88,7 +88,6 @@ public final class ShardState {
   private final NavigableMap<String, byte[]> notes;
   private final Hindrances hindrances;
   private final ErasureNotes erasures;
-  private final PositionBatch positions = new PositionBatch();
   private final Claims claims;
   private final AlertWriter alerts = new AlertWriter();
   private volatile @Nullable ShardEngine engine;
@@ -155,9 +154,15 @@ public final class ShardState {
         new Engine(zones, Spill.HEAP, Rules.V4).capture());
   }
 
-  /// Judges and stores the rows left in `rows`, then carries out every command but a split. Returns
-  /// whether the entry needs a checkpoint.
+  /// The same for the rows that are left in a reader.
   boolean apply(Entry logged, ByteReader rows) throws IOException {
+    return apply(
+        logged, new PositionBatch().decode(rows.array(), rows.position(), rows.remaining()));
+  }
+
+  /// Judges and stores the rows, then carries out every command but a split. Returns whether the
+  /// entry needs a checkpoint.
+  boolean apply(Entry logged, PositionBatch rows) throws IOException {
     long stamp = stampOf(logged);
     Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
     int generation = ledger.isEmpty() ? 0 : zones.horizon().generation();
@@ -178,7 +183,7 @@ public final class ShardState {
     ShardEngine engine = engineUnder(entry.rules());
     alerts.clear();
     var left = erasures.follow(stamp, entry, rows, engine, dossiers, alerts);
-    positions.decode(left.rows().array(), left.rows().position(), left.rows().remaining());
+    PositionBatch positions = left.rows();
     Tick tick = left.entry().tick();
     List<ReviewVerdict> verdicts = new ArrayList<>(0);
     takeRecomputing(stamp, left.entry());
@@ -201,7 +206,8 @@ public final class ShardState {
     engine.apply(tick, positions, alerts);
     devices = engine.count(Counter.DEVICES);
     Outcome outcome = engine.takeOutcome();
-    keepResults(stamp, outcome, verdicts, contextOf(entry, hindered, outcome.reclassifications()));
+    var context = contextOf(entry, hindered, outcome.reclassifications());
+    keepResults(stamp, positions, outcome, verdicts, context);
     for (Command command : entry.commands()) {
       if (command instanceof Command.Reclassify edit) {
         engine.reclassify(edit.operator(), edit.editVersion());
@@ -253,6 +259,7 @@ public final class ShardState {
 
   private void keepResults(
       long stamp,
+      PositionBatch positions,
       Outcome outcome,
       List<ReviewVerdict> verdicts,
       ShardHistory.@Nullable Context context) {
@@ -281,12 +288,12 @@ public final class ShardState {
     }
     Survivors survivors = generations.survivors(zones, next);
     long version = Math.max(ledger.catalogVersion(), next.horizon().version());
-    positions.decode(new byte[0], 0, 0);
     alerts.clear();
     old.prepareMove(survivors, alerts);
     Outcome outcome = old.takeOutcome();
     keepResults(
         stamp,
+        new PositionBatch(),
         outcome,
         List.of(),
         new ShardHistory.Context(

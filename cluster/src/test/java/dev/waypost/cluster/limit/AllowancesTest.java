@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.grid.IndexOptions;
-import java.util.List;
+import dev.waypost.model.PositionBatch;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +18,7 @@ class AllowancesTest {
           0);
 
   private long millisGivenAt(long millis) {
-    return allowances.next(List.of(), 1, millis * 1_000_000).work() / WORK_PER_MILLI;
+    return allowances.next(new PositionBatch(), 1, millis * 1_000_000).work() / WORK_PER_MILLI;
   }
 
   @Test

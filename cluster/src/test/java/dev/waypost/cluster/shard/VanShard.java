@@ -40,6 +40,7 @@ import dev.waypost.store.Visit;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -225,12 +226,12 @@ final class VanShard {
   void send(List<Position> positions) throws IOException {
     var rows = new PositionWriter();
     positions.forEach(rows::add);
-    apply(shard.erasures().arrivals().sift(entryOf(List.of(), rows)));
+    applySifted(entryOf(List.of(), rows));
   }
 
   /// An owner sifts what it logs.
   void logAsOwner(Command command) throws IOException {
-    apply(shard.erasures().arrivals().sift(entryOf(List.of(command), IntStream.empty())));
+    applySifted(entryOf(List.of(command), IntStream.empty()));
   }
 
   private byte[] entryOf(List<Command> commands, IntStream seqs) {
@@ -273,6 +274,14 @@ final class VanShard {
             Rules.CURRENT)
         .writeTo(bytes);
     return bytes.raw(rows.toByteArray()).toByteArray();
+  }
+
+  private void applySifted(byte[] entry) throws IOException {
+    try (var read = new EntryPacking().read(ByteBuffer.wrap(entry))) {
+      var all = new ErasedArrivals.Rows(read.entry(), read.rows());
+      ErasedArrivals.Rows left = shard.erasures().arrivals().sift(all);
+      var _ = shard.apply(left.entry(), left.rows());
+    }
   }
 
   private void apply(byte[] entry) throws IOException {

@@ -81,7 +81,7 @@ public final class DeviceTable {
     for (int i = 0; i < count; i++) {
       read += rows.touchRow(Math.max(devices[i], 0));
     }
-    byte[] keys = batch.array();
+    byte[] keys = batch.keys();
     for (int i = 0; i < count && rows.hasLongKeys; i++) {
       read += rows.touchLongKey(Math.max(devices[i], 0));
     }

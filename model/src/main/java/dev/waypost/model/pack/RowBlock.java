@@ -22,9 +22,6 @@ final class RowBlock {
   static final int ROWS_BITS = 10;
   static final int ROWS_PER_SAMPLE = 11;
 
-  /// The varint fields of a row that is sent, which have its lowest flags in order.
-  static final int FIELDS = 7;
-
   static final long SHAPE_EXTENT = 0xff_ffff;
 
   /// Where the length of each id is in a shape, and where the flags are.
@@ -57,10 +54,5 @@ final class RowBlock {
 
   static int keyLength(int shape) {
     return DeviceKey.HEADER_BYTES + idLength(shape, OPERATOR) + idLength(shape, DEVICE);
-  }
-
-  /// 1 or 0.
-  static int has(int shape, int field) {
-    return shape >>> (FLAGS + field) & 1;
   }
 }

@@ -4,7 +4,7 @@ import dev.waypost.model.BitWriter;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LittleEndian;
-import dev.waypost.model.PositionCursor;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Varints;
 import java.util.Arrays;
 
@@ -16,117 +16,110 @@ public final class RowPacker {
   private final BitWriter bits = new BitWriter();
   private final int[] shapes = new int[RowBlock.ROWS];
 
-  /// The rows, and room to read a whole word at their end.
-  private final ByteWriter padded = new ByteWriter();
-
-  /// Where each row's next id or coordinate starts, and its next varint.
+  /// Where the next word of each row's ids starts.
   private final int[] heads = new int[RowBlock.ROWS];
 
-  private final int[] tails = new int[RowBlock.ROWS];
-
-  private int nextRow;
+  /// The bytes that the rows so far would be unpacked to.
+  private int plainBytes;
 
   /// Adds the rows to `out`. It adds nothing and returns false if they would be no shorter, or
   /// would not come back byte for byte, as when a sender has padded a varint.
-  public boolean pack(byte[] rows, int offset, int length, ByteWriter out) {
-    padded.clear();
-    byte[] bytes = padded.raw(rows, offset, length).i64(0).array();
-    nextRow = 0;
+  public boolean pack(PositionBatch batch, ByteWriter out) {
     bits.clear();
-    for (int count = startBlock(bytes, length); count > 0; count = startBlock(bytes, length)) {
-      if (!writeBlock(bytes, count)) {
+    plainBytes = 0;
+    for (int first = 0; first < batch.size(); first += RowBlock.ROWS) {
+      if (!writeBlock(batch, first, Math.min(RowBlock.ROWS, batch.size() - first))) {
         return false;
       }
     }
+    writeCount(0);
     int size = bits.finish();
-    if (size < length) {
+    boolean pays = size < plainBytes && plainBytes == batch.rowBytes();
+    if (pays) {
       out.raw(bits.array(), 0, size);
     }
-    return size < length;
+    return pays;
   }
 
-  private int startBlock(byte[] bytes, int length) {
-    int rows = 0;
-    int at = nextRow;
-    for (; rows < RowBlock.ROWS && at < length; rows++) {
-      int flagsAt = at + DeviceKey.length(bytes, at);
-      shapes[rows] =
-          (LittleEndian.getInt(bytes, at) & 0xffff) | (bytes[flagsAt] & 0xff) << RowBlock.FLAGS;
-      heads[rows] = at + DeviceKey.HEADER_BYTES;
-      tails[rows] = flagsAt + RowBlock.FIXED_BYTES;
-      at = PositionCursor.endOfRow(bytes, at, length);
-    }
-    nextRow = at;
+  private void writeCount(int rows) {
     bits.reserve(1);
     bits.put(rows, RowBlock.ROWS_BITS);
-    return rows;
   }
 
-  private boolean writeBlock(byte[] bytes, int count) {
-    int anyShape = writeShapes(count);
-    for (int field = 0; field < RowBlock.FIELDS; field++) {
-      if (RowBlock.has(anyShape, field) != 0 && !writeField(bytes, count, field)) {
+  private boolean writeBlock(PositionBatch batch, int first, int count) {
+    writeCount(count);
+    int anyFlags = writeShapes(batch, first, count) >>> RowBlock.FLAGS;
+    for (int field = 0; field < PositionBatch.FIELDS; field++) {
+      if ((anyFlags >>> field & 1) != 0 && !writeField(batch, first, count, field)) {
         return false;
       }
     }
-    writeId(bytes, count, RowBlock.OPERATOR);
-    writeId(bytes, count, RowBlock.DEVICE);
-    writePlaces(bytes, count);
-    return RowBlock.has(anyShape, RowBlock.FIELDS) == 0;
+    writeId(batch.keys(), count, RowBlock.OPERATOR);
+    writeId(batch.keys(), count, RowBlock.DEVICE);
+    writePlaces(batch, first, count);
+    return anyFlags >>> PositionBatch.FIELDS == 0;
   }
 
   /// Returns the bits that any has.
-  private int writeShapes(int count) {
+  private int writeShapes(PositionBatch batch, int first, int count) {
+    byte[] keys = batch.keys();
     int any = 0;
+    int bytes = 0;
     for (int i = 0; i < count; i++) {
-      words.words[i] = shapes[i];
-      any |= shapes[i];
+      int offset = batch.offset(first + i);
+      int shape =
+          (LittleEndian.getInt(keys, offset) & 0xffff) | batch.flags(first + i) << RowBlock.FLAGS;
+      shapes[i] = shape;
+      heads[i] = offset + DeviceKey.HEADER_BYTES;
+      words.words[i] = shape;
+      any |= shape;
+      bytes += RowBlock.keyLength(shape) + RowBlock.FIXED_BYTES;
     }
+    plainBytes += bytes;
     Arrays.fill(words.extents, 0, count, RowBlock.SHAPE_EXTENT);
     words.write(count, bits);
     return any;
   }
 
-  private boolean writeField(byte[] bytes, int count, int field) {
+  private boolean writeField(PositionBatch batch, int first, int count, int field) {
     long[] values = numbers.values;
     int present = 0;
     for (int i = 0; i < count; i++) {
-      int has = RowBlock.has(shapes[i], field);
-      long word = LittleEndian.getLong(bytes, tails[i]);
-      values[present] = word;
-      present += has;
-      tails[i] += Varints.lengthIn(word) & -has;
+      values[present] = batch.varint(first + i, field);
+      present += shapes[i] >>> (RowBlock.FLAGS + field) & 1;
     }
-    long flaws = 0;
+    long any = 0;
+    int bytes = 0;
     for (int i = 0; i < present; i++) {
-      long value = Varints.valueIn(values[i]);
-      flaws |= value >>> NumberColumn.VALUE_BITS;
-      flaws |= Varints.lengthIn(values[i]) - Varints.lengthOf(value);
-      values[i] = value;
+      any |= values[i];
+      bytes += Varints.lengthOf(values[i]);
     }
-    if (flaws == 0) {
+    plainBytes += bytes;
+    boolean fits = any >>> NumberColumn.VALUE_BITS == 0;
+    if (fits) {
       numbers.write(present, bits);
     }
-    return flaws == 0;
+    return fits;
   }
 
-  private void writeId(byte[] bytes, int count, int id) {
+  /// A word may reach past its key, but never past its row.
+  private void writeId(byte[] keys, int count, int id) {
     for (int done = 0, longest = RowBlock.longest(shapes, count, id);
         done < longest;
         done += Long.BYTES) {
       for (int i = 0; i < count; i++) {
         int length = RowBlock.bytesInWord(shapes[i], id, done);
         words.extents[i] = WordColumn.extentOf(length);
-        words.words[i] = LittleEndian.getLong(bytes, heads[i]) & words.extents[i];
+        words.words[i] = LittleEndian.getLong(keys, heads[i]) & words.extents[i];
         heads[i] += length;
       }
       words.write(count, bits);
     }
   }
 
-  private void writePlaces(byte[] bytes, int count) {
+  private void writePlaces(PositionBatch batch, int first, int count) {
     for (int i = 0; i < count; i++) {
-      words.words[i] = LittleEndian.getLong(bytes, heads[i] + 1);
+      words.words[i] = batch.place(first + i);
     }
     Arrays.fill(words.extents, 0, count, -1);
     words.write(count, bits);

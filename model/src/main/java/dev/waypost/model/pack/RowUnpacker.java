@@ -4,63 +4,65 @@ import dev.waypost.model.BitReader;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LittleEndian;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Varints;
 import java.util.Arrays;
 
-/// Gives back the rows that [RowPacker] packed, whose bytes must have passed a checksum. One
-/// instance serves one thread.
+/// Gives back the rows that [RowPacker] packed, whose bytes must have passed a checksum. They go
+/// straight into a batch's columns, and only their keys are written out. One instance serves one
+/// thread.
 public final class RowUnpacker {
   private final WordColumn words = new WordColumn();
   private final NumberColumn numbers = new NumberColumn();
   private final int[] shapes = new int[RowBlock.ROWS];
+  private final int[] flags = new int[RowBlock.ROWS];
 
-  /// By field, each row's varint. It is 0 for a row that has none.
-  private final long[][] varints = new long[RowBlock.FIELDS][RowBlock.ROWS];
-
-  /// First each row's length, and then where its next byte goes.
+  /// First each row's length, and then where the next byte of its key goes.
   private final int[] places = new int[RowBlock.ROWS];
 
-  private byte[] rows = new byte[0];
-  private int size;
-
-  /// Takes all that is left in the reader, and points it at the rows. They are valid until the next
-  /// call.
-  public void unpack(ByteReader reader) {
+  /// Replaces the contents of `batch` by all that is left in the reader.
+  public PositionBatch unpack(ByteReader reader, PositionBatch batch) {
     var in = new BitReader(reader.array(), reader.position(), reader.remaining());
-    size = 0;
+    PositionBatch.Filler rows = batch.fill();
     for (int count; (count = (int) in.take(RowBlock.ROWS_BITS)) > 0; ) {
-      readBlock(in, count);
+      readBlock(in, count, rows);
     }
-    reader.wrap(rows, 0, size);
+    return batch;
   }
 
-  private void readBlock(BitReader in, int count) {
-    int anyShape = readShapes(in, count);
-    for (int field = 0; field < RowBlock.FIELDS; field++) {
-      if (RowBlock.has(anyShape, field) != 0) {
+  private void readBlock(BitReader in, int count, PositionBatch.Filler rows) {
+    rows.begin(count);
+    int anyFlags = readShapes(in, count);
+    for (int field = 0; field < PositionBatch.FIELDS; field++) {
+      if ((anyFlags >>> field & 1) != 0) {
         readField(in, count, field);
+        rows.setField(field, flags, numbers.values);
+      } else {
+        rows.omitField(field);
       }
     }
-    startRows(count);
-    addId(in, count, RowBlock.OPERATOR);
-    addId(in, count, RowBlock.DEVICE);
-    addPlaces(in, count);
-    for (int field = 0; field < RowBlock.FIELDS; field++) {
-      if (RowBlock.has(anyShape, field) != 0) {
-        addField(count, field);
-      }
+    byte[] keys = rows.layOut(flags, places);
+    for (int i = 0; i < count; i++) {
+      LittleEndian.putInt(keys, places[i], shapes[i]);
+      places[i] += DeviceKey.HEADER_BYTES;
     }
+    readId(in, count, RowBlock.OPERATOR, keys);
+    readId(in, count, RowBlock.DEVICE, keys);
+    Arrays.fill(words.extents, 0, count, -1);
+    words.read(count, in);
+    rows.finish(words.words);
   }
 
-  /// Returns the bits that any has.
+  /// Returns the flags that any has.
   private int readShapes(BitReader in, int count) {
     Arrays.fill(words.extents, 0, count, RowBlock.SHAPE_EXTENT);
     words.read(count, in);
     int any = 0;
     for (int i = 0; i < count; i++) {
       shapes[i] = (int) words.words[i];
+      flags[i] = shapes[i] >>> RowBlock.FLAGS;
       places[i] = RowBlock.keyLength(shapes[i]) + RowBlock.FIXED_BYTES;
-      any |= shapes[i];
+      any |= flags[i];
     }
     return any;
   }
@@ -68,42 +70,19 @@ public final class RowUnpacker {
   private void readField(BitReader in, int count, int field) {
     int present = 0;
     for (int i = 0; i < count; i++) {
-      present += RowBlock.has(shapes[i], field);
+      present += flags[i] >>> field & 1;
     }
     numbers.read(present, in);
     long[] values = numbers.values;
-    for (int i = 0; i < present; i++) {
-      values[i] = Varints.wordOf(values[i]);
-    }
-    long[] own = varints[field];
     for (int i = 0, next = 0; i < count; i++) {
-      int has = RowBlock.has(shapes[i], field);
-      own[i] = values[next] & -has;
+      int has = flags[i] >>> field & 1;
+      places[i] += Varints.lengthOf(values[next]) & -has;
       next += has;
-      places[i] += Varints.lengthIn(own[i]) & -has;
     }
   }
 
-  /// Makes room for the rows, which is all zeros but for the lengths of their ids.
-  private void startRows(int count) {
-    int end = size;
-    for (int i = 0; i < count; i++) {
-      end += places[i];
-    }
-    if (rows.length < end + Long.BYTES) {
-      rows = Arrays.copyOf(rows, end + end / 4 + Long.BYTES);
-    }
-    Arrays.fill(rows, size, end, (byte) 0);
-    for (int i = 0, start = size; i < count; i++) {
-      int length = places[i];
-      LittleEndian.putInt(rows, start, shapes[i] & 0xffff);
-      places[i] = start + DeviceKey.HEADER_BYTES;
-      start += length;
-    }
-    size = end;
-  }
-
-  private void addId(BitReader in, int count, int id) {
+  /// A word may reach past its key, but never past its row.
+  private void readId(BitReader in, int count, int id, byte[] keys) {
     int longest = RowBlock.longest(shapes, count, id);
     for (int done = 0; done < longest; done += Long.BYTES) {
       for (int i = 0; i < count; i++) {
@@ -111,31 +90,9 @@ public final class RowUnpacker {
       }
       words.read(count, in);
       for (int i = 0; i < count; i++) {
-        add(i, words.words[i], RowBlock.bytesInWord(shapes[i], id, done));
+        LittleEndian.putLong(keys, places[i], words.words[i]);
+        places[i] += RowBlock.bytesInWord(shapes[i], id, done);
       }
     }
-  }
-
-  private void addPlaces(BitReader in, int count) {
-    Arrays.fill(words.extents, 0, count, -1);
-    words.read(count, in);
-    for (int i = 0; i < count; i++) {
-      rows[places[i]] = (byte) (shapes[i] >>> RowBlock.FLAGS);
-      LittleEndian.putLong(rows, places[i] + 1, words.words[i]);
-      places[i] += RowBlock.FIXED_BYTES;
-    }
-  }
-
-  private void addField(int count, int field) {
-    long[] own = varints[field];
-    for (int i = 0; i < count; i++) {
-      add(i, own[i], Varints.lengthIn(own[i]) & -RowBlock.has(shapes[i], field));
-    }
-  }
-
-  private void add(int row, long word, int length) {
-    int at = places[row];
-    LittleEndian.putLong(rows, at, LittleEndian.getLong(rows, at) | word);
-    places[row] = at + length;
   }
 }

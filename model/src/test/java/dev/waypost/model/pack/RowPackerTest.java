@@ -8,12 +8,16 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.testing.Seeds;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +28,7 @@ class RowPackerTest {
   private final Random random = new Random(Seeds.ofThisRun());
   private final RowPacker packer = new RowPacker();
   private final RowUnpacker unpacker = new RowUnpacker();
+  private final PositionBatch unpacked = new PositionBatch();
 
   @Test
   void givesBackAnyValidRowsByteForByte() {
@@ -76,18 +81,46 @@ class RowPackerTest {
 
   private void assertDeclined(byte[] rows) {
     var out = new ByteWriter();
-    assertThat(packer.pack(rows, 0, rows.length, out)).isFalse();
+    assertThat(packer.pack(new PositionBatch().decode(rows, 0, rows.length), out)).isFalse();
     assertThat(out.size()).isZero();
   }
 
   /// Returns the packed size.
   private int roundTrip(PositionWriter rows) {
     var out = new ByteWriter();
-    assertThat(packer.pack(rows.array(), 0, rows.size(), out)).isTrue();
+    PositionBatch sent = new PositionBatch().decode(rows.toByteArray(), 0, rows.size());
+    assertThat(packer.pack(sent, out)).isTrue();
     var in = new ByteReader(random.nextBoolean() ? out.array() : out.toByteArray(), 0, out.size());
-    unpacker.unpack(in);
-    assertThat(in.raw(in.remaining())).isEqualTo(rows.toByteArray());
+    unpacker.unpack(in, unpacked);
+
+    var copied = new ByteWriter();
+    IntStream.range(0, unpacked.size()).forEach(row -> unpacked.copyRow(row, copied));
+    assertThat(columnsOf(unpacked)).isEqualTo(columnsOf(sent));
+    assertThat(copied.toByteArray()).isEqualTo(rows.toByteArray());
+    assertThat(Arrays.copyOf(unpacked.array(), unpacked.end())).isEqualTo(rows.toByteArray());
     return out.size();
+  }
+
+  private static long[] columnsOf(PositionBatch batch) {
+    return IntStream.range(0, batch.size())
+        .boxed()
+        .flatMapToLong(
+            row ->
+                LongStream.of(
+                    batch.offset(row),
+                    batch.length(row),
+                    batch.keyHash(row),
+                    batch.tableHash(row),
+                    batch.epoch(row),
+                    batch.seq(row),
+                    batch.timeMillis(row),
+                    batch.latE7(row),
+                    batch.lonE7(row),
+                    batch.accuracyDm(row),
+                    batch.speedDmps(row),
+                    batch.floor(row),
+                    batch.receivedAtMillis(row)))
+        .toArray();
   }
 
   private static PositionWriter trip(int count) {
