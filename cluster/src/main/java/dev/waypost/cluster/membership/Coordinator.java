@@ -70,7 +70,7 @@ final class Coordinator {
     }
     raiseLevel(view);
     boolean overloaded =
-        overload.barsMoves(
+        overload.barsSplits(
             census.reports().values().stream().anyMatch(NodeReport::overloaded), nowNanos);
     measureSlowness(view, nowNanos, overloaded);
     Set<NodeId> holders =
@@ -89,7 +89,7 @@ final class Coordinator {
         nowNanos - changedNanos > CALM_BEFORE_BALANCING_NANOS
             || nowNanos - balancedNanos > LONGEST_WAIT_FOR_CALM_NANOS;
     balancedNanos = balance ? nowNanos : balancedNanos;
-    Scope scope = !balance ? Scope.REPAIR : overloaded ? Scope.DRAIN : Scope.BALANCE;
+    Scope scope = !balance ? Scope.REPAIR : overloaded ? Scope.SPREAD : Scope.BALANCE;
     List<GroupPlacement> plan = Planner.plan(view, health, scope);
     Change change = new Change();
     for (GroupPlacement placement : plan) {

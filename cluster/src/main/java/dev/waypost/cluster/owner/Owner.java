@@ -309,7 +309,7 @@ public final class Owner implements Ownership {
       case Scheduler.Draft draft -> {
         catalogVersion = version;
         if (draft.overloaded()) {
-          node.cores().noteSurplus();
+          node.cores().noteSurplus(Scheduler.waited(draft.load().live(), Holdup.PROMPT, now));
         }
         if (draft.liveWaited()) {
           owners.onLiveWaited(now);

@@ -161,7 +161,7 @@ public final class Scheduler {
         waited(load.live(), pacer.interval().plusMillis(100), nowNanos));
   }
 
-  private static boolean waited(List<BatchQueue.Batch> batches, Duration longer, long nowNanos) {
+  static boolean waited(List<BatchQueue.Batch> batches, Duration longer, long nowNanos) {
     return batches.stream().anyMatch(batch -> nowNanos - batch.arrivedNanos > longer.toNanos());
   }
 }

@@ -10,6 +10,7 @@ import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.doubt.FirstClusters;
 import dev.waypost.cluster.limit.Verdicts;
+import dev.waypost.cluster.membership.report.CpuLoad;
 import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.objects.NodeBuckets;
 import dev.waypost.cluster.owner.Owner;
@@ -128,6 +129,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     owners = new Owners(peers, control, verdicts, registry);
     this.control = control;
     DiskSpace disk = new DiskSpace(dataFolder);
+    Cores cores = new Cores(Runtime.getRuntime().availableProcessors());
     node =
         new Surroundings(
             self,
@@ -135,11 +137,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             catalog,
             new SegmentTransfer(peers, control, this::segmentFolder),
             buckets.newReads(),
-            new RoleOrders(peers, control, machines::get),
+            new RoleOrders(peers, control, machines, cores, System.nanoTime()),
             disk,
             owners,
             new ShardMetrics(registry, raft, disk, this::local),
-            new Cores(Runtime.getRuntime().availableProcessors()),
+            cores,
             () -> later(notifying, this::onChange),
             group -> later(opening, () -> open(group)));
     missedSplits = new MissedSplits(node);
@@ -166,6 +168,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
               owners.outages().lookForOwners(raft.groups(), this::owns, System.nanoTime());
               node.disk().measure();
             }));
+    housekeeping.add(
+        new Chore(
+            "choose who judges",
+            HOUSEKEEPING.multipliedBy(4),
+            () -> node.roles().look(raft, CpuLoad.MACHINE.latest(), System.nanoTime())));
     housekeeping.add(new Chore("ask after delays", HOUSEKEEPING, owners.gossip()::look));
     housekeeping.add(new Chore("free spilled files", Duration.ofMinutes(1), node.disk()::reclaim));
     missedSplits.deleteUnfinished();
@@ -350,6 +357,18 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   public long devicesOf(String group) {
     Shard shard = local(group);
     return shard != null && shard.isOwner() ? shard.devices() : 0;
+  }
+
+  @Override
+  public boolean isWarm(RaftGroup group, NodeId follower) {
+    return !machines.containsKey(group.name())
+        || Crew.of(group).isWarm(follower, group.appliedIndex());
+  }
+
+  @Override
+  public boolean hasStandby(RaftGroup group) {
+    return !machines.containsKey(group.name())
+        || group.followers().stream().anyMatch(Crew::holdsEngine);
   }
 
   /// On the owner: makes the slots from `at` a new shard on the same nodes, unless that is done. It

@@ -32,6 +32,7 @@ public final class Cores {
   private final Semaphore loading;
   private final Semaphore turns;
   private volatile long surplusNanos = System.nanoTime() - SURPLUS_LASTS.toNanos();
+  private volatile long liveLateNanos = surplusNanos;
   private long takeoverNanos = System.nanoTime() - TAKEOVER_STEP.toNanos();
 
   public Cores(int count) {
@@ -71,8 +72,19 @@ public final class Cores {
   }
 
   /// Some owner here has more waiting than it can log.
-  public void noteSurplus() {
+  ///
+  /// @param live whether live positions are among those that it keeps waiting
+  public void noteSurplus(boolean live) {
     surplusNanos = System.nanoTime();
+    liveLateNanos = live ? surplusNanos : liveLateNanos;
+  }
+
+  /// A shard that is being taken over keeps its live positions waiting.
+  Admission.Pressure pressure(double load) {
+    boolean takesOver = someoneTakesOver();
+    boolean liveLate = System.nanoTime() - liveLateNanos < SURPLUS_LASTS.toNanos();
+    return new Admission.Pressure(
+        takesOver || hasSurplus(), takesOver || liveLate, load, speed.isCold());
   }
 
   public boolean hasSurplus() {
@@ -85,9 +97,5 @@ public final class Cores {
 
   private synchronized void noteTakeover() {
     takeoverNanos = System.nanoTime();
-  }
-
-  public boolean someAreIdle() {
-    return turns.availablePermits() > 0;
   }
 }

@@ -47,6 +47,18 @@ public record Crew(List<Voter> voters, List<Follower> answering) {
         .findAny();
   }
 
+  /// Whether a follower could own the shard with no more than a moment's work.
+  public boolean isWarm(NodeId node, long appliedIndex) {
+    return answering.stream()
+        .filter(follower -> follower.voter().node().equals(node))
+        .anyMatch(follower -> holdsEngine(follower) && keepsUp(follower, appliedIndex));
+  }
+
+  public static boolean holdsEngine(Follower follower) {
+    Report report = Report.of(follower);
+    return report.judges() && report.stamp() >= 0;
+  }
+
   public boolean allKeepUp(long appliedIndex) {
     return answering.size() == voters.size() - 1
         && answering.stream().allMatch(follower -> keepsUp(follower, appliedIndex));

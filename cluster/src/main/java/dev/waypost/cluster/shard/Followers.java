@@ -37,9 +37,6 @@ public final class Followers {
   /// A lone keeper loads an engine only after this, when a restart or a failover would be over.
   private static final Duration OUTAGE = Duration.ofSeconds(10);
 
-  /// It begins on a shard that takes less of a core than this, and goes on up to twice as much.
-  private static final double SPARE_CORE_SHARE = 0.05;
-
   private final ShardMachine machine;
   private final Shard shard;
   private final Surroundings node;
@@ -155,7 +152,10 @@ public final class Followers {
     }
     boolean warm =
         ready && report.stamp() >= 0 && takeover.lagNanos(report, now) <= LEFT_BEHIND.toNanos();
-    return new Seen(follower.voter(), report.judges(), warm, report.savedStamp() >= savedStamp);
+    boolean precedes =
+        node.roles().preference(shard.group()).compare(follower.voter().node(), self.node()) < 0;
+    return new Seen(
+        follower.voter(), precedes, report.judges(), warm, report.savedStamp() >= savedStamp);
   }
 
   /// Whether a standby has only lately got more to do than it may.
@@ -204,27 +204,34 @@ public final class Followers {
       need =
           !present.isEmpty() && checksAlone(present.getFirst(), now) ? Need.STANDBY : Need.NO_JUDGE;
     } else {
-      need = (node.cores().hasSurplus() && spared.isEmpty()) ? Need.ANY_STANDBY : Need.STANDBY;
+      need = Need.STANDBY;
     }
     for (int i = 0; i < present.size(); i++) {
       Report report = Report.of(present.get(i));
-      boolean judges =
-          report.savedStamp() > restartStamp && Roles.shouldJudge(seen.get(i), seen, need);
-      if (judges != report.judges()) {
-        node.roles().send(present.get(i).voter().node(), shard.group(), judges);
+      Role role =
+          report.savedStamp() > restartStamp ? Roles.roleOf(seen.get(i), seen, need) : Role.KEEPER;
+      if (role != (report.judges() ? Role.STANDBY : Role.KEEPER)) {
+        double coreShare =
+            Math.max(
+                takeover.coreShare(now),
+                takeover.loadsQuickly(report) ? 0 : Admission.LIGHT_CORE_SHARE);
+        node.roles()
+            .send(
+                present.get(i).voter().node(), shard.group(), new Admission.Order(role, coreShare));
       }
     }
   }
 
   /// Whether a follower that could not be elected judges all the same, so that a wrong owner is
-  /// noticed. The survivors have more to do as it is, so it must cost them little.
+  /// noticed. The survivors have more to do as it is, so the shard must be light. It may then grow
+  /// to twice that.
   private boolean checksAlone(Follower follower, long now) {
     Report report = Report.of(follower);
     return (report.judges() || now - couldFailOverNanos > OUTAGE.toNanos())
         && !report.overloaded()
         && !node.cores().hasSurplus()
         && takeover.loadsQuickly(report)
-        && takeover.coreShare(now) < (report.judges() ? 2 : 1) * SPARE_CORE_SHARE;
+        && takeover.coreShare(now) < (report.judges() ? 2 : 1) * Admission.LIGHT_CORE_SHARE;
   }
 
   /// A keeper that took a wrong checkpoint would side with the owner that wrote it.

@@ -12,18 +12,16 @@ import java.util.Optional;
 final class Roles {
   /// A follower that has been heard lately.
   ///
-  /// @param judges as it was last told
+  /// @param precedes it comes before the owner in the placement
   /// @param warm it holds an engine, with little left to apply
   /// @param hasCheckpoint it holds the owner's newest
-  record Seen(Voter voter, boolean judges, boolean warm, boolean hasCheckpoint) {}
+  record Seen(Voter voter, boolean precedes, boolean judges, boolean warm, boolean hasCheckpoint) {}
 
   /// What the owner needs of its followers.
   enum Need {
     /// A lone follower has no time to spare.
     NO_JUDGE,
     STANDBY,
-    /// Under overload: a follower that is warm will do, whichever it is.
-    ANY_STANDBY,
     /// Digests differ, and only a majority can say which is right.
     EVERY_JUDGE
   }
@@ -56,24 +54,22 @@ final class Roles {
     return followers > 0 && (followers > voters / 2 || followers == voters - 1);
   }
 
-  /// Whether a follower should judge. `all` are in the order of the placement.
-  static boolean shouldJudge(Seen follower, List<Seen> all, Need need) {
+  /// `all` are in the order of the placement.
+  static Role roleOf(Seen follower, List<Seen> all, Need need) {
     if (need == Need.EVERY_JUDGE) {
-      return true;
+      return Role.WITNESS;
     }
-    if (!follower.hasCheckpoint()) {
-      // It would load an old engine, or leave the newest checkpoint unchecked.
-      return follower.judges();
+    // Without the newest checkpoint it would load an old engine, or leave that one unchecked.
+    boolean keepsRole = !follower.hasCheckpoint();
+    if (keepsRole && !follower.judges()) {
+      return Role.KEEPER;
     }
-    if (need == Need.NO_JUDGE) {
-      return false;
+    if (follower.precedes()) {
+      return Role.HEIR;
     }
-    Seen standby =
-        all.stream()
-            .filter(each -> need == Need.ANY_STANDBY && each.judges() && each.warm())
-            .findFirst()
-            .orElse(all.getFirst());
-    return follower.equals(standby) || (follower.judges() && !standby.warm());
+    Seen standby = all.getFirst();
+    boolean standsBy = follower.equals(standby) || (follower.judges() && !standby.warm());
+    return keepsRole || (need == Need.STANDBY && standsBy) ? Role.STANDBY : Role.KEEPER;
   }
 
   /// The follower that would serve sooner than the elected replica or, if none holds an engine, the

@@ -6,15 +6,24 @@ final class Speed {
   /// Long enough that one pause of the collector hardly shows.
   private static final double MEMORY_NANOS = 5e9;
 
+  /// The compiler is done with the hot code after about so much work.
+  private static final double COLD_NANOS = 30e9;
+
+  private double allNanos;
   private double nanos;
   private double bytes;
   private volatile double nanosPerByte = 1;
 
   synchronized void onApplied(long tookNanos, int length) {
     double kept = Math.exp(-tookNanos / MEMORY_NANOS);
+    allNanos += tookNanos;
     nanos = nanos * kept + tookNanos;
     bytes = bytes * kept + length;
     nanosPerByte = nanos / bytes;
+  }
+
+  synchronized boolean isCold() {
+    return allNanos < COLD_NANOS;
   }
 
   double nanosPerByte() {

@@ -88,14 +88,14 @@ final class Takeover {
     return (double) workWithin(LATELY, nowNanos) / LATELY.toNanos();
   }
 
-  /// The last stamp that was applied so long ago, or 0.
+  /// The last stamp that was applied so long ago, or else the first.
   private long stampBefore(Duration period, long nowNanos) {
     for (var each : byStamp.descendingMap().entrySet()) {
       if (nowNanos - each.getValue().atNanos() >= period.toNanos()) {
         return each.getKey();
       }
     }
-    return 0;
+    return byStamp.firstKey();
   }
 
   private long workWithin(Duration period, long nowNanos) {

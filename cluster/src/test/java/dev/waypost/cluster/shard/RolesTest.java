@@ -17,25 +17,26 @@ class RolesTest {
 
   @Test
   void theOldStandbyJudgesUntilTheNewOneIsWarm() {
-    Seen old = new Seen(B, true, true, true);
-    assertThat(judges(Need.STANDBY, new Seen(A, false, false, false), old)).containsExactly(B);
-    assertThat(judges(Need.STANDBY, new Seen(A, false, false, true), old)).containsExactly(A, B);
-    assertThat(judges(Need.STANDBY, new Seen(A, true, true, true), old)).containsExactly(A);
+    Seen old = new Seen(B, false, true, true, true);
+    assertThat(judges(Need.STANDBY, new Seen(A, false, false, false, false), old))
+        .containsExactly(B);
+    assertThat(judges(Need.STANDBY, new Seen(A, false, false, false, true), old))
+        .containsExactly(A, B);
+    assertThat(judges(Need.STANDBY, new Seen(A, false, true, true, true), old)).containsExactly(A);
   }
 
   @Test
-  void underOverloadAWarmStandbyStays() {
-    Seen preferred = new Seen(A, false, false, true);
-    assertThat(judges(Need.ANY_STANDBY, preferred, new Seen(B, true, true, true)))
-        .containsExactly(B);
-    assertThat(judges(Need.ANY_STANDBY, preferred, new Seen(B, false, false, true)))
-        .containsExactly(A);
+  void aFollowerThatPrecedesTheOwnerIsItsHeirOnceItHasTheCheckpointEvenIfItIsAlone() {
+    Seen lacking = new Seen(A, true, false, false, false);
+    Seen ready = new Seen(A, true, false, false, true);
+    assertThat(Roles.roleOf(lacking, List.of(lacking), Need.STANDBY)).isEqualTo(Role.KEEPER);
+    assertThat(Roles.roleOf(ready, List.of(ready), Need.NO_JUDGE)).isEqualTo(Role.HEIR);
   }
 
   @Test
   void aStandbyRestsOnlyOnceItHasTheCheckpointThatItConfirmed() {
-    assertThat(judges(Need.NO_JUDGE, new Seen(A, true, true, false))).containsExactly(A);
-    assertThat(judges(Need.NO_JUDGE, new Seen(A, true, true, true))).isEmpty();
+    assertThat(judges(Need.NO_JUDGE, new Seen(A, false, true, true, false))).containsExactly(A);
+    assertThat(judges(Need.NO_JUDGE, new Seen(A, false, true, true, true))).isEmpty();
   }
 
   @Test
@@ -70,7 +71,7 @@ class RolesTest {
   private static List<Voter> judges(Need need, Seen... followers) {
     List<Seen> all = List.of(followers);
     return all.stream()
-        .filter(each -> Roles.shouldJudge(each, all, need))
+        .filter(each -> Roles.roleOf(each, all, need) != Role.KEEPER)
         .map(Seen::voter)
         .toList();
   }

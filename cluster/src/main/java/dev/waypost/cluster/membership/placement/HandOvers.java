@@ -4,6 +4,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.membership.joining.AddressBook;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.membership.report.Reports;
+import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftGroup;
@@ -22,55 +23,46 @@ import org.slf4j.LoggerFactory;
 final class HandOvers {
   private static final Logger LOG = LoggerFactory.getLogger(HandOvers.class);
 
-  /// A node that has just started is slow until its code is compiled.
-  private static final long WARM_UP_MILLIS = 10_000;
-
-  /// Under overload the compiler gets little time, and the slowest shard sets every sender's pace.
-  private static final long OVERLOADED_WARM_UP_MILLIS = 120_000;
-
-  /// Nodes that started within this of each other are equally cold.
-  private static final long SAME_START_MILLIS = 5_000;
-
   /// If a group comes back after a hand-over, the other node had a reason to give it up.
   private static final long PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final NodeId self;
   private final Reports reports;
   private final AddressBook directory;
+  private final Splitter shards;
   private final Map<String, Long> handedOverNanos = new ConcurrentHashMap<>();
 
-  HandOvers(NodeId self, Reports reports, AddressBook directory) {
+  HandOvers(NodeId self, Reports reports, AddressBook directory, Splitter shards) {
+    this.shards = shards;
     this.self = self;
     this.reports = reports;
     this.directory = directory;
   }
 
-  /// Gives the group to a replica that comes earlier in its placement, if one is ready. Under
-  /// overload that must also be a node that owns clearly less: one that has come back, and is warm
-  /// or no colder than this one.
+  /// Gives the group to a replica that comes earlier in its placement, if one is ready. For a shard
+  /// it must have shown that by judging it in step, which its node lets it try when it has the
+  /// time.
   void toPreferred(RaftGroup group, GroupPlacement placement) {
     Long last = handedOverNanos.get(group.name());
     if (last != null && System.nanoTime() - last < PAUSE_NANOS) {
       return;
     }
-    long minUptimeMillis = Math.min(WARM_UP_MILLIS, reports.uptimeMillis() - SAME_START_MILLIS);
     List<NodeId> preferred =
         placement.replicas().stream()
             .takeWhile(node -> !node.equals(self))
             .filter(node -> !reports.promptness().lags(node))
+            .filter(node -> shards.isWarm(group, node))
             .toList();
-    handOver(
-        group,
-        preferred,
-        report ->
-            report.hasRoomFor(group.name())
-                && report.uptimeMillis() >= minUptimeMillis
-                && isWorthIt(reports.own(), report));
+    handOver(group, preferred, report -> report.hasRoomFor(group.name()));
   }
 
   /// For a node that is slow to get entries saved: has the others elect a leader, if one of them
-  /// has time. A planned hand-over would wait for this node's disk and links.
+  /// has time. A planned hand-over would wait for this node's disk and links. A shard with no
+  /// standby stays, since it would stand still for longer than it is late here.
   boolean giveWay(RaftGroup group, GroupPlacement placement) {
+    if (!shards.hasStandby(group)) {
+      return false;
+    }
     List<Optional<Boolean>> answers =
         placement.replicas().stream()
             .filter(node -> !node.equals(self))
@@ -87,13 +79,6 @@ final class HandOvers {
       LOG.info("Giving up {}, since this node's disk, links or CPU are slow", group.name());
     }
     return gaveWay;
-  }
-
-  static boolean isWorthIt(NodeReport giver, NodeReport taker) {
-    return !(giver.overloaded() || taker.overloaded())
-        || (taker.shardsOwned() < giver.shardsOwned() - 1
-            && taker.uptimeMillis()
-                >= Math.min(OVERLOADED_WARM_UP_MILLIS, giver.uptimeMillis() - SAME_START_MILLIS));
   }
 
   /// Gives the group to the first of these that is current, and if possible has room.

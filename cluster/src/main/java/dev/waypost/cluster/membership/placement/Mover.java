@@ -56,7 +56,7 @@ public final class Mover {
     this.reports = reports;
     this.directory = directory;
     this.splitter = splitter;
-    handOvers = new HandOvers(self, reports, directory);
+    handOvers = new HandOvers(self, reports, directory, splitter);
   }
 
   /// Starts the next step of each group that needs one and is not in the middle of another.

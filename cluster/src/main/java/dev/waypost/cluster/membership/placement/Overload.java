@@ -2,9 +2,8 @@ package dev.waypost.cluster.membership.placement;
 
 import java.time.Duration;
 
-/// Keeps moves by choice out of an overload, where they would add to it. One that lasts is no
-/// passing storm, and moving shards to new or faster nodes may be its only cure. Times are by
-/// [System#nanoTime].
+/// Keeps splits out of an overload, where they would add to it. One that lasts is no passing storm,
+/// and more shards may be its only cure. Times are by [System#nanoTime].
 public final class Overload {
   /// An overload has ended once no node has shown it for this long.
   static final Duration CALM = Duration.ofSeconds(5);
@@ -18,7 +17,7 @@ public final class Overload {
     seenNanos = nowNanos - CALM.toNanos();
   }
 
-  public boolean barsMoves(boolean overloaded, long nowNanos) {
+  public boolean barsSplits(boolean overloaded, long nowNanos) {
     if (overloaded) {
       beganNanos = nowNanos - seenNanos >= CALM.toNanos() ? nowNanos : beganNanos;
       seenNanos = nowNanos;

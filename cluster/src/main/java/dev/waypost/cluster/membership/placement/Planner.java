@@ -84,9 +84,10 @@ public final class Planner {
   public enum Scope {
     /// It replaces nodes that are gone.
     REPAIR,
-    /// It also empties the nodes that an administrator is draining or removing.
-    DRAIN,
-    /// It also makes the moves that are a matter of choice.
+    /// It also empties the nodes that are being drained or removed, and evens out replicas and
+    /// owners, which is what cures an overload.
+    SPREAD,
+    /// It also splits shards and evens out standbys.
     BALANCE
   }
 
@@ -94,14 +95,18 @@ public final class Planner {
   public static List<GroupPlacement> plan(ControlView view, Health health, Scope scope) {
     Planner planner = new Planner(view, health);
     planner.repair(scope != Scope.REPAIR);
-    if (scope == Scope.BALANCE && !planner.awaitsReplacedNodes()) {
+    if (scope != Scope.REPAIR && !planner.awaitsReplacedNodes()) {
       planner.spreadAcrossRacks();
       planner.evenOutSlots();
-      planner.split();
+      if (scope == Scope.BALANCE) {
+        planner.split();
+      }
       if (planner.layout.busy() == 0) {
         OwnerBalance.evenOut(view, planner.layout, planner.working);
       }
-      if (planner.layout.busy() == 0 && planner.layout.changes().isEmpty()) {
+      if (scope == Scope.BALANCE
+          && planner.layout.busy() == 0
+          && planner.layout.changes().isEmpty()) {
         StandbyBalance.evenOut(planner.layout, planner.working);
       }
     }

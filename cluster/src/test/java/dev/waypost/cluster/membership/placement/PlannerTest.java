@@ -112,23 +112,28 @@ class PlannerTest {
   }
 
   @Test
-  void underOverloadOnlyADrainMovesAnything() {
+  void underOverloadNewNodesGetShardsButNoneIsSplit() {
     PlannerSimulation cluster = new PlannerSimulation(3, 4, _ -> "").settle().growTo(6);
-    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.DRAIN)).isEmpty();
-    cluster.setState(cluster.members.getFirst(), Member.State.DRAINING);
-    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.DRAIN)).isNotEmpty();
+    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.REPAIR)).isEmpty();
+    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.SPREAD))
+        .anyMatch(next -> !next.target().isEmpty());
+
+    Health crowded = cluster.settle().health.withDevices(30_000_000);
+    assertThat(Planner.plan(cluster.view, crowded, Planner.Scope.SPREAD)).isEmpty();
+    assertThat(Planner.plan(cluster.view, crowded, Planner.Scope.BALANCE))
+        .anyMatch(next -> next.splitAt() != 0);
   }
 
   @Test
-  void movesWaitForAnOverloadToEndButNotForEver() {
+  void splitsWaitForAnOverloadToEndButNotForEver() {
     Overload overload = new Overload(0);
     long second = 1_000_000_000L;
-    assertThat(overload.barsMoves(false, 0)).isFalse();
-    assertThat(overload.barsMoves(true, second)).isTrue();
-    assertThat(overload.barsMoves(false, 3 * second)).isTrue();
-    assertThat(overload.barsMoves(false, 6 * second)).isFalse();
+    assertThat(overload.barsSplits(false, 0)).isFalse();
+    assertThat(overload.barsSplits(true, second)).isTrue();
+    assertThat(overload.barsSplits(false, 3 * second)).isTrue();
+    assertThat(overload.barsSplits(false, 6 * second)).isFalse();
     for (int at = 10; at < 400; at++) {
-      assertThat(overload.barsMoves(at % 2 == 0, at * second)).isEqualTo(at < 190);
+      assertThat(overload.barsSplits(at % 2 == 0, at * second)).isEqualTo(at < 190);
     }
   }
 
