@@ -13,7 +13,7 @@ record CodedTrack(long rank, byte[] key, byte[] bits, int offset, int length) {
 
   @FunctionalInterface
   interface Visitor {
-    /// Returns whether to go on. The track's bits are valid only during the call.
+    /// Returns whether to go on. The track's key and bits are valid only during the call.
     boolean visit(CodedTrack track) throws IOException;
   }
 

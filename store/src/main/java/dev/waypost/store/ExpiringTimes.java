@@ -44,7 +44,11 @@ public final class ExpiringTimes {
   /// By operator, the latest time of a position, or the latest end of a visit, that would go.
   public Map<String, Long> latestMillis(SegmentId.Kind kind, Retention order) throws IOException {
     return switch (kind) {
-      case POSITIONS -> latestMillis(positions, order, this::readPositions);
+      case POSITIONS -> {
+        try (var _ = positions.lease()) {
+          yield latestMillis(positions, order, this::readPositions);
+        }
+      }
       case ALERTS -> {
         Map<String, Long> ends =
             latestMillis(alerts, order, (segment, latest) -> readVisits(segment, order, latest));

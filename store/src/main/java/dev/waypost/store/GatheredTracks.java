@@ -46,8 +46,7 @@ public final class GatheredTracks implements AutoCloseable {
   private final Map<String, Long> laterMillis = new HashMap<>();
   private final PositionWriter decoded = new PositionWriter();
   private final ByteWriter record = new ByteWriter();
-  private TrackCodec codec = new TrackCodec(0);
-  private long codecStamp;
+  private final TrackCodec codec = new TrackCodec(0);
   private long readStamp;
 
   /// It leaves out erased rows, and closes `piles`.
@@ -138,10 +137,7 @@ public final class GatheredTracks implements AutoCloseable {
   }
 
   private void decode(Piece piece, Consumer<PositionCursor> taker) {
-    if (piece.afterStamp != codecStamp) {
-      codecStamp = piece.afterStamp;
-      codec = new TrackCodec(codecStamp);
-    }
+    codec.moveTo(piece.afterStamp);
     List<Erased.Logged> erasures = archive.erased().of(piece.coded.key(), 0);
     codec.decode(
         piece.coded,

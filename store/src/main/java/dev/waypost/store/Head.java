@@ -20,4 +20,7 @@ interface Head {
 
   /// Takes in a segment that an image of a head with the same start was written to.
   void load(PageReader segment) throws IOException;
+
+  /// Hands its memory on to later heads. Nothing reads it or any image of it afterwards.
+  default void recycle() {}
 }

@@ -2,16 +2,17 @@ package dev.waypost.store;
 
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Hindrance;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 
 /// Each operator's own [Hindrance] at each batch of a [RowLog], kept as changes. One thread adds to
 /// it, and any may read what is there for the batches that have been added.
 final class HindranceLog {
   /// The first `count` changes of one operator. Later ones may share its arrays.
-  private record Changes(int[] batches, Hindrance[] values, int count) {
+  record Changes(int[] batches, Hindrance[] values, int count) {
     static final Changes NONE = new Changes(new int[] {0}, new Hindrance[] {Hindrance.NONE}, 1);
 
     Changes and(int batch, Hindrance now) {
@@ -67,12 +68,22 @@ final class HindranceLog {
     return last.getOrDefault(Hindrance.EVERYONE, Hindrance.NONE);
   }
 
-  /// By batch, that which the operator of the device with this key had besides everyone's.
-  IntFunction<Hindrance> of(byte[] key) {
-    Changes own =
-        changes.isEmpty()
-            ? Changes.NONE
-            : changes.getOrDefault(DeviceKey.operator(key, 0), Changes.NONE);
-    return own::at;
+  /// For one thread, and the batches that had been added when it was made.
+  final class Reader {
+    private final Long2ObjectMap<Changes> byOperator = new Long2ObjectOpenHashMap<>(0);
+
+    /// What the operator of the device with this key had besides everyone's.
+    Changes of(byte[] key) {
+      if (changes.isEmpty()) {
+        return Changes.NONE;
+      }
+      long code = DeviceKey.operatorCode(key, 0);
+      Changes own = byOperator.get(code);
+      if (own == null) {
+        own = changes.getOrDefault(DeviceKey.operator(key, 0), Changes.NONE);
+        byOperator.put(code, own);
+      }
+      return own;
+    }
   }
 }

@@ -125,7 +125,8 @@ public final class LostSegments {
   static void writeHole(SegmentId hole, OutputStream out) throws IOException {
     Head nothing =
         switch (hole.kind()) {
-          case POSITIONS -> new PositionHead(hole.afterStamp(), SegmentSizes.DEFAULT, 0);
+          case POSITIONS ->
+              new PositionHead(hole.afterStamp(), hole.slots(), SegmentSizes.DEFAULT, null);
           case ALERTS -> new AlertHead(hole.afterStamp(), SegmentSizes.DEFAULT);
         };
     nothing.capture().writeTo(new PageWriter(out));

@@ -146,6 +146,14 @@ public final class PositionArchive {
   long readSegment(
       long afterStamp, String operator, SlotRange slots, LongFunction<CodedTrack.Visitor> visitors)
       throws IOException {
+    try (var _ = series.lease()) {
+      return readLeased(afterStamp, operator, slots, visitors);
+    }
+  }
+
+  private long readLeased(
+      long afterStamp, String operator, SlotRange slots, LongFunction<CodedTrack.Visitor> visitors)
+      throws IOException {
     SegmentSeries.View<PositionHead> view = series.view();
     long from = CodedTrack.firstRankOf(slots.from());
     long to = CodedTrack.firstRankOf(slots.to());
@@ -191,6 +199,14 @@ public final class PositionArchive {
 
   /// Returns where it stopped, or null at the end.
   private @Nullable Place scan(
+      Scan scan, long sinceStamp, Selection period, @Nullable Duration patience)
+      throws IOException {
+    try (var _ = series.lease()) {
+      return scanLeased(scan, sinceStamp, period, patience);
+    }
+  }
+
+  private @Nullable Place scanLeased(
       Scan scan, long sinceStamp, Selection period, @Nullable Duration patience)
       throws IOException {
     SegmentSeries.View<PositionHead> view = series.view();
@@ -255,7 +271,7 @@ public final class PositionArchive {
     private final Predicate<PositionCursor> taker;
     private final PositionWriter decoded = new PositionWriter();
     private long afterStamp;
-    private TrackCodec codec = new TrackCodec(0);
+    private final TrackCodec codec = new TrackCodec(0);
     private String operator = "";
     private byte @Nullable [] key;
     private long rank;
@@ -273,7 +289,7 @@ public final class PositionArchive {
     /// Moves on to the segment that starts there, and says whether any of it is still to be read.
     boolean enter(long segmentAfterStamp) {
       afterStamp = segmentAfterStamp;
-      codec = new TrackCodec(afterStamp);
+      codec.moveTo(afterStamp);
       return from.last() ? afterStamp == from.afterStamp() : afterStamp >= from.afterStamp();
     }
 
@@ -287,7 +303,10 @@ public final class PositionArchive {
 
     boolean head(PositionHead head) throws IOException {
       for (String name : wantsAll() ? head.operators() : List.of(selection.operator())) {
-        if (enter(name) && !head.forEach(name, rank, endRank, this::visit)) {
+        if (enter(name)
+            && !(key == null
+                ? head.forEach(name, rank, endRank, this::visit)
+                : head.forDevice(key, this::visit))) {
           return false;
         }
       }

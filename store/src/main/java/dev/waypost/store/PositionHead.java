@@ -6,21 +6,20 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/// The newest positions, as they arrived. They are sorted and coded only when they are written or
-/// read, so the shard's own thread does no more than copy them, and a standby does nothing else.
+/// The newest positions. They are sorted and coded only when they are written or read, which a
+/// standby seldom does.
 final class PositionHead implements Head {
-  /// A read sorts about so many of an operator's rows at a time.
-  private static final int ROWS_PER_READ = 32_768;
-
   /// Rows that come from no entry are added about so many at a time.
   static final int BATCH_BYTES = 64 << 10;
 
@@ -28,27 +27,29 @@ final class PositionHead implements Head {
   private final SegmentSizes sizes;
   private final RowLog log;
 
-  /// Filled in when it is first needed. Its lock covers the next three fields too.
-  private final RowKeys keys = new RowKeys();
-
-  /// Only those who read a whole operator need these, so they fill them in.
-  private final Long2ObjectMap<LongArrayList> keysByOperator = new Long2ObjectOpenHashMap<>(0);
+  /// The bins in which each operator has rows. Only those who read a whole operator need this, so
+  /// they fill it in. Its lock covers the next two fields too.
+  private final Long2ObjectMap<BitSet> binsByOperator = new Long2ObjectOpenHashMap<>(0);
 
   private final SortedSet<String> operators = new TreeSet<>();
-  private int listedKeys;
 
-  PositionHead(long afterStamp, SegmentSizes sizes, long expectedBytes) {
+  /// For each bin, the address up to which its operators are listed.
+  private final int[] listed = new int[RowLog.BINS];
+
+  /// It expects rows of these `slots`, and as many as the `previous` head had.
+  PositionHead(
+      long afterStamp, SlotRange slots, SegmentSizes sizes, @Nullable PositionHead previous) {
     this.afterStamp = afterStamp;
     this.sizes = sizes;
-    log = new RowLog(expectedBytes);
+    log = new RowLog(slots, previous == null ? 0 : previous.log.words());
   }
 
-  synchronized void append(long arrival, long version, PositionBatch batch) {
+  void append(long arrival, long version, PositionBatch batch) {
     log.add(arrival, version, batch);
   }
 
   /// Holds for the rows that are appended from now on.
-  synchronized void setHindrances(Map<String, Hindrance> all) {
+  void setHindrances(Map<String, Hindrance> all) {
     log.setHindrances(all);
   }
 
@@ -59,32 +60,24 @@ final class PositionHead implements Head {
     }
   }
 
-  synchronized long rowCount() {
+  long rowCount() {
     return log.rowCount();
   }
 
-  synchronized long bytes() {
-    return log.bytes();
-  }
-
   @Override
-  public synchronized boolean isEmpty() {
+  public boolean isEmpty() {
     return log.rowCount() == 0;
   }
 
   @Override
-  public synchronized boolean isFull() {
+  public boolean isFull() {
     return log.rowCount() >= sizes.positions() || log.isFull();
-  }
-
-  private synchronized RowLog.Rows rows() {
-    return log.rows();
   }
 
   /// In order of name.
   SortedSet<String> operators() {
-    synchronized (keys) {
-      listByOperator(rows());
+    synchronized (binsByOperator) {
+      listOperators(log.rows(0, RowLog.BINS));
       return new TreeSet<>(operators);
     }
   }
@@ -92,92 +85,78 @@ final class PositionHead implements Head {
   /// As [PositionSegment#forEach].
   boolean forEach(String operator, long fromRank, long toRank, CodedTrack.Visitor visitor)
       throws IOException {
-    if (toRank - fromRank == 1) {
-      return forEachOfRank(operator, fromRank, visitor);
-    }
     RowLog.Rows rows;
-    long[] own;
-    int count;
-    synchronized (keys) {
-      rows = rows();
-      listByOperator(rows);
+    BitSet bins;
+    synchronized (binsByOperator) {
+      rows = log.rows(0, RowLog.BINS);
+      listOperators(rows);
       if (!operators.contains(operator)) {
         return true;
       }
-      LongArrayList listed = keysByOperator.get(DeviceKey.operatorCode(operator));
-      own = listed.elements();
-      count = listed.size();
+      bins = binsByOperator.get(DeviceKey.operatorCode(operator)).get(0, log.binOf(toRank - 1) + 1);
     }
-    var sorter = new TrackSorter(afterStamp, rows);
-    var picked = new LongArrayList();
-    // Ranks are even within a shard, but a reader may ask for more than it has.
-    long step = Math.max(1, TrackSorter.rankSpan(own, count) / (1 + count / ROWS_PER_READ));
-    for (long from = fromRank, next; from < toRank; from = next) {
-      long to = Math.min(from + step, toRank);
-      next = toRank;
-      picked.clear();
-      for (int i = 0; i < count; i++) {
-        long rank = TrackSorter.rankOf(own[i]);
-        if (rank >= to) {
-          next = Math.min(next, rank);
-        } else if (rank >= from) {
-          picked.add(own[i]);
-        }
-      }
-      if (!sorter.forEach(picked.elements(), 0, picked.size(), visitor)) {
+    byte[] name = operator.getBytes(UTF_8);
+    var sorter = new BinSorter(afterStamp, rows);
+    for (int bin = bins.nextSetBit(log.binOf(fromRank)); bin >= 0; bin = bins.nextSetBit(bin + 1)) {
+      if (!sorter
+          .take(bin, 0)
+          .forEach(key -> DeviceKey.hasOperator(key, 0, name), fromRank, toRank, visitor)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean forEachOfRank(String operator, long rank, CodedTrack.Visitor visitor)
-      throws IOException {
-    RowLog.Rows rows;
-    LongArrayList found;
-    synchronized (keys) {
-      rows = rows();
-      keys.catchUp(rows);
-      found = keys.ofRank(rank);
-    }
-    byte[] name = operator.getBytes(UTF_8);
-    found.removeIf(
-        (long key) ->
-            !DeviceKey.hasOperator(rows.keyBytes((int) key), rows.keyOffset((int) key), name));
-    return found.isEmpty()
-        || new TrackSorter(afterStamp, rows).forEach(found.elements(), 0, found.size(), visitor);
+  /// Visits the track of the device with this key, if it has one, and returns whether to go on.
+  boolean forDevice(byte[] key, CodedTrack.Visitor visitor) throws IOException {
+    int bin = log.binOf(CodedTrack.rankOf(key, 0));
+    return new BinSorter(afterStamp, log.rows(bin, bin + 1))
+        .takeDevice(bin, log.wordsOf(key))
+        .forEach(_ -> true, 0, CodedTrack.RANKS, visitor);
   }
 
-  private void listByOperator(RowLog.Rows rows) {
-    keys.catchUp(rows);
-    for (; listedKeys < rows.count(); listedKeys++) {
-      long key = keys.all.getLong(listedKeys);
-      byte[] bytes = rows.keyBytes((int) key);
-      int offset = rows.keyOffset((int) key);
-      long code = DeviceKey.operatorCode(bytes, offset);
-      LongArrayList own = keysByOperator.get(code);
-      if (own == null) {
-        own = new LongArrayList();
-        keysByOperator.put(code, own);
-        operators.add(DeviceKey.operator(bytes, offset));
+  private void listOperators(RowLog.Rows rows) {
+    var sorter = new BinSorter(afterStamp, rows);
+    for (int bin = 0; bin < RowLog.BINS; bin++) {
+      if (rows.end(bin) > listed[bin]) {
+        sorter.take(bin, listed[bin]);
+        for (int device = 0; device < sorter.deviceCount(); device++) {
+          binsOf(sorter.keyOf(device)).set(bin);
+        }
+        listed[bin] = rows.end(bin);
       }
-      own.add(key);
     }
+  }
+
+  private BitSet binsOf(byte[] key) {
+    long code = DeviceKey.operatorCode(key, 0);
+    BitSet bins = binsByOperator.get(code);
+    if (bins == null) {
+      bins = new BitSet();
+      binsByOperator.put(code, bins);
+      operators.add(DeviceKey.operator(key, 0));
+    }
+    return bins;
   }
 
   @Override
   public Image capture() {
-    RowLog.Rows rows = rows();
+    RowLog.Rows rows = log.rows(0, RowLog.BINS);
     return out -> {
       var segment = new PositionSegment.Writer(out);
-      long[] all;
-      synchronized (keys) {
-        keys.catchUp(rows);
-        all = keys.all.elements();
+      var sorter = new BinSorter(afterStamp, rows);
+      for (int bin = 0; bin < RowLog.BINS; bin++) {
+        if (rows.end(bin) > 0) {
+          sorter.take(bin, 0).forEach(_ -> true, 0, CodedTrack.RANKS, segment::add);
+        }
       }
-      new TrackSorter(afterStamp, rows).forAll(all, rows.count(), segment::add);
       segment.finish();
     };
+  }
+
+  @Override
+  public void recycle() {
+    log.recycle();
   }
 
   @Override

@@ -132,7 +132,7 @@ final class PositionSegment {
     private final class Blocks {
       private final ByteWriter block = new ByteWriter();
       private final ByteWriter index = new ByteWriter(16);
-      private byte[] lastKey = new byte[0];
+      private final ByteWriter lastKey = new ByteWriter(0);
       private long lastRank;
       private long indexedRank;
 
@@ -145,10 +145,11 @@ final class PositionSegment {
         int shared =
             block.size() == 0
                 ? 0
-                : Arrays.mismatch(key, device, key.length, lastKey, device, lastKey.length);
+                : Arrays.mismatch(key, device, key.length, lastKey.array(), device, lastKey.size());
         block.varint(shared).blob(key, device + shared, key.length - device - shared);
         block.blob(track.bits(), track.offset(), track.length());
-        lastKey = key;
+        lastKey.clear();
+        lastKey.raw(key);
         lastRank = track.rank();
       }
 

@@ -1,212 +1,201 @@
 package dev.waypost.store;
 
+import static dev.waypost.store.WordLog.offset;
+
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Halves;
 import dev.waypost.model.Hindrance;
-import dev.waypost.model.LittleEndian;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.SlotRange;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.function.IntConsumer;
 
-/// Rows of positions as they arrived, a batch at a time. One thread adds to it, under a lock that
-/// [#rows] needs too.
+/// Rows of positions, dealt by their devices' ranks into bins that fit the processor's cache. So
+/// neither adding a row nor sorting a bin waits for memory. Any thread may call.
 ///
 /// ```
-/// batch = i32 rows | i32 offset of each row from the first | rows
+/// chunk  = the extent of its bin's chunk before | HeadRow*, in order of arrival
+/// extent = the address of a chunk's first row, and that past its last
 /// ```
-///
-/// Batches lie in blocks that never move. An address is a block's number and an offset in it, and
-/// rises with the order of arrival.
 final class RowLog {
-  /// What the rows of a batch share.
-  ///
-  /// @param hindrance that which every operator had
-  record Batch(long arrival, long version, Hindrance hindrance) {}
+  static final int BINS = 512;
 
-  private static final int HEADER_BYTES = Integer.BYTES;
-  private static final int OFFSET_BITS = 25;
-  private static final int FIRST_BLOCK_BYTES = 16 << 10;
+  private static final int FEWEST_CHUNK_WORDS = 32;
+  private static final int MOST_CHUNK_WORDS = 1024;
 
-  /// Just under a region of the heap, as G1 sizes them. It never copies an array that large, and
-  /// frees one without marking.
-  private static final int LARGE_BLOCK_BYTES =
-      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 1024 - 1), 4 << 20, 32 << 20)
-          - 64;
+  /// Chunks grow with the log, and are so small that a bin has this many.
+  private static final int CHUNKS_PER_BIN = 8;
 
-  /// An address has room for 64 blocks, so those after this many are as large as it allows.
-  private static final int USUAL_BLOCKS = 40;
-
-  private static final int NEAR_BATCHES = 4;
+  /// It also keeps the batches within what a row can name.
   private static final int MOST_BYTES = 192 << 20;
 
+  private final long firstRank;
+
+  /// Bins for each rank, times 2^32.
+  private final long binsPerRank;
+
+  private final long expectedWords;
+  private final WordLog chunks;
   private final LongKeys longKeys = new LongKeys();
   private final HindranceLog hindrances = new HindranceLog();
-  private byte[][] blocks = new byte[0][];
-  private int[] batches = new int[16];
-  private Batch[] shared = new Batch[16];
+
+  // For the last chunk of each bin: its extent, and the address at which its room ends.
+  private final long[] extents = new long[BINS];
+  private final int[] limits = new int[BINS];
+
+  private Logging[] batches = new Logging[16];
   private int batchCount;
   private int rowCount;
-  private int used;
   private long bytes;
-  private long nextBlockBytes;
+  private boolean recycled;
 
-  /// `expectedBytes` lets a busy shard's log start with large blocks.
-  RowLog(long expectedBytes) {
-    nextBlockBytes = Math.max(expectedBytes, FIRST_BLOCK_BYTES);
+  /// Rows of other `slots` go into the first bin or the last.
+  RowLog(SlotRange slots, long expectedWords) {
+    this.expectedWords = expectedWords;
+    firstRank = CodedTrack.firstRankOf(slots.from());
+    binsPerRank = ((long) BINS << Integer.SIZE) / CodedTrack.firstRankOf(slots.size());
+    chunks = new WordLog(expectedWords);
+  }
+
+  int binOf(long rank) {
+    int bin = (int) (((rank - firstRank) * binsPerRank) >> Integer.SIZE);
+    return Math.min(Math.max(bin, 0), BINS - 1);
+  }
+
+  synchronized long words() {
+    return chunks.words();
   }
 
   /// Holds for the batches from the next on.
-  void setHindrances(Map<String, Hindrance> all) {
+  synchronized void setHindrances(Map<String, Hindrance> all) {
     hindrances.add(batchCount, all);
   }
 
-  void add(long arrival, long version, PositionBatch arrived) {
-    int count = arrived.size();
+  synchronized void add(long arrival, long version, PositionBatch batch) {
+    int count = batch.size();
     if (count == 0) {
       return;
     }
-    PositionBatch batch = longKeys.shorten(arrived);
-    int first = batch.offset(0);
-    int rowsAt = HEADER_BYTES + count * Integer.BYTES;
-    int length = rowsAt + batch.end() - first;
-    if (length > 1 << OFFSET_BITS) {
-      throw new IllegalArgumentException("a batch of " + length + " bytes has no addresses");
-    }
-    if (blocks.length == 0 || length > blocks[blocks.length - 1].length - used) {
-      addBlock(length);
-    }
-    byte[] block = blocks[blocks.length - 1];
-    LittleEndian.putInt(block, used, count);
-    for (int row = 0; row < count; row++) {
-      LittleEndian.putInt(
-          block, used + HEADER_BYTES + row * Integer.BYTES, batch.offset(row) - first);
-    }
-    System.arraycopy(batch.array(), first, block, used + rowsAt, length - rowsAt);
     if (batchCount == batches.length) {
       batches = Arrays.copyOf(batches, 2 * batchCount);
-      shared = Arrays.copyOf(shared, 2 * batchCount);
     }
-    shared[batchCount] = new Batch(arrival, version, hindrances.ofEveryone());
-    batches[batchCount++] = (blocks.length - 1) << OFFSET_BITS | used;
-    used += length;
-    bytes += Long.BYTES + rowsAt + arrived.end() - arrived.offset(0);
+    var logging = Logging.ofEntry(arrival, version, hindrances.ofEveryone());
+    batches[batchCount] = logging;
+    long sentBytes = 0;
+    for (int row = 0; row < count; row++) {
+      add(batch, row, logging.receivedMillis());
+      sentBytes += batch.length(row);
+    }
+    batchCount++;
     rowCount += count;
+    bytes += Long.BYTES + Integer.BYTES * (count + 1L) + sentBytes;
   }
 
-  private void addBlock(int leastBytes) {
-    long size =
-        blocks.length < USUAL_BLOCKS
-            ? Math.min(nextBlockBytes, LARGE_BLOCK_BYTES)
-            : 1 << OFFSET_BITS;
-    blocks = Arrays.copyOf(blocks, blocks.length + 1);
-    blocks[blocks.length - 1] = new byte[Math.max(leastBytes, (int) size)];
-    nextBlockBytes = 4L * blocks[blocks.length - 1].length;
-    used = 0;
+  private void add(PositionBatch batch, int row, long receivedMillis) {
+    byte[] keys = batch.keys();
+    int keyAt = batch.offset(row);
+    int keyBytes = DeviceKey.length(keys, keyAt);
+    int held =
+        keyBytes < LongKeys.LEAST_BYTES ? LongKeys.NONE : longKeys.findOrAdd(keys, keyAt, keyBytes);
+    int keyWords = held == LongKeys.NONE ? KeyWords.count(keyBytes) : KeyWords.FEWEST;
+    int shape = HeadRow.shapeOf(batch, row, receivedMillis);
+    int address =
+        reserve(
+            binOf(batch.keyHash(row) >>> Integer.SIZE),
+            HeadRow.KEY + keyWords + HeadRow.extraWords(shape));
+    long[] words = WordLog.block(chunks.blocks(), address);
+    writeKey(keys, keyAt, keyBytes, held, words, offset(address) + HeadRow.KEY);
+    HeadRow.write(batch, row, shape, batchCount, receivedMillis, words, offset(address));
   }
 
-  int rowCount() {
+  private static void writeKey(byte[] keys, int from, int length, int held, long[] words, int at) {
+    if (held == LongKeys.NONE) {
+      KeyWords.write(keys, from, length, words, at);
+    } else {
+      words[at] = 0;
+      words[at + 1] = held;
+    }
+  }
+
+  private int reserve(int bin, int words) {
+    if (words > limits[bin] - Halves.low(extents[bin])) {
+      addChunk(bin, words);
+    }
+    long extent = extents[bin];
+    extents[bin] = extent + words;
+    return Halves.low(extent);
+  }
+
+  private void addChunk(int bin, int leastWords) {
+    long share = Math.max(expectedWords, chunks.words()) / (BINS * CHUNKS_PER_BIN);
+    int words = Math.max(1 + leastWords, Math.clamp(share, FEWEST_CHUNK_WORDS, MOST_CHUNK_WORDS));
+    int address = chunks.add(words);
+    WordLog.block(chunks.blocks(), address)[offset(address)] = extents[bin];
+    extents[bin] = Halves.pair(address + 1, address + 1);
+    limits[bin] = address + words;
+  }
+
+  synchronized int rowCount() {
     return rowCount;
   }
 
-  /// With every key in full and each [Arrival], as each release counts them, so that all replicas
+  /// It counts rows in the form in which they are sent, as each release does, so that all replicas
   /// cut alike.
-  long bytes() {
-    return bytes;
-  }
-
-  boolean isFull() {
+  synchronized boolean isFull() {
     return bytes >= MOST_BYTES;
   }
 
-  Rows rows() {
-    return new Rows(blocks, longKeys.keys(), batches, shared, hindrances, batchCount, rowCount);
+  /// The words that its rows have for a key.
+  synchronized long[] wordsOf(byte[] key) {
+    long[] words = new long[KeyWords.count(key.length)];
+    writeKey(key, 0, key.length, longKeys.find(key, 0, key.length), words, 0);
+    return words;
   }
 
-  /// The log as it was at one moment. Reading it takes no lock.
-  static final class Rows {
-    private final byte[][] blocks;
-    private final byte[][] longKeys;
-    private final int[] batches;
-    private final Batch[] shared;
-    final HindranceLog hindrances;
-    private final int batchCount;
-    private final int rowCount;
+  /// Hands its memory on. Nothing may be reading it.
+  synchronized void recycle() {
+    recycled = true;
+    chunks.recycle();
+  }
 
-    private Rows(
-        byte[][] blocks,
-        byte[][] longKeys,
-        int[] batches,
-        Batch[] shared,
-        HindranceLog hindrances,
-        int batchCount,
-        int rowCount) {
-      this.blocks = blocks;
-      this.longKeys = longKeys;
-      this.batches = batches;
-      this.shared = shared;
-      this.hindrances = hindrances;
-      this.batchCount = batchCount;
-      this.rowCount = rowCount;
+  /// The bins from `firstBin` up to `endBin`, as they are now.
+  synchronized Rows rows(int firstBin, int endBin) {
+    if (recycled) {
+      throw new IllegalStateException("Expected a head that is in use, found one that is gone");
+    }
+    return new Rows(firstBin, endBin);
+  }
+
+  /// Some bins as they were at one moment. Reading them takes no lock.
+  final class Rows {
+    final long[][] blocks = chunks.blocks();
+    final byte[][] heldKeys = longKeys.keys();
+    final Logging[] logged = batches;
+    final HindranceLog hindered = hindrances;
+    private final int firstBin;
+    private final long[] lastExtents;
+
+    private Rows(int firstBin, int endBin) {
+      this.firstBin = firstBin;
+      lastExtents = Arrays.copyOfRange(extents, firstBin, endBin);
     }
 
-    int count() {
-      return rowCount;
+    /// Past a bin's last row, and not past any to come.
+    int end(int bin) {
+      return Halves.low(lastExtents[bin - firstBin]);
     }
 
-    int batchCount() {
-      return batchCount;
-    }
-
-    /// Gives the address of each row of the batches from `firstBatch` on.
-    void forEach(int firstBatch, IntConsumer action) {
-      for (int batch = firstBatch; batch < batchCount; batch++) {
-        byte[] block = block(batches[batch]);
-        int offsets = offset(batches[batch]) + HEADER_BYTES;
-        int count = LittleEndian.getInt(block, offsets - Integer.BYTES);
-        int first = batches[batch] + HEADER_BYTES + count * Integer.BYTES;
-        for (int row = 0; row < count; row++) {
-          action.accept(first + LittleEndian.getInt(block, offsets + row * Integer.BYTES));
-        }
+    /// Lists in order the extents of a bin's rows from an address on.
+    void list(int bin, int from, LongArrayList into) {
+      into.clear();
+      for (long extent = lastExtents[bin - firstBin]; Halves.low(extent) > from; ) {
+        int start = Halves.high(extent);
+        into.add(Halves.pair(Math.max(start, from), Halves.low(extent)));
+        extent = WordLog.block(blocks, start)[offset(start) - 1];
       }
-    }
-
-    /// The batch that holds a row, which is `earliest` or a later one.
-    int batchOf(int address, int earliest) {
-      int last = batchCount - 1;
-      int batch = earliest;
-      // It is mostly one of the next few, and which of them cannot be predicted.
-      for (int step = 1; step <= NEAR_BATCHES; step++) {
-        batch += (batches[Math.min(earliest + step, last)] - address) >>> 31;
-      }
-      if (batch >= last) {
-        return last;
-      }
-      return batch < earliest + NEAR_BATCHES
-          ? batch
-          : ~Arrays.binarySearch(batches, batch, batchCount, address) - 1;
-    }
-
-    Batch batch(int number) {
-      return shared[number];
-    }
-
-    byte[] block(int address) {
-      return blocks[address >>> OFFSET_BITS];
-    }
-
-    /// What holds the key of the row's device, which the row itself may not: see [LongKeys].
-    byte[] keyBytes(int address) {
-      int number = LongKeys.numberAt(block(address), offset(address));
-      return number < 0 ? block(address) : longKeys[number];
-    }
-
-    /// Where that key starts in [#keyBytes].
-    int keyOffset(int address) {
-      return LongKeys.numberAt(block(address), offset(address)) < 0 ? offset(address) : 0;
-    }
-
-    /// Where the row starts in its [#block].
-    static int offset(int address) {
-      return address & ((1 << OFFSET_BITS) - 1);
+      LongArrays.reverse(into.elements(), 0, into.size());
     }
   }
 }

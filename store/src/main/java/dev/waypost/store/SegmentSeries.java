@@ -3,6 +3,7 @@ package dev.waypost.store;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /// One kind of history: its segments, oldest first, and then its head. Together they cover every
 /// stamp since the oldest, with no gap and no overlap.
 ///
-/// Any thread may take a [#view], which never waits.
+/// Any thread may take a [#view], which never waits. To read the rows of its heads, it first takes
+/// a [#lease].
 final class SegmentSeries<H extends Head> {
   /// The series at one moment. The head holds what comes after `headAfterStamp`.
   record View<H extends Head>(List<Segment<H>> segments, H head, long headAfterStamp) {}
@@ -25,6 +27,8 @@ final class SegmentSeries<H extends Head> {
     H after(long stamp, @Nullable H previous);
   }
 
+  private record Cut<H extends Head>(Segment<H> segment, H head) {}
+
   /// A replica that starts opens only so many files, the newest. The older are checked when read.
   private static final int FILES_OPENED = 64;
 
@@ -32,6 +36,11 @@ final class SegmentSeries<H extends Head> {
   private final SegmentFolder folder;
   private final Executor background;
   private final Heads<H> newHead;
+  private final SpentHeads spent = new SpentHeads();
+
+  /// The segments that were cut here and whose heads may still be read through a new view.
+  private final List<Cut<H>> unspent = new ArrayList<>();
+
   private volatile SlotRange slots;
   private volatile View<H> view;
   private volatile boolean writesAtOnce = true;
@@ -83,6 +92,11 @@ final class SegmentSeries<H extends Head> {
     return view;
   }
 
+  /// Until it is closed, no head is recycled that a view taken after this call can reach.
+  SpentHeads.Lease lease() {
+    return spent.lease();
+  }
+
   /// Otherwise a segment stays in memory until it is fetched, or a checkpoint or the next cut needs
   /// it written.
   void setWritesAtOnce(boolean writesAtOnce) {
@@ -102,8 +116,20 @@ final class SegmentSeries<H extends Head> {
 
   /// Cuts the head after the entry with this stamp if it is full.
   void cutIfFull(long stamp) {
+    recycleHeads();
     if (view.head().isFull()) {
       cut(stamp);
+    }
+  }
+
+  private synchronized void recycleHeads() {
+    for (Iterator<Cut<H>> all = unspent.iterator(); all.hasNext(); ) {
+      Cut<H> cut = all.next();
+      if (cut.segment.draft() == null || view.segments().lastIndexOf(cut.segment) < 0) {
+        all.remove();
+        lastCut = cut.segment.equals(lastCut) ? null : lastCut;
+        spent.add(cut.head);
+      }
     }
   }
 
@@ -125,6 +151,7 @@ final class SegmentSeries<H extends Head> {
     }
     var draft = new Segment.Draft<>(head, null, out -> head.capture().writeTo(out));
     lastCut = new Segment<>(headId(stamp), draft);
+    unspent.add(new Cut<>(lastCut, head));
     view =
         new View<>(
             Stream.concat(view.segments().stream(), Stream.of(lastCut)).toList(),
@@ -141,7 +168,12 @@ final class SegmentSeries<H extends Head> {
       lastWritten.awaitWrite();
     }
     lastWritten = segment;
-    var _ = segment.write(folder, background);
+    var _ = leasedUntil(lease(), segment.write(folder, background));
+  }
+
+  private static <T> CompletableFuture<T> leasedUntil(
+      SpentHeads.Lease lease, CompletableFuture<T> work) {
+    return work.whenComplete((_, _) -> lease.close());
   }
 
   /// From here on it holds only these slots.
@@ -190,10 +222,15 @@ final class SegmentSeries<H extends Head> {
     if (lastCut != null && lastCut.id().lastStamp() <= boundary) {
       lastCut = null;
     }
+    recycleHeads();
   }
 
   /// Completes once all that the series holds now, as of `stamp`, is on disk.
   CompletableFuture<Manifest.Series> checkpoint(long stamp) {
+    return leasedUntil(lease(), writeAll(stamp));
+  }
+
+  private CompletableFuture<Manifest.Series> writeAll(long stamp) {
     View<H> now = view;
     List<Segment<H>> all = new ArrayList<>(now.segments());
     if (!now.head().isEmpty()) {

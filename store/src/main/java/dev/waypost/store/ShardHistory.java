@@ -138,8 +138,7 @@ public final class ShardHistory {
             checked,
             folder,
             background,
-            (after, previous) ->
-                new PositionHead(after, sizes, previous == null ? 0 : previous.bytes()));
+            (after, previous) -> new PositionHead(after, slots, sizes, previous));
     alertSeries =
         new SegmentSeries<>(
             SegmentId.Kind.ALERTS,

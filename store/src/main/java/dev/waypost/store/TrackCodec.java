@@ -6,6 +6,7 @@ import static dev.waypost.model.Position.UNKNOWN;
 import dev.waypost.model.BitReader;
 import dev.waypost.model.BitWriter;
 import dev.waypost.model.ClusterEvent;
+import dev.waypost.model.Halves;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
@@ -19,12 +20,11 @@ import java.util.function.BooleanSupplier;
 ///
 /// ```
 /// run   = 1 bit, the last | 5 bits of rows - 1 | 6 bits, which fields it has | later | more | exact
-///         | field*
+///         | a column for each field, as [ColumnCodec] writes it
 /// later = only for rules after 4: 2 bits of 0, which no `more` begins with | 3 bits, version - 4
 /// more  = only if those 6 bits show neither seq nor time: 5 bits, for seq, time, a column of
 ///         logged times, and the rows' event
 /// exact = only if that event is ClusterEvent.MORE: 2 bits, for the columns of their Hindrance
-/// field = 1 bit, counted in its round unit | column, as [ColumnCodec] writes it
 /// ```
 ///
 /// The `seq` is stored less the row's number, and the time of arrival as its lag behind the
@@ -52,7 +52,9 @@ final class TrackCodec {
   private static final int STOOD = 11;
   private static final int TERMS = 12;
   private static final int COLUMNS = 13;
-  private static final int OPTIONAL = 6;
+  static final int OPTIONAL = 6;
+  static final int HAS_EPOCH = 1 << EPOCH;
+  static final int HAS_FLOOR = 1 << FLOOR;
   private static final int ALWAYS = 1 << LAG | 1 << LAT | 1 << LON;
   private static final int ORDERED = 1 << SEQ | 1 << TIME;
   private static final int MORE_BITS = 3 + ClusterEvent.BITS;
@@ -67,19 +69,27 @@ final class TrackCodec {
   /// What senders often round each column to: seconds, metres, and six decimals of a degree.
   private static final int[] ROUND_UNITS = {1, 1000, 1, 1, 10, 10, 1000, 10, 10, 1, 1000, 1, 1};
 
-  private final long startMillis;
-  private final long[][] columns = new long[COLUMNS][RUN_ROWS];
+  private long startMillis;
+
+  /// Those of one run, column after column.
+  private final long[] values = new long[COLUMNS * RUN_ROWS];
 
   /// Each column's last value in the runs before.
   private final long[] before = new long[COLUMNS];
 
   private final BitWriter bits = new BitWriter();
+  private final ColumnCodec columns = new ColumnCodec();
   private int rows;
   private int fields;
   private Rules rules = Rules.V4;
 
   /// For the tracks of the segment that starts after this stamp.
   TrackCodec(long afterStamp) {
+    moveTo(afterStamp);
+  }
+
+  /// Goes on with the tracks of another segment.
+  void moveTo(long afterStamp) {
     startMillis = afterStamp / 1_000_000 * 1000;
   }
 
@@ -88,60 +98,82 @@ final class TrackCodec {
     before[TIME] = startMillis;
     bits.clear();
     rows = 0;
+    fields = 0;
+  }
+
+  /// Which of the fields that a row may lack it has. One sender's devices differ in having accuracy
+  /// and speed, so those take no branch.
+  static int fieldsOf(long epoch, long seq, long time, int accuracy, int speed, long floor) {
+    return (seq == ABSENT ? 0 : 1 << SEQ)
+        | (time == ABSENT ? 0 : 1 << TIME)
+        | (epoch == ABSENT ? 0 : HAS_EPOCH)
+        | (floor == ABSENT ? 0 : HAS_FLOOR)
+        | (~accuracy >>> (Integer.SIZE - 1)) << ACCURACY
+        | (~speed >>> (Integer.SIZE - 1)) << SPEED;
   }
 
   /// Adds a row that holds its own times and version.
   void add(PositionCursor row) {
-    add(row, new RowLog.Batch(0, 0, Hindrance.NONE), Hindrance.NONE);
+    Logging logging = Logging.NONE.orThatOf(row);
+    long time = row.timeMillis();
+    startRow(
+        fieldsOf(row.epoch(), row.seq(), time, row.accuracyDm(), row.speedDmps(), row.floor()),
+        logging,
+        row.receivedAtMillis() == ABSENT ? logging.receivedMillis() : row.receivedAtMillis());
+    setHindrance(logging.hindrance().stoodMillis(), logging.hindrance().terms());
+    setSent(
+        row.epoch(),
+        row.seq(),
+        time,
+        Halves.pair(row.lonE7(), row.latE7()),
+        Halves.pair(row.accuracyDm(), row.speedDmps()),
+        row.floor());
   }
 
-  /// Adds a row to the track. Its batch and its operator's hindrance give what it lacks.
-  void add(PositionCursor row, RowLog.Batch batch, Hindrance ofOperator) {
-    long arrival = batch.arrival();
-    Rules own = row.rules();
-    Rules judgedBy = own == null ? Arrival.rules(arrival) : own;
+  /// Adds a row to the track, which [#setHindrance] and [#setSent] then fill in.
+  ///
+  /// @param sent see [#fieldsOf]
+  void startRow(int sent, Logging logging, long receivedMillis) {
+    Rules judgedBy = logging.rules();
     boolean exact = !judgedBy.isBeforeV4();
-    // Choosing between numbers, not objects, lets the compiler leave this one unallocated.
-    Hindrance ofEntry = batch.hindrance().and(ofOperator);
-    long stoodMillis = own == null ? ofEntry.stoodMillis() : row.hindrance().stoodMillis();
-    long terms = own == null ? ofEntry.terms() : row.hindrance().terms();
-    long received =
-        row.receivedAtMillis() == ABSENT ? Arrival.receivedMillis(arrival) : row.receivedAtMillis();
-    long logged =
-        row.loggedAtMillis() == ABSENT ? Arrival.loggedMillis(arrival) : row.loggedAtMillis();
+    long logged = logging.loggedMillis();
     int has =
-        ALWAYS
+        sent
+            | ALWAYS
             | (logged == ABSENT ? 0 : 1 << VERSION)
-            | (exact ? ClusterEvent.MORE : row.event().ordinal()) << EVENT_SHIFT
-            | (row.seq() == ABSENT ? 0 : 1 << SEQ)
-            | (row.timeMillis() == ABSENT ? 0 : 1 << TIME)
-            | (row.epoch() == ABSENT ? 0 : 1 << EPOCH)
-            | (row.floor() == ABSENT ? 0 : 1 << FLOOR)
-            | (row.accuracyDm() == UNKNOWN ? 0 : 1 << ACCURACY)
-            | (row.speedDmps() == UNKNOWN ? 0 : 1 << SPEED);
+            | (exact ? ClusterEvent.MORE : logging.event().ordinal()) << EVENT_SHIFT;
     if (rows == RUN_ROWS
         || (rows > 0 && (has != (fields & ~SPARSE) || (exact && judgedBy != rules)))) {
       writeRun(false);
     }
-    rules = judgedBy;
-    fields = (rows == 0 ? 0 : fields) | has;
-    fields |= logged == ABSENT || logged == received ? 0 : 1 << LOGGED;
-    fields |= stoodMillis == 0 ? 0 : 1 << STOOD;
-    fields |= terms == 0 ? 0 : 1 << TERMS;
+    if (judgedBy != rules) {
+      rules = judgedBy;
+    }
+    fields |= has | (logged == ABSENT || logged == receivedMillis ? 0 : 1 << LOGGED);
     int at = rows++;
-    columns[SEQ][at] = row.seq() - at;
-    columns[TIME][at] = row.timeMillis();
-    columns[EPOCH][at] = row.epoch();
-    columns[FLOOR][at] = row.floor();
-    columns[ACCURACY][at] = row.accuracyDm();
-    columns[SPEED][at] = row.speedDmps();
-    columns[LAG][at] = received - lagOrigin(row.timeMillis());
-    columns[VERSION][at] = row.loggedAtMillis() == ABSENT ? batch.version() : row.markedVersion();
-    columns[LOGGED][at] = logged - startMillis;
-    columns[STOOD][at] = stoodMillis;
-    columns[TERMS][at] = terms;
-    columns[LAT][at] = row.latE7();
-    columns[LON][at] = row.lonE7();
+    values[LAG * RUN_ROWS + at] = receivedMillis;
+    values[VERSION * RUN_ROWS + at] = logging.version();
+    values[LOGGED * RUN_ROWS + at] = logged - startMillis;
+  }
+
+  void setHindrance(long stoodMillis, long terms) {
+    fields |= (stoodMillis == 0 ? 0 : 1 << STOOD) | (terms == 0 ? 0 : 1 << TERMS);
+    values[STOOD * RUN_ROWS + rows - 1] = stoodMillis;
+    values[TERMS * RUN_ROWS + rows - 1] = terms;
+  }
+
+  /// A field that the row lacks may have any value. Pairs are [Halves].
+  void setSent(long epoch, long seq, long time, long lonLat, long accuracySpeed, long floor) {
+    int at = rows - 1;
+    values[SEQ * RUN_ROWS + at] = seq - at;
+    values[TIME * RUN_ROWS + at] = time;
+    values[EPOCH * RUN_ROWS + at] = epoch;
+    values[FLOOR * RUN_ROWS + at] = floor;
+    values[ACCURACY * RUN_ROWS + at] = Halves.high(accuracySpeed);
+    values[SPEED * RUN_ROWS + at] = Halves.low(accuracySpeed);
+    values[LAG * RUN_ROWS + at] -= lagOrigin(time);
+    values[LAT * RUN_ROWS + at] = Halves.low(lonLat);
+    values[LON * RUN_ROWS + at] = Halves.high(lonLat);
   }
 
   /// The track, whose bits are valid until the next [#begin]. It has at least one row.
@@ -151,45 +183,29 @@ final class TrackCodec {
   }
 
   private void writeRun(boolean last) {
-    bits.reserve(4 + COLUMNS * (1 + ColumnCodec.mostPuts(rows)));
     boolean more = has(VERSION);
     int shown = fields & ((1 << OPTIONAL) - 1) & ~(more ? ORDERED : 0);
-    bits.put((last ? 1 : 0) | (rows - 1) << 1 | shown << RUN_BITS, RUN_BITS + OPTIONAL);
+    columns.put((last ? 1 : 0) | (rows - 1) << 1 | shown << RUN_BITS, RUN_BITS + OPTIONAL);
     if (more) {
       if (rules.has(Provision.ROWS_NAME_THEIR_RULES)) {
-        bits.put((rules.number() - Rules.V4.number()) << 2, MORE_BITS);
+        columns.put((rules.number() - Rules.V4.number()) << 2, MORE_BITS);
       }
-      bits.put(
+      columns.put(
           (fields & ORDERED) | (has(LOGGED) ? 4 : 0) | (fields >>> EVENT_SHIFT) << 3, MORE_BITS);
     }
     if (isExact()) {
-      bits.put(fields >>> STOOD & ((1 << EXACT_BITS) - 1), EXACT_BITS);
+      columns.put(fields >>> STOOD & ((1 << EXACT_BITS) - 1), EXACT_BITS);
     }
-    for (int column = 0; column < COLUMNS; column++) {
-      if (has(column)) {
-        long[] values = columns[column];
-        long previous = before[column];
-        before[column] = values[rows - 1];
-        boolean round = divide(values, ROUND_UNITS[column]);
-        bits.put(round ? 1 : 0, 1);
-        ColumnCodec.write(values, rows, round ? previous / ROUND_UNITS[column] : previous, bits);
-      }
+    for (int left = fields & ((1 << COLUMNS) - 1); left != 0; left &= left - 1) {
+      int column = Integer.numberOfTrailingZeros(left);
+      int from = column * RUN_ROWS;
+      long previous = before[column];
+      before[column] = values[from + rows - 1];
+      columns.add(values, from, from + rows, previous, ROUND_UNITS[column]);
     }
+    columns.drainTo(bits);
     rows = 0;
-  }
-
-  /// Divides the values by the unit if that loses nothing. The units are spelled out, since
-  /// dividing by a constant takes only a multiplication.
-  private boolean divide(long[] values, int unit) {
-    for (int i = 0; i < rows; i++) {
-      if (unit == 1 || (unit == 10 ? values[i] % 10 : values[i] % 1000) != 0) {
-        return false;
-      }
-    }
-    for (int i = 0; i < rows; i++) {
-      values[i] = unit == 10 ? values[i] / 10 : values[i] / 1000;
-    }
-    return true;
+    fields = 0;
   }
 
   /// Adds a track's rows to `out`, each with its time of arrival. A track can be very long, so
@@ -202,26 +218,26 @@ final class TrackCodec {
       readRun(in);
       for (int i = 0; i < rows; i++) {
         long time = value(TIME, i, ABSENT);
-        long received = lagOrigin(time) + columns[LAG][i];
+        long received = lagOrigin(time) + value(LAG, i);
         out.add(
             track.key(),
             0,
             value(EPOCH, i, ABSENT),
-            has(SEQ) ? columns[SEQ][i] + i : ABSENT,
+            has(SEQ) ? value(SEQ, i) + i : ABSENT,
             time,
-            (int) columns[LAT][i],
-            (int) columns[LON][i],
+            (int) value(LAT, i),
+            (int) value(LON, i),
             (int) value(ACCURACY, i, UNKNOWN),
             (int) value(SPEED, i, UNKNOWN),
             value(FLOOR, i, ABSENT),
             received);
         if (has(VERSION)) {
-          long logged = has(LOGGED) ? startMillis + columns[LOGGED][i] : received;
+          long logged = has(LOGGED) ? startMillis + value(LOGGED, i) : received;
           if (isExact()) {
             Hindrance hindrance = Hindrance.of(value(STOOD, i, 0), value(TERMS, i, 0));
-            out.markLogged(logged, columns[VERSION][i], rules, hindrance);
+            out.markLogged(logged, value(VERSION, i), rules, hindrance);
           } else {
-            out.markLogged(logged, columns[VERSION][i], ClusterEvent.of(fields >>> EVENT_SHIFT));
+            out.markLogged(logged, value(VERSION, i), ClusterEvent.of(fields >>> EVENT_SHIFT));
           }
         }
       }
@@ -251,18 +267,19 @@ final class TrackCodec {
     }
     for (int column = 0; column < COLUMNS; column++) {
       if (has(column)) {
-        long unit = in.take(1) != 0 ? ROUND_UNITS[column] : 1;
-        ColumnCodec.read(in, columns[column], rows, before[column] / unit);
-        for (int i = 0; i < rows; i++) {
-          columns[column][i] *= unit;
-        }
-        before[column] = columns[column][rows - 1];
+        int from = column * RUN_ROWS;
+        ColumnCodec.read(in, values, from, from + rows, before[column], ROUND_UNITS[column]);
+        before[column] = values[from + rows - 1];
       }
     }
   }
 
+  private long value(int column, int row) {
+    return values[column * RUN_ROWS + row];
+  }
+
   private long value(int column, int row, long missing) {
-    return has(column) ? columns[column][row] : missing;
+    return has(column) ? value(column, row) : missing;
   }
 
   private boolean has(int column) {
@@ -274,6 +291,6 @@ final class TrackCodec {
   }
 
   private long lagOrigin(long timeMillis) {
-    return timeMillis == ABSENT ? startMillis : isExact() ? timeMillis : timeMillis / 1000 * 1000;
+    return !has(TIME) ? startMillis : isExact() ? timeMillis : timeMillis / 1000 * 1000;
   }
 }

@@ -26,7 +26,9 @@ class HindranceLogTest {
       }
       expected.add(now);
 
-      assertThat(IntStream.rangeClosed(0, batch).mapToObj(log.of(DeviceKey.of("acme", "van"))))
+      assertThat(
+              IntStream.rangeClosed(0, batch)
+                  .mapToObj(log.new Reader().of(DeviceKey.of("acme", "van"))::at))
           .isEqualTo(expected);
     }
   }

@@ -6,47 +6,56 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LongIdsTest {
   private static final List<String> DEVICES =
       List.of("a".repeat(250), "van", "a".repeat(249) + "b", "c".repeat(42), "c".repeat(41));
 
-  private final RowLog log = new RowLog(0);
+  private final RowLog log = new RowLog(SlotRange.ALL, 0);
   private final List<Position> sent = new ArrayList<>();
 
   @Test
   void rowsInMemoryDoNotRepeatThem() {
     append(60);
-    RowLog.Rows rows = log.rows();
-    Set<byte[]> blocks = Collections.newSetFromMap(new IdentityHashMap<>());
-    rows.forEach(0, address -> blocks.add(rows.block(address)));
+    long[][] blocks = log.rows(0, RowLog.BINS).blocks;
 
-    assertThat(log.bytes()).as("what decides the cut").isGreaterThan(140L * rows.count());
-    assertThat(blocks.stream().mapToLong(block -> block.length).sum())
-        .isLessThan(70L * rows.count());
+    assertThat(Arrays.stream(blocks).mapToLong(block -> block.length).sum() * Long.BYTES)
+        .isLessThan(70L * log.rowCount());
+  }
+
+  @Test
+  void theyCountInFullTowardsTheCut() {
+    while (!log.isFull()) {
+      append(1);
+      sent.clear();
+    }
+
+    assertThat(log.rowCount()).isLessThan((192 << 20) / 140);
   }
 
   @Test
   void eachTrackIsCodedWithItsOwnKeyAndRank() throws IOException {
     append(3);
     var out = new PositionWriter();
-    var ranked = new RowKeys();
-    ranked.catchUp(log.rows());
-    new TrackSorter(0, log.rows())
-        .forAll(
-            ranked.all.elements(),
-            ranked.all.size(),
-            track -> {
-              assertThat(track.rank()).isEqualTo(CodedTrack.rankOf(track.key(), 0));
-              return new TrackCodec(0).decode(track, out, () -> true);
-            });
+    var sorter = new BinSorter(0, log.rows(0, RowLog.BINS));
+    for (int bin = 0; bin < RowLog.BINS; bin++) {
+      sorter
+          .take(bin, 0)
+          .forEach(
+              _ -> true,
+              0,
+              CodedTrack.RANKS,
+              track -> {
+                assertThat(track.rank()).isEqualTo(CodedTrack.rankOf(track.key(), 0));
+                return new TrackCodec(0).decode(track, out, () -> true);
+              });
+    }
     List<Position> read = new ArrayList<>();
     for (var row = out.cursor(); row.next(); ) {
       read.add(row.toPosition());
