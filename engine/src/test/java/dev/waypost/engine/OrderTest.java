@@ -102,6 +102,37 @@ class OrderTest {
   }
 
   @Test
+  void aPositionThatAnUploadPassesOverIsASmallGapEvenInAStorm() {
+    for (String order : List.of("oldest first", "live first", "newest first")) {
+      Trip own = Trip.nearA().strict().stay(OUT, 6);
+      List<Position> before = own.record(OUT, 20);
+      own.record(OUT, 3);
+      List<Position> backlog = join(before, own.record(IN, 20));
+      own.seconds(44 * 5).stay(IN, order.equals("oldest first") ? 0 : 1).storm(5);
+      own.send(order.equals("newest first") ? backlog.reversed() : backlog, true).storm(2).expect();
+      assertThat(own.waits()).as(order).containsExactly("small_gap");
+      own.storm(1).expect("enter A 30");
+    }
+  }
+
+  @Test
+  void oneThatIsMissingBetweenTwoUploadsMayBeInOneThatWeRefuse() {
+    List<Position> before = trip.stay(OUT, 6).record(OUT, 20);
+    trip.record(OUT, 1);
+    List<Position> after = trip.record(IN, 20);
+    trip.stay(IN, 1).send(before, true).storm(1).send(after, true).storm(100).seconds(2).expect();
+    trip.seconds(1).expect("enter A 28");
+  }
+
+  @Test
+  void fourThatABacklogLacksAreAnOutageStill() {
+    List<Position> before = trip.stay(OUT, 6).record(OUT, 20);
+    trip.record(OUT, 4);
+    List<Position> backlog = join(before, trip.record(IN, 20));
+    trip.stay(IN, 1).send(backlog, true).seconds(59).expect().seconds(1).expect("enter A 31");
+  }
+
+  @Test
   void aBacklogThatKeepsComingIsAwaitedForFifteenMinutesAtMost() {
     List<Position> backlog = trip.stay(OUT, 6).record(OUT, 100).reversed();
     trip.stay(IN, 1).trickle(backlog.subList(0, 17), 50).seconds(49).expect();

@@ -71,6 +71,10 @@ final class ReferenceModel {
   private final ReferencePairs pairs;
   private final TreeMap<Long, Heard> waiting = new TreeMap<>();
   private final Map<Long, Missing> missing = new HashMap<>();
+  // When each position came that has a gap above it, or below it, if that was in a backlog.
+  private final Map<Long, Integer> belowGaps = new HashMap<>();
+  private final Map<Long, Integer> aboveGaps = new HashMap<>();
+
   private final List<Heard> suspects = new ArrayList<>();
   private final TrackFilter filter = new TrackFilter(Rules.CURRENT::has);
   private final long[] track = new long[TrackFilter.LONGS];
@@ -91,6 +95,7 @@ final class ReferenceModel {
   private int heardAt;
   private int second;
   private boolean keepsTime;
+  private boolean sendsBacklog;
 
   /// The second before whose start, but after the last, its doubts were ended.
   private int presumedEarlyAt;
@@ -239,10 +244,12 @@ final class ReferenceModel {
     return copy(other);
   }
 
-  void arrive(Arrival arrival, int now) {
+  /// @param previous the row just before it in its batch, if that is of the same device
+  void arrive(Arrival arrival, Arrival previous, int now) {
     Heard heard = new Heard(arrival, keepsTime, 0);
     keepsTime |= isPunctual(heard);
     long index = arrival.index();
+    sendsBacklog = isBacklog(heard, now);
     boolean straggles =
         last != null
             && index < last.arrival.index()
@@ -267,6 +274,9 @@ final class ReferenceModel {
       filledAt = top == null ? filledAt : now;
       noteMissing(heard, top == null ? heard : waiting.firstEntry().getValue(), now);
     } else if (index > top.arrival.index()) {
+      if (sendsBacklog) {
+        aboveGaps.put(index, now);
+      }
       noteMissing(top, heard, now);
       noteFirstSteps(top, heard, now);
       noteShortSpan(heard);
@@ -276,11 +286,26 @@ final class ReferenceModel {
       filledAt = now;
       unfilled = 0;
       missing.get(index).touched = true;
+      belowGaps.put(index, now);
+      aboveGaps.put(index, now);
+      if (previous != null && Math.abs(previous.index() - index) <= 4) {
+        (previous.index() < index ? belowGaps : aboveGaps).putIfAbsent(previous.index(), now);
+      }
     } else if (last != null && index + 1 < waiting.firstKey() && isSilence(last, heard, now)) {
       noteMissing(last, heard, now);
     }
     waiting.put(index, heard);
     settle(now, false);
+  }
+
+  /// An old position is only a straggler if it is from the last minute of a live device.
+  private boolean isBacklog(Heard heard, int now) {
+    long liveMillis = Story.millis(now) - 30_000;
+    long aheadMillis = last == null ? heard.timeMillis() : heard.timeMillis() - last.timeMillis();
+    return heard.timeMillis() < liveMillis
+        && (sendsBacklog
+            || Math.abs(aheadMillis) > 60_000
+            || (aheadMillis > 0 && heard.timeMillis() + pairs.intervalMillis < liveMillis));
   }
 
   private void noteMissing(Heard before, Heard after, int now) {
@@ -425,6 +450,11 @@ final class ReferenceModel {
       return true;
     }
     Missing gap = missing.get(index - 1);
+    Integer below = belowGaps.get(last.arrival.index());
+    Integer above = aboveGaps.get(index);
+    if (gap.outage && below != null && above != null && index - last.arrival.index() <= 4) {
+      return now >= Math.min(Math.max(below, above) + 3, gap.since + 900);
+    }
     boolean patient = gap.outage && (gap.touched || unfilled < 2);
     return patient
         ? now >= Math.min(Math.max(gap.since, filledAt) + 60, gap.since + 900)

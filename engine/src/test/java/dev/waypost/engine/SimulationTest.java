@@ -481,8 +481,13 @@ class SimulationTest {
             .mendings
             .add(each);
       }
+      Arrival previous = null;
       for (Arrival arrival : arrivals) {
         String operator = arrival.position().operator();
+        boolean together =
+            previous != null
+                && previous.position().operator().equals(operator)
+                && previous.position().device().equals(arrival.position().device());
         models
             .computeIfAbsent(
                 List.of(operator, arrival.position().device()),
@@ -496,7 +501,8 @@ class SimulationTest {
                                 arrival.position().device(),
                                 replica.zones.catalog(),
                                 () -> known[0])))
-            .arrive(arrival, second);
+            .arrive(arrival, together ? previous : null, second);
+        previous = arrival;
       }
     }
     models.forEach(

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// Rows of one device that follow each other take a short way through the order stage. Another
@@ -45,7 +44,7 @@ class UploadTest {
     for (List<Position> part : uploads(track.subList(live, track.size()), random)) {
       boolean backlog = random.nextBoolean();
       together.send(Trip.join(part, Collections.nCopies(part.size(), BYSTANDER)), backlog);
-      apart.send(part.stream().flatMap(row -> Stream.of(row, BYSTANDER)).toList(), backlog);
+      apart.send(parted(part), backlog);
       assertThat(Replica.bytes(together.engine.capture()))
           .withFailMessage("seed %d: the states differ after %s", seed, part)
           .isEqualTo(Replica.bytes(apart.engine.capture()));
@@ -59,6 +58,18 @@ class UploadTest {
     for (Counter counter : Counter.values()) {
       assertThat(together.count(counter)).as("seed %d", seed).isEqualTo(apart.count(counter));
     }
+  }
+
+  /// The rows on either side of a loss stay together, since that bears on its wait.
+  private static List<Position> parted(List<Position> part) {
+    List<Position> rows = new ArrayList<>();
+    for (Position row : part) {
+      if (!rows.isEmpty() && Math.abs(row.seq() - rows.getLast().seq()) == 1) {
+        rows.add(BYSTANDER);
+      }
+      rows.add(row);
+    }
+    return Trip.join(rows, Collections.nCopies(2 * part.size() - rows.size(), BYSTANDER));
   }
 
   /// A drive through the zone. In half of them the tracker now and then goes wrong.

@@ -120,6 +120,9 @@ public enum Provision {
   /// Hundreds of held runs whose order nothing bears out are not judged.
   GARBLED_RUNS_ARE_LEFT_OUT(Rules.V6),
 
+  /// A few positions that are missing between two of a backlog are a small gap.
+  LOSSES_ARE_SMALL_GAPS(Rules.V6),
+
   // The track filter, speeds, and edits during a silence.
 
   /// A device that stood, and reports with no position missing, meets the edits of its silence

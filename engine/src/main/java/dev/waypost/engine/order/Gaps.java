@@ -1,5 +1,6 @@
 package dev.waypost.engine.order;
 
+import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Gap;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
@@ -7,6 +8,7 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,18 +17,40 @@ import org.jspecify.annotations.Nullable;
 
 /// Keeps each held run's [Gap] up to date: a new position opens one, or fills a part of one.
 final class Gaps {
+  /// What a position says as it comes, and is not kept with it.
+  record Sent(long floor, long previousMillis) {
+    static Sent with(Fix fix) {
+      return new Sent(fix.floor, fix.previousMillis);
+    }
+
+    /// Whether the row just before was the last of one run, and only a few are missing up to the
+    /// position's own.
+    boolean passesUp(Run lower, Run own, Costs costs) {
+      return previousMillis == lower.toMillis && areNear(lower, own, costs);
+    }
+
+    /// The same where that row was the first of a later run.
+    boolean passesDown(Run upper, Run own, Costs costs) {
+      return previousMillis == upper.fromMillis && areNear(own, upper, costs);
+    }
+
+    private boolean areNear(Run lower, Run upper, Costs costs) {
+      return previousMillis != Position.ABSENT && costs.rhythm().link(lower, upper).lacksFew();
+    }
+  }
+
   private Gaps() {}
 
   /// Takes note of a position, given the runs that are now ahead of the front.
   static void note(
-      Device device, Ledger ledger, List<Run> line, Intake.Taken taken, long floor, Costs costs) {
+      Device device, Ledger ledger, List<Run> line, Intake.Taken taken, Sent sent, Costs costs) {
     Run run = taken.run();
     int index = run == null ? -1 : line.indexOf(run);
     if (run == null && !line.isEmpty()) {
-      line.getFirst().floor = Math.max(line.getFirst().floor, floor);
+      line.getFirst().floor = Math.max(line.getFirst().floor, sent.floor);
     }
     if (run != null && taken.isNew() && run.isBlind() && (index < 0 || !ledger.held.areFew())) {
-      noteByNumbers(device, ledger, line, taken, run, costs);
+      noteByNumbers(device, ledger, line, taken, sent, run, costs);
       return;
     }
     boolean inLine =
@@ -41,7 +65,7 @@ final class Gaps {
     boolean few = run == null || ledger.held.areFew();
     Run before = run == null ? null : few ? at(line, index - 1) : ledger.held.before(run);
     Run after = run != null && !few ? ledger.held.after(run) : at(line, index + 1);
-    noteBetween(device, ledger, line.getLast(), taken, before, after, costs);
+    noteBetween(device, ledger, line.getLast(), taken, sent, before, after, costs);
   }
 
   private static void noteBetween(
@@ -49,6 +73,7 @@ final class Gaps {
       Ledger ledger,
       Run newest,
       Intake.Taken taken,
+      Sent sent,
       @Nullable Run before,
       @Nullable Run after,
       Costs costs) {
@@ -66,9 +91,13 @@ final class Gaps {
       after = nextByNumber(ledger, run, after);
     }
     Gap filled = taken.above() != null ? taken.above() : after == null ? null : after.gap;
+    Run lower = before == null ? ledger.front() : before;
     if (filled == null) {
       if (run != null && taken.isAlone()) {
-        open(device, run, before == null ? ledger.front() : before);
+        open(device, run, lower);
+        if (lower != null && run.gap.behindBacklog()) {
+          run.gap = narrowed(device, run.gap, Gap.ABOVE, sent.passesUp(lower, run, costs));
+        }
       }
       return;
     }
@@ -79,11 +108,22 @@ final class Gaps {
       noteFilling(device, ledger, filled);
     }
     if (after != null && taken.above() == null) {
-      after.gap = filled;
+      boolean together = run != null && sent.passesDown(after, run, costs);
+      after.gap = ofOutage ? narrowed(device, filled, Gap.BELOW, together) : filled;
     }
     if (run != null && taken.isFirstOfRun()) {
-      run.gap = filled;
+      boolean together = lower != null && sent.passesUp(lower, run, costs);
+      run.gap = ofOutage ? narrowed(device, filled, Gap.ABOVE, together) : filled;
     }
+  }
+
+  /// What is left of a gap on one side of which a backlog has just brought a position.
+  ///
+  /// @param together whether the row before that was the one on the other side
+  private static Gap narrowed(Device device, Gap gap, int side, boolean together) {
+    return device.follows(Provision.LOSSES_ARE_SMALL_GAPS)
+        ? gap.narrowed(together ? Gap.TOGETHER : side, device.arrivalAt())
+        : gap;
   }
 
   /// Notes that an outage's backlog has just brought something new.
@@ -94,7 +134,13 @@ final class Gaps {
 
   /// A run with no fix may have no place in the line yet. It lies in the gap that its numbers say.
   private static void noteByNumbers(
-      Device device, Ledger ledger, List<Run> line, Intake.Taken taken, Run run, Costs costs) {
+      Device device,
+      Ledger ledger,
+      List<Run> line,
+      Intake.Taken taken,
+      Sent sent,
+      Run run,
+      Costs costs) {
     List<Run> others = new ArrayList<>(line);
     if (!ledger.held.areFew()) {
       ledger.held.near(run).forEach(others::add);
@@ -104,7 +150,7 @@ final class Gaps {
     Run before = ledger.front();
     for (Run after : others) {
       if (before == null ? costs.goesOn(run, after) : costs.liesBetween(before, run, after)) {
-        noteBetween(device, ledger, others.getLast(), taken, before, after, costs);
+        noteBetween(device, ledger, others.getLast(), taken, sent, before, after, costs);
         return;
       }
       before = after;

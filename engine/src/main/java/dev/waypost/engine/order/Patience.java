@@ -97,7 +97,9 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
     long since = Math.max(start, ledger.filledAt);
     boolean filling = next.gap.kind() == Gap.Kind.FILLING;
     long end;
-    if (link.missing() > 0) {
+    if (next.gap.isLoss(link)) {
+      end = lossStart(next.gap) + SMALL_GAP_WAIT_MILLIS;
+    } else if (link.missing() > 0) {
       end =
           filling || (isUnfilledOutage(front, link) && Habits.expectsBacklog(device))
               ? since + device.operator().outageWaitMillis
@@ -140,6 +142,13 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
         && next.gap.kind() != Gap.Kind.FILLING
         && !costs.leapsAtOnce(front, link, next)
         && !(next.byTime && Habits.hadNoFixBetween(device, front.toMillis, next.fromMillis));
+  }
+
+  /// Between two rows that came together there is none that we can have refused.
+  private long lossStart(Gap gap) {
+    return gap.has(Gap.TOGETHER)
+        ? gap.narrowedAt()
+        : Math.max(gap.narrowedAt(), device.operator().backlogRefusedAt);
   }
 
   private long start(Gap gap) {

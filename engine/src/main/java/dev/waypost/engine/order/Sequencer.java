@@ -153,7 +153,7 @@ public final class Sequencer {
 
   private void take(
       Device device, Ledger ledger, Fix fix, long hash, @Nullable Verdict verdict, long now) {
-    long floor = fix.floor;
+    Gaps.Sent sent = Gaps.Sent.with(fix);
     long epoch = fix.epoch;
     long turns = ledger.turns;
     long late = world.counts[Counter.LATE.ordinal()];
@@ -169,13 +169,13 @@ public final class Sequencer {
     }
     if (ledger.interrupted == null
         && !ledger.held.isEmpty()
-        && (taken.isNew() || floor != ABSENT)) {
+        && (taken.isNew() || sent.floor() != ABSENT)) {
       List<Run> line =
           past.sort(device, ledger, now, taken.run() == null ? ledger.front() : taken.run());
       if (world.has(Provision.STATED_ORDER_IS_KEPT)) {
         taken = taken.foundIn(line, fix.seq);
       }
-      Gaps.note(device, ledger, line, taken, floor, past.costs(device, ledger));
+      Gaps.note(device, ledger, line, taken, sent, past.costs(device, ledger));
       Run run = taken.run();
       waited =
           run != null
@@ -434,7 +434,8 @@ public final class Sequencer {
       next.gap = next.gap.atLeast(Gap.Kind.SILENT);
     }
     ledger.awaited =
-        link.hole() == Link.Hole.OUTAGE || next.gap.kind() == Gap.Kind.FILLING
+        link.hole() == Link.Hole.OUTAGE
+                || (next.gap.kind() == Gap.Kind.FILLING && !next.gap.isLoss(link))
             ? Awaited.OUTAGE
             : Awaited.SMALL_GAP;
     return Math.max(patience.deadline(last, link), inquiries.deadline(device, ledger, next, costs));

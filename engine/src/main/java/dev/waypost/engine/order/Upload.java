@@ -17,6 +17,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ final class Upload {
       return link.kind() == Link.Kind.COUNTS_ON
           && link.stepMillis() > 0
           && link.missing() > 0
+          && !(link.lacksFew() && costs.rhythm().rules().has(Provision.LOSSES_ARE_SMALL_GAPS))
           && !costs.runsAhead(lower, upper);
     }
   }

@@ -17,6 +17,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.engine.track.TrackFilter.Verdict;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -231,10 +232,18 @@ public final class Arrivals {
         passage.row = rows[i];
         passage.device = devices[i];
         passage.stage = stage;
+        passage.fix.previousMillis = previousMillis(batch, rows[i]);
         passageNumbers[i] = unfinished++;
       }
     }
     return unfinished;
+  }
+
+  /// The time of the row before, if that is of the same device.
+  private static long previousMillis(PositionBatch batch, int row) {
+    return row > 0 && batch.keyHash(row - 1) == batch.keyHash(row)
+        ? batch.timeMillis(row - 1)
+        : Position.ABSENT;
   }
 
   private int begin(Device device, Passage passage) {

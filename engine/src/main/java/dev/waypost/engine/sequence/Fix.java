@@ -72,6 +72,9 @@ public final class Fix {
   /// Acted on at arrival, and not kept.
   public long floor;
 
+  /// The same for the time of the row just before it, if that was of its device.
+  public long previousMillis = ABSENT;
+
   public void read(PositionBatch batch, int row, long wallMillis) {
     this.wallMillis = wallMillis;
     ownTime = batch.timeMillis(row) != ABSENT;

@@ -1,5 +1,7 @@
 package dev.waypost.engine.sequence;
 
+import dev.waypost.engine.tick.Limits;
+
 /// What must have happened if one [Run] comes right after another. See [Rhythm#link].
 ///
 /// @param missing how many positions lie between them, as far as that can be told
@@ -41,6 +43,11 @@ public record Link(Kind kind, long missing, long stepMillis, Hole hole, boolean 
   /// Whether neither the counter nor the clock went wrong.
   public boolean isPlain() {
     return (kind == Kind.COUNTS_ON || kind == Kind.ROLLS_OVER) && stepMillis >= 0;
+  }
+
+  /// Whether some positions are missing, but no more than a small gap always may.
+  public boolean lacksFew() {
+    return missing > 0 && missing <= Limits.SMALL_GAP_POSITIONS;
   }
 
   /// Whether nothing can lie between them.
