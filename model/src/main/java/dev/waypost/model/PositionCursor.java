@@ -60,22 +60,29 @@ public final class PositionCursor {
     return true;
   }
 
-  /// Where the row at `offset` ends, among valid rows that end at `limit`. It decodes only an
-  /// unusual row.
+  /// Where the row at `offset` ends, among valid rows that end at `limit`. It decodes only a row of
+  /// the archive.
   public static int endOfRow(byte[] rows, int offset, int limit) {
     int flagsAt = offset + DeviceKey.length(rows, offset);
     int tail = flagsAt + 1 + 2 * Integer.BYTES;
-    if (tail + 2 * Long.BYTES <= limit && (rows[flagsAt] & PositionRow.LOGGED_AT) == 0) {
+    if ((rows[flagsAt] & PositionRow.LOGGED_AT) != 0) {
+      return offset + decodedLength(rows, offset, limit);
+    }
+    int varints = Integer.bitCount(rows[flagsAt]);
+    if (tail + 2 * Long.BYTES <= limit) {
       int length =
           Varints.lengthOfFirst(
-              Integer.bitCount(rows[flagsAt]),
+              varints,
               LittleEndian.getLong(rows, tail),
               LittleEndian.getLong(rows, tail + Long.BYTES));
       if (length <= 2 * Long.BYTES) {
         return tail + length;
       }
     }
-    return offset + decodedLength(rows, offset, limit);
+    while (varints > 0) {
+      varints -= ~rows[tail++] >>> 31;
+    }
+    return tail;
   }
 
   private static int decodedLength(byte[] rows, int offset, int limit) {

@@ -3,6 +3,7 @@ package dev.waypost.server;
 import dev.waypost.client.WaypostException;
 import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
+import dev.waypost.cluster.owner.Cadence;
 import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
@@ -24,6 +25,7 @@ import java.util.function.Predicate;
 /// every way the real ones may.
 public final class FakeShards implements ShardAccess {
   private final Random random;
+  private final Cadence cadence = new Cadence();
   private final Map<Long, Long> nextBatch = new HashMap<>();
   private final List<Position> saved = new ArrayList<>();
   private List<SlotRange> ranges = SlotRange.ALL.split(3);
@@ -34,6 +36,7 @@ public final class FakeShards implements ShardAccess {
   volatile int leastDelayMillis;
   volatile boolean ownerHeard;
   volatile boolean cutOff;
+  volatile boolean relays;
   volatile Predicate<Position> limited = _ -> false;
   volatile Duration limitedFor = Duration.ofSeconds(6);
   volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
@@ -64,6 +67,11 @@ public final class FakeShards implements ShardAccess {
   @Override
   public synchronized List<SlotRange> ranges() {
     return ranges;
+  }
+
+  @Override
+  public Cadence cadence() {
+    return cadence;
   }
 
   @Override
@@ -116,7 +124,7 @@ public final class FakeShards implements ShardAccess {
           if (status != 200) {
             throw new WaypostException(status, "planted");
           }
-          return new Message.Saved(false, 0);
+          return new Message.Saved(relays, 0);
         },
         CompletableFuture.delayedExecutor(
             leastDelayMillis + random.nextInt(4), TimeUnit.MILLISECONDS));

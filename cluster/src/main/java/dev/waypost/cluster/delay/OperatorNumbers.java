@@ -52,10 +52,12 @@ final class OperatorNumbers {
       int number = numbers.get(hashes.getLong(i));
       grows |= number == UNKNOWN || !set.get(number);
     }
-    for (PositionCursor row = PositionCursor.over(rows); grows && row.next(); ) {
-      int number = numbers.get(hash(row));
+    for (int at = 0;
+        grows && at < rows.length;
+        at = PositionCursor.endOfRow(rows, at, rows.length)) {
+      int number = numbers.get(DeviceKey.operatorCode(rows, at));
       if (number == UNKNOWN || !set.get(number)) {
-        set.set(numberOf(row.operator()));
+        set.set(number == UNKNOWN ? numberOf(DeviceKey.operator(rows, at)) : number);
       }
     }
     return grows;
@@ -63,10 +65,6 @@ final class OperatorNumbers {
 
   List<String> namesOf(BitSet set) {
     return set.stream().mapToObj(names::get).toList();
-  }
-
-  private static long hash(PositionCursor row) {
-    return DeviceKey.operatorCode(row.array(), row.offset());
   }
 
   private static long hash(String operator) {

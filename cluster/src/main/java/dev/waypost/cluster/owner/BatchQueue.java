@@ -53,9 +53,9 @@ public final class BatchQueue {
     public final CompletableFuture<Void> saved = new CompletableFuture<>();
     final byte[] rows;
     final long arrivedNanos;
+    final long closedNanos;
     private final BatchStream stream;
     private final long number;
-    private final long closedNanos;
     private final Senders.Sender sender;
 
     private Batch(

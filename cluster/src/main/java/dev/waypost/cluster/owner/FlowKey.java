@@ -98,10 +98,9 @@ public record FlowKey(String operator, boolean backlog) {
   }
 
   private static String operatorOf(byte[] rows, int offset, int length) {
-    PositionCursor row = new PositionCursor();
-    row.wrap(rows, offset, length);
-    while (row.next()) {
-      if (!DeviceKey.sameOperator(rows, offset, row.offset())) {
+    int end = offset + length;
+    for (int at = offset; at < end; at = PositionCursor.endOfRow(rows, at, end)) {
+      if (!DeviceKey.sameOperator(rows, offset, at)) {
         return Tick.EVERYONE;
       }
     }

@@ -82,6 +82,7 @@ public final class Owner implements Ownership {
   private final Refusals refusals = new Refusals();
   private final MoveTurn moveTurn = new MoveTurn();
   private final Thread thread;
+  private final Runnable waker = this::wake;
   private volatile boolean stopped;
 
   private volatile Map<String, String> blocked = Map.of();
@@ -247,7 +248,10 @@ public final class Owner implements Ownership {
       followers = led;
       Watch watch = new Watch(group, voter, node);
       while (!stopped) {
-        LockSupport.parkNanos(turn(group, watch, led, System.nanoTime()));
+        long now = System.nanoTime();
+        owners.cadence().note(waker, scheduler.isSteady());
+        long readingNanos = owners.cadence().nanosToAwaitReaders(now);
+        LockSupport.parkNanos(readingNanos > 0 ? readingNanos : turn(group, watch, led, now));
       }
     } catch (Exception | Error e) {
       LOG.error("The owner of {} failed", group.name(), e);
@@ -255,6 +259,7 @@ public final class Owner implements Ownership {
     } finally {
       stopped = true;
       owners.count(-1);
+      owners.cadence().leave(waker);
       owners.othersFillCores(this, false);
       queue.close(RefusedException.notOwner(slots));
       refuseWaiting();

@@ -30,6 +30,7 @@ public final class Owners implements Ownership.Factory {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private final ClockReading clockAtStart = ClockReading.ofOwn();
+  private final Cadence cadence = new Cadence();
   private final Control control;
   private final Gossip gossip;
   private final OutageWatch outages;
@@ -62,6 +63,10 @@ public final class Owners implements Ownership.Factory {
 
   ClockReading clockAtStart() {
     return clockAtStart;
+  }
+
+  public Cadence cadence() {
+    return cadence;
   }
 
   public Gossip gossip() {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.ToLongFunction;
 
 /// Says when an owner logs an entry, and how much the entry may hold. For one thread. Times are by
 /// [System#nanoTime].
@@ -61,6 +62,7 @@ final class Pacer {
   private long countedNanos;
   private long turns = TURNS_SAVED;
   private boolean heldBack;
+  private boolean steady;
   private long loggedNanos;
   private long restUntilNanos;
   private long backlogRestUntilNanos;
@@ -135,20 +137,34 @@ final class Pacer {
     // If waiting gathered nothing more, the sender was probably waiting for us in turn.
     turns = heldBack && turns > 0 && batches == 1 ? TURNS_SAVED : Math.max(0, turns - 1);
     heldBack = turns == 0;
+    steady = false;
     if (heldBack && nowNanos - loggedNanos > INTERVAL.toNanos() * 3 / 4) {
-      interval = cameSteadily(load.live(), nowNanos) ? STEADY_INTERVAL : INTERVAL;
+      // Those that were left unread until the turn came when their senders closed them.
+      boolean streams =
+          cameSteadily(load.live(), batch -> batch.arrivedNanos, nowNanos)
+              || cameSteadily(load.live(), batch -> batch.closedNanos, nowNanos);
+      interval = streams ? STEADY_INTERVAL : INTERVAL;
+      steady = streams && bytes < step.bytes();
     }
     loggedNanos = nowNanos;
   }
 
   /// Whether some came in each quarter of the time since the last entry.
-  private boolean cameSteadily(List<BatchQueue.Batch> batches, long nowNanos) {
+  private boolean cameSteadily(
+      List<BatchQueue.Batch> batches, ToLongFunction<BatchQueue.Batch> cameNanos, long nowNanos) {
     int quarters = 0;
     for (BatchQueue.Batch batch : batches) {
       quarters |=
-          1 << Math.clamp(4 * (nowNanos - batch.arrivedNanos) / (nowNanos - loggedNanos), 0, 3);
+          1
+              << Math.clamp(
+                  4 * (nowNanos - cameNanos.applyAsLong(batch)) / (nowNanos - loggedNanos), 0, 3);
     }
     return quarters == 0b1111;
+  }
+
+  /// Whether its last entry waited for a [#STEADY_INTERVAL]'s turn, and took all that was ready.
+  boolean isSteady() {
+    return steady;
   }
 
   /// How long a batch may have to wait for a turn.

@@ -128,6 +128,11 @@ public final class Scheduler {
     return awaitsLanding;
   }
 
+  /// Whether it logs only at the turns of the [Cadence].
+  boolean isSteady() {
+    return pacer.isSteady();
+  }
+
   /// Whether a full entry is in flight.
   public boolean isLoaded() {
     return pacer.isLoaded();

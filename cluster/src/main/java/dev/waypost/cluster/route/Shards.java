@@ -13,6 +13,7 @@ import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.membership.report.CpuLoad;
 import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.objects.NodeBuckets;
+import dev.waypost.cluster.owner.Cadence;
 import dev.waypost.cluster.owner.Owner;
 import dev.waypost.cluster.owner.Owners;
 import dev.waypost.cluster.peer.NodeId;
@@ -197,6 +198,10 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     return takesPositions()
         ? relay.append(slots, stream, batch, origin, rows)
         : failedFuture(FirstClusters.refusal());
+  }
+
+  public Cadence cadence() {
+    return owners.cadence();
   }
 
   /// See [FirstClusters].

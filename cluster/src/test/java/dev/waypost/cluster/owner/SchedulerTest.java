@@ -175,6 +175,27 @@ class SchedulerTest {
   }
 
   @Test
+  void batchesThatAreReadAllAtOnceKeepTheLongerIntervalIfTheyWereSentSteadily() {
+    for (int i = 0; i < 300; i++) {
+      offer(false, new byte[100]);
+      run(10, false, false);
+    }
+    run((Cadence.nextTurnNanos(nowNanos) - nowNanos) / MILLI, false, false);
+    for (int turn = 0; turn < 10; turn++) {
+      for (int ageMillis = 0; ageMillis < 150; ageMillis += 10) {
+        offer(false, new byte[100], ageMillis);
+      }
+      run(150, false, false);
+      assertThat(scheduler.isSteady()).isTrue();
+    }
+
+    offer(false, new byte[100]);
+    offer(false, new byte[100]);
+    run(150, false, false);
+    assertThat(scheduler.isSteady()).isFalse();
+  }
+
+  @Test
   void aLandingMattersOnlyIfItMayLetAnEntryGoSooner() {
     for (int i = 0; i < 100; i++) {
       offer(false, new byte[100]);
@@ -196,13 +217,17 @@ class SchedulerTest {
   }
 
   private void offer(boolean backlog, byte[] rows) {
+    offer(backlog, rows, 0);
+  }
+
+  private void offer(boolean backlog, byte[] rows, int ageMillis) {
     scheduler
         .queue()
         .offer(
             SlotRange.ALL,
             streams++,
             0,
-            Origin.anonymous(0),
+            Origin.anonymous(ageMillis),
             new FlowKey("a", backlog),
             rows,
             nowNanos);

@@ -30,6 +30,9 @@ final class Outbox {
   /// Whether the sender has a [Spacing]. A round's answers then wait for its last, or a heartbeat.
   private boolean spaced;
 
+  /// Whether its socket is read in [ReadRounds]. Answers then wait for the last, or the next round.
+  private boolean gathering;
+
   Outbox(NetSocket socket, Context eventLoop) {
     this.socket = socket;
     this.eventLoop = eventLoop;
@@ -57,6 +60,14 @@ final class Outbox {
     if (!flushPlanned && (owed == 0 || !(message instanceof Message.Saved))) {
       flushPlanned = true;
       eventLoop.runOnContext(_ -> flush());
+    }
+  }
+
+  /// Called on the event loop.
+  void setGathering(boolean wanted) {
+    gathering = wanted;
+    if (!wanted) {
+      flush();
     }
   }
 
@@ -94,7 +105,7 @@ final class Outbox {
         planTick();
         if (System.nanoTime() - wroteNanos >= HEARTBEAT_NANOS && !socket.writeQueueFull()) {
           new Frame(0, new Message.Heartbeat()).write(frames);
-        } else if (spaced) {
+        } else if (spaced || gathering) {
           return;
         }
       }

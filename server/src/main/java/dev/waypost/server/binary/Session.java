@@ -50,6 +50,7 @@ final class Session {
   private final Context eventLoop;
   private final Outbox outbox;
   private final Spacing.Sender spacing;
+  private final ReadRounds.Reader reader;
   private final FrameSplitter splitter = new FrameSplitter(this::admit, this::receive);
   private final Queue<ByteBuf> unread = new ArrayDeque<>(1);
   private final Transit transit = new Transit();
@@ -83,6 +84,7 @@ final class Session {
     this.eventLoop = eventLoop;
     this.spacing = service.spacing().newSender();
     this.outbox = new Outbox(socket, eventLoop);
+    reader = ReadRounds.of(eventLoop, service.shards().cadence()).newReader(this::onRest);
   }
 
   void start() {
@@ -106,6 +108,7 @@ final class Session {
     if (closed) {
       chunk.release();
     } else {
+      reader.onRead(chunk.readableBytes());
       unread.add(chunk);
       feed();
     }
@@ -131,15 +134,21 @@ final class Session {
     }
     if (splitter.isPaused()) {
       transit.onPaused(nowMillis());
+      reader.hurry(Duration.ZERO);
     } else if (splitter.isBetweenFrames()) {
       transit.onCaughtUp();
     }
     pace();
   }
 
+  private void onRest() {
+    outbox.setGathering(reader.rests());
+    pace();
+  }
+
   /// The socket's own pause would read a megabyte more first.
   private void pace() {
-    boolean reads = !splitter.isPaused() && !socket.writeQueueFull();
+    boolean reads = !splitter.isPaused() && !socket.writeQueueFull() && !reader.rests();
     ((NetSocketInternal) socket).channelHandlerContext().channel().config().setAutoRead(reads);
   }
 
@@ -176,8 +185,8 @@ final class Session {
     return true;
   }
 
-  private void receive(byte[] bytes) {
-    Frame frame = Frame.read(new ByteReader(bytes));
+  private void receive(ByteReader bytes) {
+    Frame frame = Frame.read(bytes);
     Caller sender = caller;
     if (sender == null) {
       greet(frame);
@@ -295,10 +304,19 @@ final class Session {
             : service.credit().take(counted, rows.length + OVERHEAD_BYTES);
     held.from(gateway, Math.max(0, ageMillis - waitedMillis));
     int spacingMillis = spacing.millisAfter(rows.length, nowMillis());
+    if (batch.sentMillis() == 0) { // Nothing would show how long its batches had lain.
+      reader.hurry(Duration.ZERO);
+    }
     return service
         .shards()
         .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows))
-        .whenComplete((_, failure) -> held.answered(failure))
+        .whenComplete(
+            (saved, failure) -> {
+              held.answered(failure);
+              if (failure != null || saved.relayed()) {
+                reader.hurry(Duration.ZERO);
+              }
+            })
         .thenApply(
             saved ->
                 new Message.Saved(saved.relayed(), saved.loadPercent(), behind, spacingMillis));
@@ -326,20 +344,21 @@ final class Session {
     return ages.keyOf(rows);
   }
 
-  private CompletableFuture<Message.Alerts> readAlerts(Caller reader, Message.ReadAlerts read) {
-    String whose = reader.actingForOrAll(read.operator());
+  private CompletableFuture<Message.Alerts> readAlerts(Caller asker, Message.ReadAlerts read) {
+    String whose = asker.actingForOrAll(read.operator());
     if (readingAlerts) {
       throw Problem.badRequest("a connection reads one page of alerts at a time");
     }
     readingAlerts = true;
     Duration wait = Duration.ofMillis(Math.min(read.waitMillis(), MAX_WAIT_MILLIS));
+    reader.hurry(wait);
     return blocking(
         () -> {
           try {
             Message.Alerts page =
                 service.alerts().read(whose, read.slots(), read.cursor(), wait, read.types());
-            service.keys().checkLive(reader);
-            service.budget().take(reader, page.groups().length);
+            service.keys().checkLive(asker);
+            service.budget().take(asker, page.groups().length);
             return page;
           } finally {
             readingAlerts = false;

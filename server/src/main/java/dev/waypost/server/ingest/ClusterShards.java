@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.report.CpuLoad;
+import dev.waypost.cluster.owner.Cadence;
 import dev.waypost.cluster.owner.RefusedException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.model.Causes;
@@ -75,6 +76,11 @@ public record ClusterShards(Shards shards, Control control, LongSupplier clockMi
               saving.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
               return new Message.Saved(saved.relayed(), (int) (100 * CpuLoad.MACHINE.get()));
             });
+  }
+
+  @Override
+  public Cadence cadence() {
+    return shards.cadence();
   }
 
   @Override

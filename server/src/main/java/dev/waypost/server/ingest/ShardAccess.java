@@ -1,6 +1,7 @@
 package dev.waypost.server.ingest;
 
 import dev.waypost.client.protocol.Message;
+import dev.waypost.cluster.owner.Cadence;
 import dev.waypost.model.SlotRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,9 @@ public interface ShardAccess {
 
   /// Whether this node has long been unable to reach these slots.
   boolean isCutOffFrom(SlotRange slots);
+
+  /// That of this node's owners.
+  Cadence cadence();
 
   /// Saves validated rows on their shard, wherever its owner is. A refusal fails the future with a
   /// [dev.waypost.client.WaypostException].
