@@ -11,9 +11,9 @@ class CadenceTest {
 
   private final Cadence cadence = new Cadence();
   private final List<String> called = new ArrayList<>();
-  private final Runnable owner = () -> called.add("owner");
-  private final Runnable other = () -> called.add("other");
-  private final Runnable reader = () -> called.add("reader");
+  private final Runnable owner = caller("owner");
+  private final Runnable other = caller("other");
+  private final Runnable reader = caller("reader");
 
   @Test
   void readingIsPutOffOnlyWhileThereAreOwnersAndAllAreSteady() {
@@ -27,7 +27,7 @@ class CadenceTest {
 
   @Test
   void anOwnerAwaitsTheLastReaderFromTheTurnOn() {
-    Runnable slower = () -> called.add("slower");
+    Runnable slower = caller("slower");
     cadence.note(owner, true);
     cadence.putOff(reader, 1);
     cadence.putOff(slower, 2);
@@ -70,5 +70,9 @@ class CadenceTest {
 
     assertThat(called).containsOnlyOnce("reader");
     assertThat(cadence.isSteady()).isTrue();
+  }
+
+  private Runnable caller(String name) {
+    return () -> called.add(name);
   }
 }

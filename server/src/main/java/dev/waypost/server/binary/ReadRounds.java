@@ -17,7 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 /// Between two rounds such a connection rests: its socket is left unread. For that loop's thread,
 /// unless a method says otherwise.
 final class ReadRounds {
-  /// A sender of more is cheap to read as it comes, and might fill its socket's buffer.
+  /// One that sends more is cheap to read as it comes, and might fill its socket's buffer.
   private static final int MOST_BYTES_A_ROUND = 64 << 10;
 
   private static final Duration HURRY = Duration.ofSeconds(5);
