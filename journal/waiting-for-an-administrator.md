@@ -21,14 +21,28 @@ The wait for a disk is worked out by the `Survey`, since one node cannot tell wh
 
 | Wait | Begins | Holds back | Ends by itself |
 |---|---|---|---|
-| `disks` | A node starts while a voter is down, unless that fell silent before a neighbour which has stayed up | Every group of that voter: with three nodes, everything | When that voter returns, also with an empty disk. A failover involves no start, so it is no slower |
+| `disks` | A node starts while a voter is down | Every group of that voter: with three nodes, everything | When that voter returns, also with an empty disk. A failover involves no start, so it is no slower. In a larger cluster the wait cannot begin once the dead node's replicas have been rebuilt |
 | `keys` | The control group is overridden, and there is any key | All requests with operators' keys, positions too. It counts as our outage, so waits are lengthened and no `silent` is due | Never. The administrator is already at the terminal, and the override prints the command |
 | `erasures` | A lone founder rejoins with an erasure that the cluster cannot repeat | That operator's reads, and the admin key's reads of all operators. Positions and sinks go on | Once the same erasure has been ordered and done |
 | `apart` | A cluster that one node founded has grown, and a working cluster with a member at that address calls | All positions of the second cluster. Reads go on, so that it can be exported | Never |
 | `clock` | The clocks are further from the noted time than an eighth of the shorter age, within 5 to 60 minutes | No request. History outstays its age by the length of the leap or stop | Within about 5 s of most trackers reporting the nodes' time, or when the clocks are set back |
+| `history` | A lone or restored node has a file of 0.3.0 that no other copy shows to be whole | Nothing | Never |
 | `archive` | Every node has a new address or disk, or has booted with no serial number to go by | No request. Expired objects stay, and erasures are hidden but not `done` | If one member stayed where it was |
 
-A lone node with a damaged journal has no status to show, so it names the file and exits.
+A lone node with a damaged journal has no status to show, so it names the file and exits. It is down until someone brings a sound copy or a backup. The refusals of requests cost [little](refusing-mistakes.md).
+
+## A restart beside a dead node
+
+At first, C went on without an absent A if B had stayed up, and had heard C for longer than A had. But B may have been frozen or cut off while A came back, took positions with C and left again. If C then starts from a snapshot of before that, B and C hold the same as after a plain restart. The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| B counts only if it heard C up to the generation on C's disk | It misses a snapshot from within three seconds of the cut, such as one from a clean stop |
+| And only if B has not been paused | A node that is cut off cannot tell that from the others being down |
+| C takes up with a long-absent A only once B knows, or after a minute, so that a shorter silence of C proves its disk | Sound, and quick restarts would need nobody. But a node that dies just as another returns would stop its shards for that minute, and Raft's appends would need a gate as its votes have |
+| **No node speaks for another** | Chosen. It is the only one with no window, and `Witnesses` lost a third of its lines |
+
+The price is real: with one of three nodes dead, a restart of a second stops the cluster until the first returns or an administrator confirms. That is a second failure, and the cluster had no quorum during it anyway. Promise 1 holds while a majority of disks survives, so the guess was not ours to make.
 
 ## What went wrong on the way
 

@@ -116,7 +116,9 @@ public final class Node implements AutoCloseable {
             control(),
             registry()));
     String clusterId = Founding.of(control().view()).clusterId();
-    sureTime = new SureTime(control(), catalog::likelyMillis, System::nanoTime);
+    sureTime =
+        new SureTime(control(), catalog::likelyMillis, System::nanoTime)
+            .upgradedAt(foothold.identity().upgradedMillis());
     foothold.doubts().add(Doubt.CLOCK, sureTime);
     archive =
         parts

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 /// A node keeps raising its generation on disk and then tells its peers. If it later starts from a
 /// lower one than a peer remembers, its disk has gone back in time. Thread-safe.
 public final class Identity {
-  /// In place of the last generation that a peer was told, if that may be any.
-  public static final long TOLD_ANYTHING = Long.MAX_VALUE;
-
   private static final String FILE = "identity";
 
   /// More generations than a node gets through in a century.
@@ -36,7 +34,7 @@ public final class Identity {
   /// @param admittedAt the control version at which the node knew itself a member, or 0
   /// @param founded whether the node is past creating the replicas of a new cluster
   /// @param told the last generation that each peer confirmed; absent up to release 0.4.0
-  /// @param toldRuns the peers' runs in which they did so; absent up to release 0.5.0
+  /// @param upgradedMillis see [#upgradedMillis]; absent up to release 0.5.0
   private record Stored(
       NodeId id,
       long generation,
@@ -45,7 +43,7 @@ public final class Identity {
       boolean founded,
       Map<String, Generation> peers,
       @Nullable Map<String, Long> told,
-      @Nullable Map<String, Long> toldRuns) {}
+      @Nullable Long upgradedMillis) {}
 
   private final Path folder;
   private final NodeId id;
@@ -53,7 +51,7 @@ public final class Identity {
   private final long atStart;
   private final Map<String, Generation> peers;
   private final Map<String, Long> told;
-  private final Map<String, Long> toldRuns;
+  private final long upgradedMillis;
   private volatile Stored stored;
   private volatile boolean unwritable;
 
@@ -64,13 +62,14 @@ public final class Identity {
     atStart = stored.generation();
     peers = new ConcurrentHashMap<>(stored.peers());
     told = new ConcurrentHashMap<>(Objects.requireNonNullElse(stored.told(), Map.of()));
-    toldRuns = new ConcurrentHashMap<>(Objects.requireNonNullElse(stored.toldRuns(), Map.of()));
+    upgradedMillis =
+        Objects.requireNonNullElse(
+            stored.upgradedMillis(), TimeUnit.NANOSECONDS.toMillis(stored.seal().changedNanos()));
   }
 
   static Identity create(Path folder) throws IOException {
     Stored first =
-        new Stored(
-            NodeId.random(), 1, Seal.create(folder, 1), 0, false, Map.of(), Map.of(), Map.of());
+        new Stored(NodeId.random(), 1, Seal.create(folder, 1), 0, false, Map.of(), Map.of(), 0L);
     CheckedFile.write(folder.resolve(FILE), first);
     return new Identity(folder, first);
   }
@@ -117,13 +116,9 @@ public final class Identity {
     return kept.run() == said.run();
   }
 
-  /// Remembers that a peer has heard this generation, in that run of its own.
-  public void noteTold(NodeId peer, long peersRun, long generation) {
-    toldRuns.put(peer.text(), peersRun);
-    told.merge(
-        peer.text(),
-        generation,
-        (known, _) -> known == TOLD_ANYTHING ? generation : Math.max(known, generation));
+  /// Remembers that a peer has heard this generation.
+  public void noteTold(NodeId peer, long generation) {
+    told.merge(peer.text(), generation, Math::max);
   }
 
   /// The last generation that a peer is known to have heard, or 0.
@@ -131,15 +126,14 @@ public final class Identity {
     return told.getOrDefault(peer.text(), 0L);
   }
 
-  /// Whether a peer heard that in this run of its own.
-  public boolean wasToldIn(NodeId peer, long peersRun) {
-    return Objects.equals(toldRuns.get(peer.text()), peersRun);
-  }
-
   public void forgetPeersUnless(Predicate<NodeId> keep) {
-    toldRuns.keySet().removeIf(peer -> !keep.test(new NodeId(peer)));
     told.keySet().removeIf(peer -> !keep.test(new NodeId(peer)));
     peers.keySet().removeIf(peer -> !keep.test(new NodeId(peer)));
+  }
+
+  /// When this node last ran a release up to 0.5.0, by its clock of then, or 0 if it never did.
+  public long upgradedMillis() {
+    return upgradedMillis;
   }
 
   /// The control version at which this node knew itself a member, or 0.
@@ -169,9 +163,9 @@ public final class Identity {
     return stored.seal().isUndecidable(folder);
   }
 
-  /// The disk may be from any time, so each peer counts as [#TOLD_ANYTHING].
+  /// The disk may be from any time, so each peer that it knows of may have heard this node.
   public Identity inDoubt() {
-    peers.keySet().forEach(peer -> told.put(peer, TOLD_ANYTHING));
+    peers.keySet().forEach(peer -> told.putIfAbsent(peer, atStart));
     return this;
   }
 
@@ -193,7 +187,7 @@ public final class Identity {
             founded,
             new HashMap<>(peers),
             new HashMap<>(told),
-            new HashMap<>(toldRuns));
+            upgradedMillis);
     CheckedFile.write(folder.resolve(FILE), next);
     stored = next;
     try (DirectoryStream<Path> seals = Files.newDirectoryStream(folder, Seal.PREFIX + "*")) {

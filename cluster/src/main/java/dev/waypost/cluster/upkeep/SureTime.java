@@ -39,14 +39,25 @@ public final class SureTime implements Doubts.Source {
   private long seenNanos;
   private long nextAskNanos;
 
+  /// Stands in for the first note.
+  private Optional<Long> upgradedMillis = Optional.empty();
+
   /// @param sureMillis the same as `clockMillis` if that is believed
-  private record Reading(ControlView view, long clockMillis, long sureMillis) {}
+  private record Reading(ControlView view, long notedMillis, long clockMillis, long sureMillis) {}
 
   public SureTime(Control control, LongSupplier clockMillis, LongSupplier steadyNanos) {
     this.control = control;
     this.clockMillis = clockMillis;
     this.steadyNanos = steadyNanos;
     nextAskNanos = steadyNanos.getAsLong();
+  }
+
+  /// Releases up to 0.5.0 noted no time. Until there is a note, it runs on from when this node last
+  /// ran one of them, unless that is 0.
+  public synchronized SureTime upgradedAt(long millis) {
+    upgradedMillis = millis > 0 ? Optional.of(millis) : Optional.empty();
+    var _ = read();
+    return this;
   }
 
   /// The earlier of a log's stamp and the sure time.
@@ -64,10 +75,15 @@ public final class SureTime implements Doubts.Source {
       seenNanos = nanos;
     }
     long ranMillis = TimeUnit.NANOSECONDS.toMillis(nanos - seenNanos);
-    long sure = view.get(TABLE, ROW).map(noted -> noted + ranMillis).orElse(clock);
-    boolean believed =
-        toleratedMillis(view).map(most -> Math.abs(clock - sure) <= most).orElse(true);
-    return new Reading(view, clock, believed ? clock : sure);
+    Optional<Long> noted = view.get(TABLE, ROW);
+    Optional<Long> tolerated = toleratedMillis(view);
+    if (noted.isPresent() || tolerated.isEmpty()) {
+      upgradedMillis = Optional.empty();
+    }
+    long from = noted.or(() -> upgradedMillis).orElse(clock - ranMillis);
+    long sure = from + ranMillis;
+    boolean believed = tolerated.map(most -> Math.abs(clock - sure) <= most).orElse(true);
+    return new Reading(view, from, clock, believed ? clock : sure);
   }
 
   /// Empty while no history has an age.
@@ -116,8 +132,7 @@ public final class SureTime implements Doubts.Source {
     }
     return Optional.of(
         "The clocks have leapt, or all nodes were stopped, so retention counts ages as if it were "
-            + Instant.ofEpochMilli(now.view.get(TABLE, ROW).orElseThrow())
-                .truncatedTo(ChronoUnit.MINUTES)
+            + Instant.ofEpochMilli(now.notedMillis).truncatedTo(ChronoUnit.MINUTES)
             + ". That ends once most trackers report the nodes' time. Otherwise set the clocks"
             + " right, or confirm that they are.");
   }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
@@ -38,6 +39,20 @@ class DataFolderTest {
   void anIntactFolderKeepsItsIdAlsoWhenRenamed() throws IOException {
     open(data).raise();
     assertThat(open(Files.move(data, root.resolve("renamed"))).id()).isEqualTo(id);
+  }
+
+  @Test
+  void whenAnEarlierReleaseLastRanIsKnownAtEveryLaterStart() throws IOException {
+    assertThat(open(data).upgradedMillis()).isZero();
+    Path file = data.resolve("state/identity");
+    ObjectNode old = CheckedFile.read(file, ObjectNode.class).orElseThrow();
+    old.remove("upgraded_millis");
+    old.withObject("seal").put("changed_nanos", 7_000_000);
+    CheckedFile.write(file, old);
+
+    Identity.read(file.getParent()).orElseThrow().raise();
+
+    assertThat(open(data).upgradedMillis()).isEqualTo(7);
   }
 
   @Test

@@ -384,14 +384,34 @@ class MembershipTest {
     cluster.assertNothingLost();
   }
 
-  @Test
-  void aNodeThatHasLongBeenDownHoldsUpNoRestart() throws IOException {
+  /// The two that are up see the same, whether or not the disk went back while one was cut off.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatHasLongBeenDownIsAwaitedTooSinceItMayHaveBeenBackUnseen(boolean wentBack)
+      throws Exception {
     cluster.start(0, 1, 2).write();
+    NodeId absent = cluster.id(0);
     cluster.stop(0);
     awaitRunningOn(2, cluster.id(1));
     cluster.stop(2);
+    if (wentBack) {
+      cluster.rollBackUnseenBy(1, 2, 0);
+    }
 
-    cluster.start(2).write();
+    cluster.start(2);
+
+    assertAllWaitFor(absent);
+    if (wentBack) {
+      var rolledBack = cluster.node(2).foothold().distrusted();
+      cluster.start(0);
+      rolledBack.get(60, TimeUnit.SECONDS);
+      cluster.stop(2);
+      cluster.start(2).awaitHealthy();
+      cluster.assertNothingLost();
+    } else {
+      cluster.confirm(Doubt.DISKS);
+      cluster.write();
+    }
   }
 
   /// A snapshot from such a stop is as old as any, once the first and the last have gone on.

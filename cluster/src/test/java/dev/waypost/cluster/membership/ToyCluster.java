@@ -51,7 +51,7 @@ final class ToyCluster implements AutoCloseable {
       Parts parts, DataFolder folder, Foothold foothold, Membership membership, ToyShards shards) {}
 
   private final Path root;
-  private final JoinSecret secret = new JoinSecret(JoinSecret.random().text());
+  private volatile JoinSecret secret = new JoinSecret(JoinSecret.random().text());
   private final List<Address> addresses = new ArrayList<>();
   private final Map<Integer, Running> running = new ConcurrentHashMap<>();
   private final List<Integer> written = new ArrayList<>(List.of(0));
@@ -178,6 +178,19 @@ final class ToyCluster implements AutoCloseable {
     stop(node, witness);
     DurableFiles.deleteTree(folder(node));
     Files.move(snapshot, folder(node));
+  }
+
+  /// The same beside a node that stays up, and hears none of it.
+  void rollBackUnseenBy(int bystander, int node, int witness) throws IOException {
+    Running cutOff = running.remove(bystander);
+    JoinSecret shared = secret;
+    secret = new JoinSecret(JoinSecret.random().text());
+    try {
+      rollBack(node, witness);
+    } finally {
+      secret = shared;
+      running.put(bystander, cutOff);
+    }
   }
 
   /// Has a shard log a split, whatever its placement says.

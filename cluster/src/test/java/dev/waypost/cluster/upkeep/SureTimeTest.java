@@ -120,6 +120,50 @@ class SureTimeTest {
     assertThat(control.view().version()).isEqualTo(version);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAreTheyAtTheFirstStartAfterAnUpgrade(boolean trackers) {
+    forgetTheNote();
+    keepFor(Duration.ofDays(1));
+    long stopped = trueMillis;
+    trackersReport = trackers;
+    aheadMillis = 2 * DAY;
+
+    for (int starts = 0; starts < 3; starts++) {
+      time = start().upgradedAt(stopped);
+      assertThat(sureMillis()).isBetween(stopped, trueMillis);
+      assertThat(time.reason()).isPresent();
+      run(starts * 10L * MINUTE);
+    }
+    assertThat(sureMillis()).isBetween(trueMillis - MINUTE, trueMillis);
+
+    aheadMillis = 0;
+    assertIsBelieved();
+  }
+
+  @Test
+  void aPromptUpgradeLeavesNoDoubt() {
+    forgetTheNote();
+    keepFor(Duration.ofDays(1));
+    time = start().upgradedAt(trueMillis - 30 * MINUTE);
+
+    assertIsBelieved();
+  }
+
+  @Test
+  void norDoesOneLongBeforeHistoryGotAnAge() {
+    forgetTheNote();
+    time = start().upgradedAt(trueMillis - 30 * DAY);
+    keepFor(Duration.ofDays(1));
+
+    assertIsBelieved();
+  }
+
+  private void forgetTheNote() {
+    RetentionPolicy.NONE.saveTo(control);
+    run(MINUTE);
+  }
+
   private void assertIsBelieved() {
     assertThat(sureMillis()).isEqualTo(trueMillis + aheadMillis);
     assertThat(time.reason()).isEmpty();

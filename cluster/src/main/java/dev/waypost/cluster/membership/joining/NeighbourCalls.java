@@ -45,8 +45,7 @@ public final class NeighbourCalls implements AutoCloseable {
   private record Beat(String clusterId, Peer from, Identity.Generation generation) {}
 
   /// @param objection why the sender's data cannot be trusted, or empty
-  /// @param run that of the answering node; 0 from release 0.5.0
-  private record Echo(Peer from, long run, String objection) {}
+  private record Echo(Peer from, String objection) {}
 
   private final Peers peers;
   private final Identity identity;
@@ -189,7 +188,7 @@ public final class NeighbourCalls implements AutoCloseable {
   private void hear(Beat beat, Echo echo) {
     directory.heardFrom(echo.from());
     if (echo.objection().isEmpty()) {
-      witnesses.onConsent(echo.from().id(), echo.run(), beat.generation().now());
+      witnesses.onConsent(echo.from().id(), beat.generation().now());
       replacedBy(echo.from()).forEach(witnesses::onGone);
     } else {
       distrusted.complete(echo.from() + " " + echo.objection());
@@ -228,6 +227,6 @@ public final class NeighbourCalls implements AutoCloseable {
   }
 
   private Echo echo(String objection) {
-    return new Echo(peers.self(), identity.generation().run(), objection);
+    return new Echo(peers.self(), objection);
   }
 }

@@ -16,7 +16,6 @@ class WitnessesTest {
   private static final NodeId A = new NodeId("a");
   private static final NodeId B = new NodeId("b");
   private static final NodeId D = new NodeId("d");
-  private static final long RUN = 1;
 
   private Identity identity;
 
@@ -28,41 +27,39 @@ class WitnessesTest {
   }
 
   @Test
-  void afterAStopOfAllEveryNeighbourIsAwaitedHoweverEarlyItStopped() {
+  void everyNeighbourIsAwaitedHoweverEarlyItFellSilent() {
     Witnesses witnesses = afterTelling(10, 100, 99);
-    witnesses.onConsent(B, RUN + 1, 101);
-    witnesses.onConsent(D, RUN + 1, 101);
+    witnesses.onConsent(B, 101);
+    witnesses.onConsent(D, 101);
     assertThat(witnesses.awaited()).containsExactly(A);
 
-    witnesses.onConsent(A, RUN + 1, 102);
+    witnesses.onConsent(A, 102);
     assertThat(witnesses.awaited()).isEmpty();
   }
 
   @Test
-  void oneThatStayedUpSpeaksOnlyForThoseThatFellSilentBeforeIt() {
-    Witnesses witnesses = afterTelling(98, 100, 97);
-    witnesses.onConsent(B, RUN, 101);
+  void oneThatHasNeverHeardThisNodeIsNot() {
+    identity.noteTold(A, 10);
 
-    assertThat(witnesses.awaited()).containsExactly(A);
-    assertThat(identity.lastTold(B)).isEqualTo(100);
+    assertThat(new Witnesses(identity, Set.of(A, B)).awaited()).containsExactly(A);
   }
 
   @Test
   void aDiskThatMayBeACopyNeedsTheWordOfAll() {
     Set.of(A, B).forEach(peer -> identity.accept(peer, new Identity.Generation(1, 1, 1)));
     var witnesses = new Witnesses(identity.inDoubt(), Set.of(A, B));
-    witnesses.onConsent(B, RUN, 101);
+    witnesses.onConsent(B, 101);
     assertThat(witnesses.awaited()).containsExactly(A);
 
-    witnesses.onConsent(A, RUN, 102);
+    witnesses.onConsent(A, 102);
     assertThat(witnesses.awaited()).isEmpty();
     assertThat(identity.lastTold(A)).isEqualTo(102);
   }
 
   private Witnesses afterTelling(long a, long b, long d) {
-    identity.noteTold(A, RUN, a);
-    identity.noteTold(B, RUN, b);
-    identity.noteTold(D, RUN, d);
+    identity.noteTold(A, a);
+    identity.noteTold(B, b);
+    identity.noteTold(D, d);
     return new Witnesses(identity, Set.of(A, B, D));
   }
 }
