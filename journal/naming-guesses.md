@@ -68,6 +68,18 @@ Naming what could have been judged is no fix, so each wrong seed was traced firs
 
 So about 50 right journeys are named for each wrong one. Present state is left alone only for garbled runs and for what is dropped. At a doubtful step of the clock the positions are judged, since a device must not go deaf.
 
+## The name must cover the mistake
+
+At first a trip counted as named if any stretch of it was, and `JourneyTest` and `WorkdayTest` let 1% and 2% of their own seeds be wrong in silence. `Scored` now holds each lost, late or swapped position against the named stretches, in all three tests. That showed two trips.
+
+| Trip | What was wrong | What changed |
+|---|---|---|
+| Journey 61000499 | The position that was lost at a step of a late backlog's clock lay 5 s outside the name | The stretch reaches beyond both ends, since what is missing may be by either clock |
+| Journey 383, held up | A clock went back 15 s just after an outage. Our delay lengthened the wait, so two live positions were taken for the outage's last, and nothing was named | The check for a short clock also takes a run that came later, and at its own pace |
+
+A first version of that check went by the run's pace, which it inherits from the run before, and named many sound trips. It now goes by when the run's own positions came.
+Keeping those two positions apart from the one that they seemed to lead up to did not mend journey 383. Runs that are in order of time never reach the search, and a rule to send them there would have been one more special case.
+
 ## Garbled runs
 
 With hundreds of runs whose order nothing bears out, the search depended on where the allowance of work interrupted it: 22 of 24 metered runs differed from the unmetered one.

@@ -24,14 +24,14 @@ By those four intervals, a burst of five or more positions a second or more apar
 | The gap before it was as long | Not built. Single losses are all as long as each other, and a pause of 31 beats fills the bits |
 | **It and the gap before it lack four or more, and followed equally many positions** | 0 s of a 35-minute stay with five positions a minute, against 1,960 s. Reviews and recomputations agree |
 
-Each long gap takes four bits, so two bursts of 11 fit. [Longer ones are still wrong](bugs/pauses-between-long-bursts-are-unobserved.md). The price is that a burst which is lost whole counts only if the silence is over a minute.
+Each long gap took four bits, so two bursts of 11 fitted. [Counts have since replaced those bits](bugs/pauses-between-long-bursts-are-unobserved.md), for bursts of any size. The price is that a burst which is lost whole counts only if the silence is over a minute.
 
 ## A feed that is timed by its polls
 
 A fix every 30 s, polled every 20 s, gives a repeat and then two steps of 1.5 times the speed. Measuring only the first of them from the place's first report passes that case, but with a fix every 25 s three fast steps follow.
 So all steps after a repeat share its time: the k-th counts as k/(k+1) of its speed. That is exact at the step before the next repeat. A place that came three times was a stop, since such a feed never has two new places in a row.
 
-The price is in sensitivity: at 30 and 20 s, a bus must be a third over the limit to be caught. Skipping the slow first step would catch it, but by my arithmetic gives false alerts with a fix every 35 s.
+The price is in sensitivity: at 30 and 20 s, a bus had to be a third over the limit to be caught, until [its whole way was measured too](bugs/polled-feed-hides-slight-speeding.md). Skipping the slow first step would catch it, but by my arithmetic gives false alerts with a fix every 35 s.
 A feed whose fixes come faster than its polls repeats nothing, and can still seem up to a step's worth too fast.
 
 ## A stated speed that the track refutes

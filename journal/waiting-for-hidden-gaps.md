@@ -39,4 +39,4 @@ If the device has had a second position judged by then, only a review adds the v
 ## Recordings
 
 A recording whose counter skips unevenly waits like a live device. Letting it always wait held 43 positions of one device while its backlog was refused, which is how the heap once filled.
-So a wait ends as soon as a position has come 3 s after it, and none begins while the operator's backlog is being refused.
+So a wait ends as soon as a position has come 3 s after it. At first none began while the operator's backlog was being refused, which left overtaken positions late. The first rule is enough by itself: a device then holds at most 7 positions at one a second, refused or not, unless a real gap is open.

@@ -1,8 +1,10 @@
-# Open: with no `seq`, the pauses between long or uneven bursts count as unobserved
+# With no `seq`, the pauses between long or uneven bursts counted as unobserved
 
 - **Found by:** a model, while it wrote the tests of a nearby fix.
-- **How it showed:** Five positions a second apart, every 20 s, made 80% of a stay unobserved, although none was lost. Alerts and `dwell_s` are right.
-- **Cause:** `Unobserved.isGap` sees the last four intervals, which all lie within the burst. One such pause cannot be told from a loss, but the same pause after every burst can. [The earlier options](../speeds-and-steps-that-mislead.md) all keep to those four.
-- **Fix:** A gap of four beats or more is a pause if the one before was too, and both followed the same number of positions. The 32 bits of missed numbers hold that history, since a device with no `seq` has no other use for them. **Still open:** bursts of over 11, which those bits cannot hold twice, bursts of uneven size, and pauses of under four beats.
-- **Not tried:** Keeping the last pauses among a device's extras, which costs about 400 bytes for each such device that ever has a gap. The word of traits is full.
-- **Test:** `UnobservedTest.soAreThePausesBetweenLongBursts` and `BurstsTest`, which fail without the fix. `andThoseOfStillLongerBurstsOrOfAFewBeats` shows what is open.
+- **How it showed:** Five positions a second apart, every 20 s, made 80% of a stay unobserved, although none was lost. Alerts and `dwell_s` were right.
+- **Cause:** `Unobserved.isGap` sees the last four intervals, which all lie within the burst. One such pause cannot be told from a loss, but a pause after every burst can.
+- **The first fix was too narrow:** It kept the history as one bit for each beat, in the 32 bits of missed numbers, which a device with no `seq` has no other use for. Those held two equal bursts of up to 11.
+- **Fix:** `Bursts` keeps counts in the same bits. A gap of two beats or more is a pause if it follows as many positions as the last, up to 1,022. Any gap is one once three have recurred, which a long one does if it comes within 64 positions. Single losses wear that habit off, and a silence or a long steady run ends it.
+- **Other options:** Keeping the last pauses among a device's extras costs about 400 bytes for each such device that ever has a gap.
+- **What cannot be decided:** The first one or two pauses count as losses, and a link that loses several positions at a time, again and again, passes for bursts. Silences of over a minute always count.
+- **Test:** `UnobservedTest`, from `soAreThePausesBetweenLongBursts` on, and `BurstsTest`.

@@ -55,16 +55,23 @@ class HiddenGapTest {
     return trip;
   }
 
+  /// A position comes each second. Every tenth is timed just before the last, at a skipped number.
   @Test
-  void aRecordingHoldsNothingWhileItsRestIsRefused() {
+  void aRecordingLosesNoneAndHoldsNoMoreWhileItsRestIsRefused() {
     Trip trip = Trip.nearA();
     Random random = new Random(1);
     long seq = 0;
-    for (int round = 0; round < 60; round++) {
-      seq += 5 + random.nextInt(50);
+    long millis = Trip.START_MILLIS - 120 * 30_000L;
+    for (int round = 0; round < 90; round++) {
+      boolean fills = round % 10 == 5;
+      seq += fills ? 0 : 5 + random.nextInt(50);
+      millis += fills ? 0 : 30_000;
       (round < 20 ? trip.seconds(1) : trip.storm(1))
-          .send(Trip.at(OUT, seq, Trip.START_MILLIS + (round - 120) * 30_000L));
+          .send(fills ? Trip.at(OUT, seq - 1, millis - 1_000) : Trip.at(OUT, seq, millis));
+      assertThat(trip.count(Counter.HELD)).isLessThanOrEqualTo(7);
     }
-    assertThat(trip.count(Counter.HELD)).isZero();
+    assertThat(trip.seconds(4).count(Counter.HELD)).isZero();
+    assertThat(trip.count(Counter.LATE)).isZero();
+    assertThat(trip.count(Counter.DUPLICATES)).isZero();
   }
 }

@@ -3,19 +3,24 @@ package dev.waypost.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Journey.Sent;
+import dev.waypost.engine.Scored.Mistake;
 import dev.waypost.engine.tick.Delay;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,14 +63,16 @@ class JourneyTest {
     assertThat(wrong(variant, seeds(journey -> journey.faults() <= 1))).isEmpty();
   }
 
-  /// [NamingTest] has those named.
   @ParameterizedTest
   @EnumSource
-  void fewJourneysWithSeveralGoWrong(Variant variant) {
+  void fewJourneysWithSeveralGoWrongAndEachMistakeIsNamed(Variant variant) {
     long[] seeds = seeds(journey -> journey.faults() > 1);
     assertThat(wrong(variant, seeds))
         .hasSizeLessThanOrEqualTo(seeds.length * MOST_WRONG_PERCENT / 100)
         .noneMatch(line -> line.contains(Outcome.TWICE.name()));
+    assertThat(LongStream.of(seeds).mapToObj(seed -> score(seed, variant)))
+        .filteredOn(Scored::hasUnnamedMistake)
+        .isEmpty();
   }
 
   @ParameterizedTest(name = "{1}")
@@ -227,10 +234,11 @@ class JourneyTest {
         .anyMatch(guess -> guess.fromMillis() <= millis && millis <= guess.toMillis());
   }
 
-  static boolean isJudgedRightly(long seed, Trip trip) {
-    Journey journey = new Journey(seed, Journey.Route.STREETS);
-    return outcome(journey, play(journey, Variant.STREETS, new Random(seed), trip))
-        == Outcome.RIGHT;
+  static Scored score(long seed, Variant variant) {
+    Journey journey = new Journey(seed, variant.route);
+    Trip trip = new Trip();
+    List<Alert> enters = play(journey, variant, new Random(seed), trip);
+    return Scored.of("seed " + seed + ": " + journey, mistakes(journey, enters), trip);
   }
 
   private static long[] seeds(Predicate<Journey> wanted) {
@@ -279,26 +287,41 @@ class JourneyTest {
   }
 
   private static Outcome outcome(Journey journey, List<Alert> enters) {
+    return mistakes(journey, enters).stream()
+        .map(mistake -> Outcome.valueOf(mistake.what()))
+        .max(Comparator.naturalOrder())
+        .orElse(Outcome.RIGHT);
+  }
+
+  private static List<Mistake> mistakes(Journey journey, List<Alert> enters) {
+    NavigableMap<Integer, Long> times = new TreeMap<>();
+    journey.sent.stream()
+        .filter(each -> journey.hasPlace(each.number()))
+        .forEach(each -> times.put(each.number(), each.position().timeMillis()));
+    List<Mistake> mistakes = new ArrayList<>();
     Set<Integer> judged = new HashSet<>();
     int last = -1;
-    boolean reversed = false;
     for (Alert enter : enters) {
       int number = Integer.parseInt(enter.zone());
       if (!journey.hasPlace(number)) {
         continue;
       }
       if (!judged.add(number)) {
-        return Outcome.TWICE;
+        mistakes.add(new Mistake(Outcome.TWICE.name(), List.of()));
       }
       if (!enter.has(Alert.LATE)) {
-        reversed |= number < last;
+        if (number < last) {
+          mistakes.add(
+              new Mistake(Outcome.REVERSED.name(), List.of(times.get(number), times.get(last))));
+        }
         last = number;
       }
     }
-    boolean whole =
-        journey.sent.stream()
-            .allMatch(each -> judged.contains(each.number()) || !journey.hasPlace(each.number()));
-    return reversed ? Outcome.REVERSED : whole ? Outcome.RIGHT : Outcome.LOST;
+    times.keySet().removeAll(judged);
+    times
+        .values()
+        .forEach(millis -> mistakes.add(new Mistake(Outcome.LOST.name(), List.of(millis))));
+    return mistakes;
   }
 
   private static Zone zone(int number, Trip.Place place) {

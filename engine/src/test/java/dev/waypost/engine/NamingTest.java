@@ -10,17 +10,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/// Over the trips of each generator, none is both misjudged and unnamed, no sound one is named, and
-/// few faulty ones are.
+/// Over the trips of each generator, each mistake lies in a stretch that is named, no sound trip is
+/// named, and few faulty ones are.
 class NamingTest {
   private static final long FIRST_SEED = 61_000_000;
   private static final int MOST_NAMED_PERCENT = 2;
 
-  private record Result(long seed, boolean sound, boolean right, boolean named) {
-    Result(long seed, boolean sound, boolean right, Trip played) {
-      this(seed, sound, right, !played.engine.outcome().guesses().isEmpty());
-    }
-  }
+  private record Result(boolean sound, Scored scored) {}
 
   @Test
   void uploads() {
@@ -28,7 +24,8 @@ class NamingTest {
         8_000,
         seed -> {
           var logbook = new Logbook(seed);
-          return new Result(seed, true, logbook.isJudgedRightly(), logbook.trip());
+          return new Result(
+              true, Scored.of("seed " + seed, logbook.isJudgedRightly(), logbook.trip()));
         });
   }
 
@@ -40,21 +37,14 @@ class NamingTest {
         seed -> {
           var journey = new Journey(seed, Journey.Route.STRAIGHT);
           boolean sound = journey.faults() == (journey.count == Journey.Count.NONE ? 1 : 0);
-          var trip = new Trip();
-          return new Result(seed, sound, JourneyTest.isJudgedRightly(seed, trip), trip);
+          return new Result(sound, JourneyTest.score(seed, JourneyTest.Variant.STREETS));
         });
   }
 
   @ParameterizedTest
   @EnumSource
   void workdays(Fault fault) {
-    check(
-        1_500,
-        seed -> {
-          var trip = new Trip();
-          boolean right = WorkdayTest.isJudgedRightly(new Workday(seed, fault), trip);
-          return new Result(seed, fault == Fault.NONE, right, trip);
-        });
+    check(1_500, seed -> new Result(fault == Fault.NONE, WorkdayTest.score(seed, fault)));
   }
 
   @Test
@@ -63,7 +53,8 @@ class NamingTest {
         500,
         seed -> {
           var trip = new Trip();
-          return new Result(seed, false, DeafnessTest.isHeardAmidRetries(seed, trip), trip);
+          return new Result(
+              false, Scored.of("seed " + seed, DeafnessTest.isHeardAmidRetries(seed, trip), trip));
         });
   }
 
@@ -72,10 +63,10 @@ class NamingTest {
         LongStream.range(FIRST_SEED, FIRST_SEED + count).parallel().mapToObj(play).toList();
     long faulty = results.stream().filter(each -> !each.sound).count();
 
-    assertThat(results).filteredOn(each -> !each.right && !each.named).isEmpty();
-    assertThat(results).filteredOn(each -> each.sound && each.named).isEmpty();
+    assertThat(results).filteredOn(each -> each.scored.hasUnnamedMistake()).isEmpty();
+    assertThat(results).filteredOn(each -> each.sound && !each.scored.named().isEmpty()).isEmpty();
     assertThat(results)
-        .filteredOn(Result::named)
+        .filteredOn(each -> !each.scored.named().isEmpty())
         .hasSizeLessThanOrEqualTo((int) (faulty * MOST_NAMED_PERCENT / 100));
   }
 }

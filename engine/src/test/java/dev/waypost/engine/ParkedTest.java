@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -166,10 +165,10 @@ class ParkedTest {
     assertThat(van.report(0, 3, typed(0)).log()).endsWith("exit depot", "enter depot");
   }
 
-  @Test
-  @KnownBug("bad-first-fix-splits-a-stay-of-four-decimals")
-  void aLongOneIsNot() {
-    assertThat(wakingWithFourDecimals(400).report(0, 20, typed(0)).log())
+  @ParameterizedTest
+  @ValueSource(ints = {31, 400, 5_000})
+  void aLongOneIsNot(int stood) {
+    assertThat(wakingWithFourDecimals(stood).report(0, 20, typed(0)).log())
         .containsExactly("enter depot", "linger depot");
   }
 

@@ -110,7 +110,7 @@ class RebootTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneThatIsTheVeryNextOfTheOldCountIsNotReversedByItsBacklog(boolean newestFirst) {
-    List<Position> old = trip.stay(OUT, 149).record(OUT, 50);
+    List<Position> old = trip.strict().stay(OUT, 149).record(OUT, 50);
     trip.seq = 1;
     List<Position> backlog = join(old, trip.record(OUT, 135), trip.record(IN, 14));
     trip.stay(IN, 1).expect("enter A 150");

@@ -10,16 +10,17 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpeedingTest {
   private static final ZoneRules LIMIT = ZoneRules.DEFAULT.withSpeedingAboveMps(5);
@@ -202,11 +203,16 @@ class SpeedingTest {
   }
 
   @ParameterizedTest(name = "a fix every {0} s, polled every {1} s")
-  @CsvSource({"30, 20", "25, 20", "35, 20", "50, 20", "60, 20", "15, 10", "12, 10", "7, 5", "3, 2"})
+  @CsvSource({
+    "30, 20", "25, 20", "35, 20", "50, 20", "60, 20", "45, 20", "65, 20", "15, 10", "12, 10",
+    "7, 5", "3, 2"
+  })
   void aPollsTimeIsNotThatOfItsFix(int fixSeconds, int pollSeconds) throws IOException {
     for (int phase = 0; phase < pollSeconds; phase++) {
       for (boolean strict : new boolean[] {false, true}) {
         assertThat(polled(12, fixSeconds, pollSeconds, phase, strict)).isEmpty();
+        assertThat(polled(13, fixSeconds, pollSeconds, phase, strict)).isEmpty();
+        assertThat(polled(15, fixSeconds, pollSeconds, phase, strict)).hasSize(1);
         assertThat(polled(24, fixSeconds, pollSeconds, phase, strict)).hasSize(1);
       }
     }
@@ -214,21 +220,39 @@ class SpeedingTest {
 
   /// No timing of its fixes lets a bus that keeps the limit cover these 10 km so soon.
   @Test
-  @KnownBug("polled-feed-hides-slight-speeding")
   void aPolledBusThatIsAFifthTooFastIsCaught() throws IOException {
     assertThat(polled(17, 30, 20, 0, false)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPolledBusIsNeitherExcusedByItsSlowMilesNorBlamedForAJump(boolean strict)
+      throws IOException {
+    for (int phase = 0; phase < 20; phase++) {
+      assertThat(polled(s -> 6.0 * s + 9.5 * Math.max(0, s - 1_500), 30, 20, phase, strict))
+          .hasSize(1);
+      assertThat(polled(s -> 12.0 * s + (s > 600 ? 900 : 0), 30, 20, phase, strict)).isEmpty();
+    }
+  }
+
   private static List<Alert> polled(
       int mps, int fixSeconds, int pollSeconds, int phase, boolean strict) throws IOException {
+    return polled(second -> (double) mps * second, fixSeconds, pollSeconds, phase, strict);
+  }
+
+  private static List<Alert> polled(
+      IntToDoubleFunction metersAt, int fixSeconds, int pollSeconds, int phase, boolean strict)
+      throws IOException {
     Road road = new Road().zone("town", 5_000, 15_000, LIMIT.withSpeedingAboveMps(13.9));
     if (strict) {
       road.trip.strict();
     }
     List<Position> fixes = new ArrayList<>();
-    for (int poll = 0, second = phase; mps * second < 16_000; second += pollSeconds) {
+    for (int poll = 0, second = phase;
+        metersAt.applyAsDouble(second) < 16_000;
+        second += pollSeconds) {
       while (fixes.size() <= second / fixSeconds) {
-        fixes.add(road.at(0, 0, (double) mps * fixSeconds * fixes.size()));
+        fixes.add(road.at(0, 0, metersAt.applyAsDouble(fixSeconds * fixes.size())));
       }
       road.arrives(second, Trip.with(fixes.getLast(), ++poll, Trip.START_MILLIS + 1_000L * second));
       if (poll % 50 == 0) {

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,15 +97,56 @@ class UnobservedTest {
 
   @ParameterizedTest
   @CsvSource({"12, 1, 19", "5, 5, 15"})
-  @KnownBug("pauses-between-long-bursts-are-unobserved")
   void andThoseOfStillLongerBurstsOrOfAFewBeats(int burst, int step, int pause) {
     unevenStepsAreObserved((step + " ").repeat(burst - 1) + pause, false, false);
   }
 
+  /// The stay begins after eight bursts. Their sizes and their pauses are drawn from these ranges.
+  @ParameterizedTest(name = "{0} to {1} positions {2} s apart, then {3} to {4} s")
+  @CsvSource({
+    "200, 200, 1, 30, 30",
+    "6, 6, 10, 20, 20",
+    "5, 15, 1, 20, 20",
+    "5, 60, 1, 5, 55",
+    "1, 12, 2, 10, 50",
+    "4, 9, 5, 15, 40"
+  })
+  void andThoseOfAnySize(int least, int most, int step, int shortest, int longest) {
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(seed);
+      Courier van = new Courier(-500, step, false).zone("depot", 0, 60);
+      for (int burst = 0; burst < 60; burst++) {
+        van.report(burst < 8 || burst > 55 ? -500 : 0, random.nextInt(least, most + 1), p -> p);
+        van.sleep(random.nextInt(shortest, longest + 1) - step);
+      }
+      assertThat(van.road.alerts(Alert.Type.EXIT).getFirst().unobservedMillis())
+          .as("seed %d", seed)
+          .isZero();
+    }
+  }
+
+  @Test
+  void aLinkThatLosesOneNowAndThenHasNoBursts() {
+    Courier van = new Courier(0, 5, false).zone("depot", 0, 60);
+    for (int loss = 0; loss < 40; loss++) {
+      van.stand(6 + loss % 7).sleep(5);
+    }
+    van.stand(20).report(500, 10, p -> p);
+    assertThat(van.road.alerts(Alert.Type.EXIT).getFirst().unobservedMillis()).isEqualTo(400_000);
+  }
+
+  @Test
+  void norHasOneThatSleepsOftenOrLongAgoHad() {
+    Courier van = new Courier(0, 5, false).zone("depot", 0, 60);
+    van.stand(10).sleep(95).stand(11).sleep(95).stand(12).sleep(95).stand(13).sleep(15);
+    van.stand(14).sleep(15).stand(100).sleep(15).stand(20).report(500, 10, p -> p);
+    assertThat(van.road.alerts(Alert.Type.EXIT).getFirst().unobservedMillis()).isEqualTo(360_000);
+  }
+
   /// A tracker that loses its positions so regularly sends the same as one that sends bursts.
   @ParameterizedTest
-  @CsvSource({"8, 8, 1", "8, 9, 2", "9, 8, 2", "20, 20, 2"})
-  void aSecondLossIsAPauseOnlyAfterAsFewPositionsAsTheFirst(int first, int second, int losses) {
+  @CsvSource({"8, 8, 1", "8, 9, 2", "9, 8, 2", "20, 21, 2", "20, 20, 1"})
+  void aSecondLossIsAPauseOnlyAfterAsManyPositionsAsTheFirst(int first, int second, int losses) {
     Courier van = new Courier(0, 1, false).zone("depot", 0, 60);
     van.stand(first).sleep(10).stand(second).sleep(10).stand(20).report(500, 10, p -> p);
     assertThat(van.road.alerts(Alert.Type.EXIT).getFirst().unobservedMillis())

@@ -125,6 +125,24 @@ final class Workday {
         - (time == Time.NONE ? requests.getFirst().arrivalMillis : taken.getFirst().millis);
   }
 
+  /// The times by its clock at which it was at one of its places.
+  List<Long> timesAt(int number) {
+    Position there = Trip.at(places.get(number), 0, 0);
+    return taken.stream()
+        .map(Taken::position)
+        .filter(each -> each.latE7() == there.latE7() && each.lonE7() == there.lonE7())
+        .map(each -> each.timeMillis() == ABSENT ? arrivalOf(each) : each.timeMillis())
+        .toList();
+  }
+
+  private long arrivalOf(Position position) {
+    return requests.stream()
+        .filter(request -> request.positions.contains(position))
+        .findFirst()
+        .orElseThrow()
+        .arrivalMillis;
+  }
+
   private boolean reboots() {
     return fault == Fault.REBOOT || fault == Fault.REBOOT_AND_CLOCK;
   }

@@ -2,6 +2,7 @@ package dev.waypost.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.Scored.Mistake;
 import dev.waypost.engine.Workday.Fault;
 import dev.waypost.engine.Workday.Request;
 import dev.waypost.engine.tick.Limits;
@@ -10,6 +11,7 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
+import dev.waypost.model.Notice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -83,9 +85,12 @@ class WorkdayTest {
 
   @ParameterizedTest
   @CsvSource({"REBOOT, 2", "CLOCK, 2", "REBOOT_AND_CLOCK, 2", "DIFFERING_COPY, 2"})
-  void fewWithAFaultAreMisjudged(Fault fault, int mostPercent) {
+  void fewWithAFaultAreMisjudgedAndEachMistakeIsNamed(Fault fault, int mostPercent) {
     assertThat(wrong(fault, Story.seeds(200)))
         .hasSizeLessThanOrEqualTo((int) Story.seeds(200).count() * mostPercent / 100);
+    assertThat(Story.seeds(200).mapToObj(seed -> score(seed, fault)))
+        .filteredOn(Scored::hasUnnamedMistake)
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -170,8 +175,10 @@ class WorkdayTest {
     return outcome(day, play(day));
   }
 
-  static boolean isJudgedRightly(Workday day, Trip trip) {
-    return outcome(day, play(day, trip)) == Outcome.RIGHT;
+  static Scored score(long seed, Fault fault) {
+    Workday day = new Workday(seed, fault);
+    Trip trip = new Trip();
+    return Scored.of("seed " + seed + ": " + day, mistakes(day, play(day, trip)), trip);
   }
 
   static List<Alert> play(Workday day) {
@@ -219,26 +226,38 @@ class WorkdayTest {
   }
 
   private static Outcome outcome(Workday day, List<Alert> alerts) {
+    List<Mistake> mistakes = mistakes(day, alerts);
+    return mistakes.isEmpty() ? Outcome.RIGHT : Outcome.valueOf(mistakes.getFirst().what());
+  }
+
+  /// Those that are only [Outcome#LATE] come last.
+  private static List<Mistake> mistakes(Workday day, List<Alert> alerts) {
     SimulationTest.checkPromises(alerts);
     List<Alert> enters =
         alerts.stream()
             .filter(alert -> alert.type() == Alert.Type.ENTER && !alert.zone().startsWith("too"))
             .filter(enter -> !day.unplaced.contains(Integer.valueOf(enter.zone())))
             .toList();
-    List<Integer> all = enters.stream().map(enter -> Integer.valueOf(enter.zone())).toList();
-    List<Integer> inTime =
-        enters.stream()
-            .filter(enter -> !enter.has(Alert.LATE))
-            .map(enter -> Integer.valueOf(enter.zone()))
-            .toList();
-    if (all.stream().filter(number -> number >= 0).distinct().count() < all.size()
-        || !inTime.equals(inTime.stream().sorted().toList())) {
-      return Outcome.DISORDER;
+    List<Mistake> mistakes = new ArrayList<>();
+    List<Mistake> late = new ArrayList<>();
+    Set<Integer> judged = new HashSet<>();
+    int last = -1;
+    for (Alert enter : enters) {
+      int number = Integer.parseInt(enter.zone());
+      if (number < 0 || !judged.add(number)) {
+        mistakes.add(mistake(Outcome.DISORDER, day));
+      } else if (enter.has(Alert.LATE)) {
+        late.add(mistake(Outcome.LATE, day, number));
+      } else {
+        if (number < last) {
+          mistakes.add(mistake(Outcome.DISORDER, day, number, last));
+        }
+        last = number;
+      }
     }
-    if (IntStream.range(0, day.places.size())
-        .anyMatch(number -> !all.contains(number) && !day.unplaced.contains(number))) {
-      return Outcome.LOST;
-    }
+    IntStream.range(0, day.places.size())
+        .filter(number -> !judged.contains(number) && !day.unplaced.contains(number))
+        .forEach(number -> mistakes.add(mistake(Outcome.LOST, day, number)));
     List<String> lingers =
         alerts.stream()
             .filter(alert -> alert.type() == Alert.Type.LINGER)
@@ -246,15 +265,22 @@ class WorkdayTest {
             .toList();
     if (lingers.contains("too long")
         || (lingers.isEmpty() && day.lengthMillis() > slackMillis(day))) {
-      return Outcome.DWELL;
+      mistakes.add(mistake(Outcome.DWELL, day));
     }
     if (day.fault == Fault.NONE && enters.stream().anyMatch(enter -> enter.epoch() > 0)) {
-      return Outcome.EPOCH;
+      mistakes.add(mistake(Outcome.EPOCH, day));
     }
-    if (alerts.stream().anyMatch(alert -> alert.type() == Alert.Type.SILENT)) {
-      return Outcome.SILENT;
-    }
-    return inTime.size() < all.size() ? Outcome.LATE : Outcome.RIGHT;
+    alerts.stream()
+        .filter(alert -> alert.type() == Alert.Type.SILENT)
+        .map(alert -> ((Notice.Silence) alert.notice()).sinceMillis())
+        .forEach(millis -> mistakes.add(new Mistake(Outcome.SILENT.name(), List.of(millis))));
+    mistakes.addAll(late);
+    return mistakes;
+  }
+
+  private static Mistake mistake(Outcome outcome, Workday day, int... places) {
+    return new Mistake(
+        outcome.name(), IntStream.of(places).mapToObj(day::timesAt).flatMap(List::stream).toList());
   }
 
   private static Zone everywhere(String id, long lingerMillis) {

@@ -17,7 +17,6 @@ import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -496,36 +495,38 @@ class WrongClockTest {
     assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
   }
 
-  /// The new clock's positions lie a metre away. At the very same place and times, some of the
-  /// backlog's would be the same rows again, and so copies.
-  @Test
-  void andThatOutageKeepsItsOwn() {
-    setBackOverAnOutage(OUT.east(1));
-    assertThat(trip.alerts()).extracting(Alert::timeMillis).containsExactly(timeOf(26), timeOf(31));
-    assertThat(trip.engine.outcome().guesses()).isEmpty();
+  /// Where the truck is back at the very same place, some rows of the two clocks are equal in every
+  /// field. One of the backlog also has the time of the present.
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "0, false", "0, true"})
+  void andThatOutageKeepsItsOwn(int metersAway, boolean newestFirst) {
+    List<Position> backlog = setBackOverAnOutage(OUT.east(metersAway));
+    for (int copies = 0; copies < 2; copies++) {
+      trip.send(newestFirst ? backlog.reversed() : backlog).seconds(100);
+      assertThat(trip.alerts())
+          .extracting(Alert::timeMillis)
+          .containsExactly(timeOf(26), timeOf(31));
+      assertThat(trip.engine.takeOutcome().guesses()).isEmpty();
+    }
   }
 
-  /// Some positions of the two clocks are then the same in every field.
+  /// These may be a retry of the new clock's rows, and then a backlog that lacks its start. The
+  /// truck may have come in at any time since it was last heard, so the visit is left to a review.
   @Test
-  @KnownBug("equal-rows-of-two-clocks-hide-a-visit")
-  void alsoIfTheTruckIsBackAtTheVerySamePlace() {
-    setBackOverAnOutage(OUT);
-    assertThat(trip.alerts()).extracting(Alert::timeMillis).containsExactly(timeOf(26), timeOf(31));
+  void aBacklogThatBeginsWithEqualRowsIsNamed() {
+    List<Position> backlog = setBackOverAnOutage(OUT);
+    trip.send(backlog.subList(1, backlog.size())).seconds(100).expect();
+    assertThat(trip.engine.takeOutcome().guesses())
+        .anyMatch(guess -> guess.fromMillis() < timeOf(26) && timeOf(26) <= guess.toMillis());
   }
 
-  @Test
-  void thatVisitIsAtLeastNamed() {
-    setBackOverAnOutage(OUT);
-    assertThat(trip.engine.outcome().guesses())
-        .anyMatch(guess -> guess.fromMillis() < timeOf(26) && timeOf(26) <= guess.toMillis())
-        .anyMatch(guess -> guess.fromMillis() < timeOf(31) && timeOf(31) <= guess.toMillis());
-  }
-
-  private void setBackOverAnOutage(Trip.Place afterwards) {
+  /// Returns the backlog.
+  private List<Position> setBackOverAnOutage(Trip.Place afterwards) {
     trip.strict().live(withoutSeq(trip.record(OUT.east(1_000), 20)));
     List<Position> backlog = join(trip.record(OUT, 5), trip.record(IN, 5), trip.record(OUT, 10));
     trip.live(withoutSeq(trip.record(OUT, 5))).timeMillis -= 2 * Limits.MINUTE;
-    trip.trickle(withoutSeq(trip.record(afterwards, 10)), 5).send(withoutSeq(backlog)).seconds(100);
+    trip.trickle(withoutSeq(trip.record(afterwards, 10)), 5);
+    return withoutSeq(backlog);
   }
 
   private static List<Position> withoutSeq(List<Position> positions) {

@@ -117,6 +117,9 @@ public enum Provision {
   /// A counter that wraps on its beat leaves no hole in a late backlog, whatever the places.
   LATE_BACKLOG_IS_WHOLE_ACROSS_A_WRAP(Rules.V6),
 
+  /// With no `seq`, a row amid a backlog is no copy for equalling one of a later clock.
+  A_BACKLOG_KEEPS_ITS_EQUAL_ROWS(Rules.V6),
+
   /// Hundreds of held runs whose order nothing bears out are not judged.
   GARBLED_RUNS_ARE_LEFT_OUT(Rules.V6),
 

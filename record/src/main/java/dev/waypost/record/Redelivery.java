@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;
-import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -90,30 +89,23 @@ final class Redelivery {
     }
   }
 
-  private record Identity(long seq, long timeMillis, int latE7, int lonE7) {}
-
   private final ZoneCatalog catalog;
-  private final List<SavedRow> came = new ArrayList<>();
+  private final List<SavedRow> came;
   private final Map<SavedRow, Gap> gaps = new HashMap<>();
   private final NavigableMap<Long, Gap> byCounter = new TreeMap<>();
   private final Map<SavedRow, ArrivalClock.Place> timed;
   private final Set<SavedRow> placed = new HashSet<>();
 
-  /// It leaves out repeats, which only a look-up could tell from new positions, and all that came
+  /// It leaves out [Repeats], which only a look-up could tell from new positions, and all that came
   /// after `nowMillis`.
   Redelivery(Archive archive, Window window, long nowMillis) {
     catalog = archive.edits().catalog();
     Map<SavedRow, SavedRow> leaders = leaders(SoundStretches.of(archive, window, null));
-    Set<Identity> seen = new HashSet<>();
-    for (SavedRow row : window.rows()) {
-      Position sent = row.position();
-      var identity = new Identity(sent.seq(), sent.timeMillis(), sent.latE7(), sent.lonE7());
-      if (!row.isImported()
-          && row.arrivalMillis() <= nowMillis
-          && (!row.isPosition() || seen.add(identity))) {
-        came.add(row);
-      }
-    }
+    came =
+        Repeats.without(
+            window.rows().stream()
+                .filter(row -> !row.isImported() && row.arrivalMillis() <= nowMillis)
+                .toList());
     timed = new ArrivalClock(came).places();
     timed.forEach((row, place) -> leaders.put(row, place.before()));
     Gap open = null;

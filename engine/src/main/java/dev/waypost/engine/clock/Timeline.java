@@ -102,10 +102,10 @@ public final class Timeline {
     }
     fix.epoch = device.epoch();
     device.set(Device.STEADY, !fix.byTime);
+    Missed.note(device, fix, 0);
     device.setSeq(fix.seq);
     device.setTimeMillis(fix.timeMillis);
     device.setIntervals(Intervals.push(device.intervals(), step));
-    device.setMissed(device.missed() << 1);
     device.setPace(Pace.join(device.pace(), Pace.of(fix.timeMillis, device.wallMillis()), step));
     fix.trusted = true;
     Unobserved.stamp(device, fix);

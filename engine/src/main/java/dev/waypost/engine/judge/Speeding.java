@@ -9,11 +9,13 @@ import dev.waypost.engine.state.Haste;
 import dev.waypost.engine.state.Haste.Waypoint;
 import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Repeat;
+import dev.waypost.engine.state.Stretch;
 import dev.waypost.engine.state.World;
 import dev.waypost.model.Notice;
 import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,9 @@ record Speeding(World world, Transitions transitions) {
       Haste old = world.watches.hastes.get(device.index());
       old = old == null ? blank(device.believedMark(), List.of(), null) : old;
       var repeat = new Repeat(device.believedTimeMillis(), fix.timeMillis, false);
-      keep(device, new Haste(old.at(), old.fast(), old.alerted(), old.trail(), repeat));
+      keep(
+          device,
+          new Haste(old.at(), old.fast(), old.alerted(), old.trail(), repeat, old.stretches()));
     }
   }
 
@@ -100,6 +104,14 @@ record Speeding(World world, Transitions transitions) {
       int revision = open.revision(pair);
       double limit = world.revisions.speedingAboveMps(revision);
       int speedDmps = meter.dmpsSince(open.enteredAtMillis(pair));
+      if (now != null && repeat != null && limit > 0) {
+        String name = nameOf(open, pair);
+        Stretch stretch = meter.extend(last == null ? null : last.stretches().get(name), limit);
+        if (stretch != null) {
+          now.stretches().put(name, stretch);
+          speedDmps = Math.max(speedDmps, stretch.dmpsBy(fix.timeMillis));
+        }
+      }
       boolean fast =
           limit > 0 && isAbove(speedDmps, limit) && !Borderline.isInMargin(open, revision);
       boolean followed = limit > 0 && !trail.isEmpty();
@@ -136,7 +148,7 @@ record Speeding(World world, Transitions transitions) {
   }
 
   private static Haste blank(Mark at, List<Waypoint> trail, @Nullable Repeat repeat) {
-    return new Haste(at, new TreeSet<>(), new TreeSet<>(), trail, repeat);
+    return new Haste(at, new TreeSet<>(), new TreeSet<>(), trail, repeat, new TreeMap<>());
   }
 
   private void keep(Device device, @Nullable Haste haste) {

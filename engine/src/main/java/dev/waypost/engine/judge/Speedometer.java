@@ -4,10 +4,12 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Haste.Waypoint;
 import dev.waypost.engine.state.Repeat;
+import dev.waypost.engine.state.Stretch;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.GuessedSpeed;
+import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,27 @@ record Speedometer(
             : Math.min(partsDmps, dmpsBetween(first, next, jitterMeters));
     int steadyDmps = Math.min(partsDmps, dmpsFrom(first, place.noiseMeters));
     return Math.max(aloneDmps(), steadyDmps);
+  }
+
+  /// The stretch up to this position that goes furthest to show a speed above a limit.
+  @Nullable Stretch extend(@Nullable Stretch known, double limitMps) {
+    long lastMillis = device.believedTimeMillis();
+    if (repeat == null
+        || fix.speedDmps != Position.UNKNOWN
+        || !isMeasurable()
+        || fix.timeMillis <= lastMillis) {
+      return null;
+    }
+    if (fix.latE7 == device.latE7() && fix.lonE7 == device.lonE7()) {
+      return known;
+    }
+    // Noise lengthens a whole way by its own size, but each step only at right angles.
+    double noiseDm = 10 * place.noiseMeters;
+    double seenDm = dmpsFrom(lastPlace(), 0) * (fix.timeMillis - lastMillis) / 1_000.0;
+    double jitterDm = JITTER_SHARE * noiseDm;
+    long stepDm = (long) Math.sqrt(Math.max(0, seenDm * seenDm - jitterDm * jitterDm));
+    var step = new Stretch(Math.max(lastMillis, repeat.lastMillis()), (long) -noiseDm, stepDm);
+    return known == null ? step : known.then(step, limitMps);
   }
 
   /// For a position that is fast, as the last was: whether the step between them is far too short

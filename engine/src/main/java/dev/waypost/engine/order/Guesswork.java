@@ -26,8 +26,8 @@ record Guesswork(World world) {
   void checkStep(Device device, Run front, Run position, Link link, Rhythm rhythm) {
     long stepMillis = link.stepMillis();
     if (position.byTime) {
-      if (stepMillis < 0
-          && -stepMillis < Neighbours.WILD_MILLIS
+      boolean goesBack = stepMillis < 0 && -stepMillis < Neighbours.WILD_MILLIS;
+      if ((goesBack || neverCaughtUp(front, position))
           && rhythm.missingIn(front.toMillis - front.fromMillis) + 2 < Patience.RELAPSE_POSITIONS) {
         name(device, Guess.Cause.ORDER, front.times(), position);
       }
@@ -45,8 +45,17 @@ record Guesswork(World world) {
     }
   }
 
+  /// Whether a run came after the position that it is put before, and at its own pace. A backlog
+  /// would have hurried, so its clock may have gone back.
+  private static boolean neverCaughtUp(Run run, Run position) {
+    long tookMillis = run.arrivedAt - run.firstArrivedAt;
+    return position.arrivedAt < run.firstArrivedAt
+        && tookMillis >= Rhythm.BURST_MILLIS
+        && 2 * tookMillis > run.toMillis - run.fromMillis;
+  }
+
   /// For the next position of a late backlog. With no `seq`, only places show the way across a
-  /// clock that goes back, so they must be a step apart.
+  /// clock that goes back, so they must be a step apart. What is missing may be by either clock.
   void checkLateStep(Device device, @Nullable Run last, Run position, Link link) {
     if (last != null
         && position.byTime
@@ -54,7 +63,10 @@ record Guesswork(World world) {
         && !fillsNextHole(device, last, position)
         && last.metersTo(position)
             > Trail.JITTER_METERS + Trail.ordinaryMeters(Habits.rhythm(device))) {
-      name(device, Guess.Cause.ORDER, endOf(last), position);
+      long reachMillis = Habits.rhythm(device).reachMillis();
+      LongStream beside =
+          LongStream.of(last.toMillis + reachMillis, position.fromMillis - reachMillis);
+      name(device, Guess.Cause.ORDER, beside, position);
     }
   }
 

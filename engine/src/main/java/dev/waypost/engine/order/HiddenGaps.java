@@ -51,15 +51,9 @@ final class HiddenGaps {
     if (position.byTime
         ? (mayHurry || !keepsBeat(device, stepMillis))
             && isWatched(device, stepMillis, position.cameAfterMillis(before))
-        : !device.has(Device.RECORDED) || mayWaitInRecording(device)) {
+        : !device.has(Device.RECORDED) || device.follows(Provision.OVERTAKEN_POSITIONS_ARE_HEARD)) {
       position.hiddenGapAt = position.arrivedAt;
     }
-  }
-
-  /// A recording's waits would stand still for as long as we hold back the rest of it.
-  private static boolean mayWaitInRecording(Device device) {
-    return device.follows(Provision.OVERTAKEN_POSITIONS_ARE_HEARD)
-        && device.operator().backlogRefusedAt + Limits.SMALL_GAP_WAIT_MILLIS < device.now();
   }
 
   /// When the wait of the first run of a line ends. A recording that has gone on since shows that

@@ -105,7 +105,8 @@ final class Intake {
             ? null
             : Copies.source(ledger, position);
     source = source != null && Copies.startsElsewhere(source, position, costs) ? null : source;
-    boolean known = ledger.recent.contains(hash);
+    boolean ofBacklog = EqualRows.isNextOfBacklog(device, ledger, position, costs);
+    boolean known = !ofBacklog && ledger.recent.contains(hash);
     boolean doubted =
         source != null
             && !known
@@ -121,7 +122,7 @@ final class Intake {
     boolean cleared = doubted && vetting.clears(verdict, source, position);
     source = cleared ? null : source;
     position.seen = source != null;
-    boolean certain = !cleared && Copies.isCertain(ledger, position, costs);
+    boolean certain = !cleared && !ofBacklog && Copies.isCertain(ledger, position, costs);
     if (certain || known || (doubted && verdict == Verdict.COPY)) {
       past.dropCopiesBefore(device, ledger, position);
       if (!Vetting.wasDismissed(fix, hash)) {
@@ -137,7 +138,7 @@ final class Intake {
     if (recovered) {
       return judge(device, ledger, fix, position, false);
     }
-    Taken taken = sort(device, ledger, fix, position, source, doubted);
+    Taken taken = sort(device, ledger, fix, position, source, doubted, ofBacklog);
     if (taken.run() != null
         && world.has(Provision.TWO_COUNTERS_ARE_IGNORED)
         && UselessCounter.hasRival(ledger, taken.run(), costs)) {
@@ -177,7 +178,13 @@ final class Intake {
   }
 
   private Taken sort(
-      Device device, Ledger ledger, Fix fix, Run position, @Nullable Run source, boolean lookedUp) {
+      Device device,
+      Ledger ledger,
+      Fix fix,
+      Run position,
+      @Nullable Run source,
+      boolean lookedUp,
+      boolean ofBacklog) {
     if (source == null || position.timeless) {
       noteSkip(device, ledger, position);
     }
@@ -225,6 +232,7 @@ final class Intake {
         && !(world.has(Provision.STATED_ORDER_IS_KEPT)
             && StatedOrder.overtakes(ledger, last, position))
         && !Doubts.holdsBack(ledger, position, costs)
+        && !ofBacklog
         && prefersFront(ledger, position, near, costs)) {
       HiddenGaps.note(device, ledger, last, position, costs);
       if (!HiddenGaps.areAwaited(position, rhythm)) {

@@ -237,7 +237,13 @@ final class ErasedPlaces {
       world.watches.hastes.set(
           device.index(),
           device.has(Device.PLACED)
-              ? new Haste(haste.at(), haste.fast(), haste.alerted(), rest, haste.repeat())
+              ? new Haste(
+                  haste.at(),
+                  haste.fast(),
+                  haste.alerted(),
+                  rest,
+                  haste.repeat(),
+                  haste.stretches())
               : null);
     }
   }

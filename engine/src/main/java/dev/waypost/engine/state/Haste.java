@@ -5,7 +5,9 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 /// @param trail the places that a speed is measured from: one that is several seconds old, the one
 ///   that will take its place, and the latest
 /// @param repeat the last place that it repeated on the move, while that bears on its speed
+/// @param stretches by episode, for as long as it has a `repeat`
 public record Haste(
     Mark at,
     SortedSet<String> fast,
     SortedSet<String> alerted,
     List<Waypoint> trail,
-    @Nullable Repeat repeat) {
+    @Nullable Repeat repeat,
+    SortedMap<String, Stretch> stretches) {
   /// A believed place, when the device was there, and its speed if the unit of that is a guess.
   public record Waypoint(long timeMillis, int latE7, int lonE7, int guessedDmps) {}
 
@@ -36,6 +40,8 @@ public record Haste(
     at.writeTo(out);
     if (repeat != null) {
       repeat.writeTo(out.varint(HAS_REPEAT));
+      out.varint(stretches.size());
+      stretches.forEach((name, stretch) -> stretch.writeTo(out.text(name)));
     }
     if (!trail.isEmpty()) {
       out.varint(HAS_TRAIL).varint(trail.size());
@@ -57,6 +63,10 @@ public record Haste(
     List<Waypoint> trail = new ArrayList<>();
     int fast = in.count();
     Repeat repeat = fast == HAS_REPEAT ? Repeat.readFrom(in) : null;
+    SortedMap<String, Stretch> stretches = new TreeMap<>();
+    for (int left = repeat == null ? 0 : in.count(); left > 0; left--) {
+      stretches.put(in.text(), Stretch.readFrom(in));
+    }
     fast = repeat == null ? fast : in.count();
     if (fast == HAS_TRAIL) {
       for (int left = in.count(); left > 0; left--) {
@@ -64,7 +74,7 @@ public record Haste(
       }
       fast = in.count();
     }
-    return new Haste(at, readNames(in, fast), readNames(in, in.count()), trail, repeat);
+    return new Haste(at, readNames(in, fast), readNames(in, in.count()), trail, repeat, stretches);
   }
 
   private static SortedSet<String> readNames(ByteReader in, int count) {

@@ -1,33 +1,21 @@
 package dev.waypost.engine.state;
 
 import dev.waypost.engine.sequence.Fix;
-import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
 
 /// A few bits' memory of which numbers were given up, to tell a late position from a duplicate. Bit
-/// `i` stands for the `seq` that is `i + 1` below the last one judged. With no `seq`, they tell
-/// bursts from losses instead.
+/// `i` stands for the `seq` that is `i + 1` below the last one judged. With no `seq`, [Bursts] has
+/// them instead.
 public final class Missed {
-  /// With no `seq`, any longer gap takes this many bits, which leaves room for two bursts.
-  private static final int PAUSE_BITS = Limits.SMALL_GAP_POSITIONS + 1;
-
-  private static final int PAUSE = (1 << PAUSE_BITS) - 1;
-
   private Missed() {}
 
   /// Notes a position that follows `skipped` given-up numbers, or as many beats.
   public static void note(Device device, Fix fix, long skipped) {
-    boolean bounded = fix.byTime && device.follows(Provision.UNEVEN_STEPS_ARE_OBSERVED);
-    device.setMissed(after(device.missed(), bounded ? Math.min(skipped, PAUSE_BITS) : skipped));
-  }
-
-  /// With no `seq`, whether the last two gaps were long, and each ended a run of the same few
-  /// positions. Losses are seldom so regular.
-  static boolean showsBursts(Device device) {
-    int bits = device.missed();
-    int period = PAUSE_BITS + Integer.numberOfTrailingZeros(bits >>> PAUSE_BITS);
-    return 2 * period < Integer.SIZE
-        && (bits & ((2 << (2 * period)) - 1)) == (PAUSE | PAUSE << period | 1 << (2 * period));
+    if (Bursts.areTold(device, fix)) {
+      Bursts.note(device, fix.timeMillis - device.timeMillis(), skipped);
+    } else {
+      device.setMissed(after(device.missed(), skipped));
+    }
   }
 
   /// Whether the number before the last one judged never came.

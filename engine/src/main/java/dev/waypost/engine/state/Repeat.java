@@ -22,10 +22,13 @@ public record Repeat(long firstMillis, long lastMillis, boolean isOpen) {
     // A feed that repeats a place twice is too slow for two new ones in a row, so that was a stop.
     boolean wasStop =
         fromMillis > lastMillis && 2 * (lastMillis - firstMillis) > 3 * (toMillis - fromMillis);
-    return wasStop || toMillis <= lastMillis
-        ? 1
-        : (double) (toMillis - Math.clamp(fromMillis, firstMillis, lastMillis))
-            / (toMillis - firstMillis);
+    if (wasStop || toMillis <= lastMillis) {
+      return 1;
+    }
+    // The repeated place can itself have been a poll old when it first came.
+    long oldMillis = fromMillis <= lastMillis ? toMillis - lastMillis : 0;
+    return (double) (toMillis - Math.clamp(fromMillis, firstMillis, lastMillis))
+        / (toMillis - firstMillis + oldMillis);
   }
 
   void writeTo(ByteWriter out) {

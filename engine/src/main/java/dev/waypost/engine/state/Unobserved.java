@@ -46,7 +46,7 @@ public final class Unobserved {
         && millis > 3 * beat / 2 + ROUNDING_MILLIS
         && Math.min(millis % beat, beat - millis % beat) <= slack + ROUNDING_MILLIS
         && Intervals.countNear(device.intervals(), beat, slack) >= ON_BEAT
-        && !(fix.byTime && Missed.showsBursts(device));
+        && !(fix.byTime && Bursts.paused(device));
   }
 
   /// Adds the time before a position, if it is known.

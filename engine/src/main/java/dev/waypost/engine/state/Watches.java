@@ -15,7 +15,11 @@ public final class Watches {
     Pulse pulse = pulses.get(index);
     Haste haste = hastes.get(index);
     long bytes =
-        haste == null ? 0 : bytesOf(haste.fast().stream()) + bytesOf(haste.alerted().stream());
+        haste == null
+            ? 0
+            : bytesOf(haste.fast().stream())
+                + bytesOf(haste.alerted().stream())
+                + bytesOf(haste.stretches().keySet().stream());
     return pulse == null || pulse.alarm == null
         ? bytes
         : bytes

@@ -17,17 +17,22 @@ final class Waking {
   /// its next position comes once it is awake.
   static final int AWAKE_MILLIS = 40_000;
 
+  /// Nobody types so many positions of one stop.
+  private static final int UNTYPED_POSITIONS = 30;
+
   private Waking() {}
 
   /// Whether a step ends the sleep of a device that may have stopped, and that is likely to report
-  /// again soon. A trip that was typed by hand has no bad fixes.
+  /// again soon. A short trip that was typed by hand has no bad fixes.
   static boolean endsSleep(Track track, Step step) {
     long longestUsual = track.dozes ? 0 : 3L * track.intervalMillis / 2;
     return step.elapsedMillis > Math.max(SHORTEST_MILLIS, longestUsual)
         && track.mayHaveStopped()
         && track.isEstablished()
         && track.isTimed()
-        && (track.isLive() || !StaleFixes.looksTyped(track.latE7, track.lonE7))
+        && (track.isLive()
+            || track.standing >= UNTYPED_POSITIONS
+            || !StaleFixes.looksTyped(track.latE7, track.lonE7))
         && (track.intervalMillis <= Glitches.SLOWEST_NOISY_MILLIS || track.dozes);
   }
 
