@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.Snapshot;
 import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
@@ -53,7 +54,7 @@ public final class LegacyEngine implements ShardEngine {
       throw new MalformedException("the engine's state is cut short");
     }
     in.unread(version);
-    return !Rules.of(version).isBeforeV4()
+    return Snapshot.beginsWith(version)
         ? Engine.restore(catalog, spill, in, keep)
         : new LegacyEngine(
             dev.waypost.legacy.frozen.Engine.restore(catalog, Inputs.spill(spill), in, keep),
@@ -149,8 +150,9 @@ public final class LegacyEngine implements ShardEngine {
   }
 
   @Override
-  public void audit() {
+  public Saved audit() {
     frozen.audit();
+    return capture();
   }
 
   @Override

@@ -16,7 +16,6 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
-import dev.waypost.engine.storage.SpilledBytes;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
@@ -31,7 +30,6 @@ import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Set;
@@ -95,7 +93,13 @@ public final class Engine implements ShardEngine {
         && !world.has(Provision.RETIREMENT_KEEPS_ITS_MOMENT)) {
       world.operators.select(null).forEach(each -> each.arrears.dateRetirements(world.moment()));
     }
+    boolean takesOneForm =
+        rules.has(Provision.STATE_HAS_ONE_FORM) && !world.has(Provision.STATE_HAS_ONE_FORM);
     world.rules = rules;
+    if (takesOneForm) {
+      world.rows.episodes.encodeAfresh(pipeline.table.size());
+      world.pasts.encodeAfresh(pipeline.table.size());
+    }
     return this;
   }
 
@@ -128,13 +132,18 @@ public final class Engine implements ShardEngine {
   /// The engine that goes on in the next generation. This one is of no more use.
   public Engine moveTo(ZoneCatalog next, Survivors survivors) throws IOException {
     new CatalogChange(pipeline, survivors).renumber();
-    var state = new SpilledBytes(world.spill);
-    capture().writeTo(new BufferedOutputStream(state, 256 << 10));
-    Engine moved = restore(next, world.spill, state.drain(), SlotRange.ALL);
+    Engine moved = part(next, SlotRange.ALL);
     for (Counter counter : Counter.values()) {
       moved.world.count(counter, counter.isGauge() ? 0 : count(counter));
     }
     return moved;
+  }
+
+  /// What [#restore] would make of a capture. This one goes on as it was.
+  public Engine part(ZoneCatalog catalog, SlotRange keep) throws IOException {
+    var part = new Engine(catalog, world.spill);
+    Snapshot.copy(pipeline, keep, part.pipeline);
+    return part;
   }
 
   /// The same as [#apply(Tick, PositionBatch, AlertWriter)], for rows that are yet to be decoded.
@@ -188,6 +197,7 @@ public final class Engine implements ShardEngine {
     catchUp.run();
     recalls.settle(batch, catchUp);
     pipeline.table.endTick();
+    world.pasts.packIdle();
     world.count(Counter.ALERTS, out.alerts() - alerts);
   }
 
@@ -297,12 +307,16 @@ public final class Engine implements ShardEngine {
 
   @Override
   public Snapshot capture() {
-    return new Snapshot(pipeline);
+    return Snapshot.of(pipeline);
   }
 
   @Override
-  public void audit() {
+  public Snapshot audit() {
+    if (world.has(Provision.STATE_HAS_ONE_FORM)) {
+      return new FlatSnapshot(pipeline, true);
+    }
     pipeline.digest.addRows(pipeline.table.size(), pipeline.table, audited);
+    return capture();
   }
 
   @Override

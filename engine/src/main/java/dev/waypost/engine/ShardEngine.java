@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public interface ShardEngine {
   /// The state at one moment. It can be written out on any thread while the engine goes on.
   interface Saved {
-    /// Writes the number of a version of the [Rules] as one byte, then the state. It flushes.
+    /// Writes one byte that tells the form of the state, and then that. It flushes.
     void writeTo(OutputStream stream) throws IOException;
   }
 
@@ -64,8 +64,8 @@ public interface ShardEngine {
 
   Saved capture();
 
-  /// Takes the state of every device into the [#digest].
-  void audit();
+  /// Takes all the state into the [#digest], and gives what [#capture] then would, at less cost.
+  Saved audit();
 
   /// A hash of every alert so far and of the devices' state, which is taken in a few rows at each
   /// tick. Replicas that have applied the same entries agree on it.

@@ -169,8 +169,7 @@ class CompactionSimulationTest {
           replica.compact(Story.millis(horizon), Story.millis(0));
         }
       }
-      assertThat(all.getLast().engine.digest()).isEqualTo(all.getFirst().engine.digest());
-      assertThat(cramped.engine.digest()).isEqualTo(all.getFirst().engine.digest());
+      Replica.assertAgree(second, all.getFirst(), all.getLast(), cramped);
       if (random.nextInt(50) == 0) {
         cramped.restore(Replica.bytes(cramped.engine.capture()), SlotRange.ALL);
         all.getLast().restore(Replica.bytes(all.getFirst().engine.capture()), SlotRange.ALL);

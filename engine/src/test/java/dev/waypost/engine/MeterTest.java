@@ -341,7 +341,7 @@ class MeterTest {
           replica.engine.reclassify(null, tick.catalogVersion());
         }
       }
-      assertThat(restless.engine.digest()).as("seed %d", seed).isEqualTo(plain.engine.digest());
+      Replica.assertAgree(second, plain, restless);
       behind += plain.engine.isBehind("filtered") ? 1 : 0;
       if (random.nextInt(15) == 0) {
         Replica source = random.nextBoolean() ? plain : restless;

@@ -22,6 +22,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,19 @@ final class Replica {
       return bytes.toByteArray();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /// Asserts that the digests agree after a tick, and after every seventh that all the state does.
+  static void assertAgree(int tick, Replica first, Replica... others) {
+    byte[] whole = tick % 7 == 0 ? bytes(first.engine.audit()) : null;
+    for (Replica other : others) {
+      if (whole != null) {
+        assertThat(Arrays.mismatch(bytes(other.engine.audit()), whole))
+            .as("where the state differs after tick %d", tick)
+            .isNegative();
+      }
+      assertThat(other.engine.digest()).as("tick %d", tick).isEqualTo(first.engine.digest());
     }
   }
 

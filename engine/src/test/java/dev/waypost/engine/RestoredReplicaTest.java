@@ -1,7 +1,6 @@
 package dev.waypost.engine;
 
 import static java.util.stream.Collectors.groupingBy;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.Story.Arrival;
 import dev.waypost.engine.Story.Trouble;
@@ -35,7 +34,7 @@ class RestoredReplicaTest {
             Tick.of(Story.millis(second), 1_000, replica.versionAt(second)),
             bySecond.getOrDefault(second, List.of()));
       }
-      assertThat(restored.engine.digest()).isEqualTo(running.engine.digest());
+      Replica.assertAgree(second, running, restored);
     }
   }
 }

@@ -657,8 +657,7 @@ class SimulationTest {
             .as("a snapshot that is written after the engine has gone on")
             .isEqualTo(before);
       }
-      assertThat(restarted.engine.digest()).isEqualTo(plain.engine.digest());
-      assertThat(cramped.engine.digest()).isEqualTo(plain.engine.digest());
+      Replica.assertAgree(second, plain, restarted, cramped);
       if (second == splitAt) {
         alertsBeforeSplit = plain.log.alerts();
         for (int i = 0; i < 2; i++) {
@@ -716,8 +715,7 @@ class SimulationTest {
       for (Replica replica : List.of(plain, restless, cramped)) {
         replica.apply(tick, byTick.getOrDefault(second / stride, List.of()));
       }
-      assertThat(restless.engine.digest()).isEqualTo(plain.engine.digest());
-      assertThat(cramped.engine.digest()).isEqualTo(plain.engine.digest());
+      Replica.assertAgree(second / stride, plain, restless, cramped);
       if (second / stride % 50 == 0) {
         cramped.restore(Replica.bytes(cramped.engine.capture()), SlotRange.ALL);
       }

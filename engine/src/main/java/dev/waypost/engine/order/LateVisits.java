@@ -258,7 +258,7 @@ public final class LateVisits implements Timeline.OutageListener {
 
   /// Whether some of a late backlog has come that is yet to be looked through.
   public static boolean isComing(Device device) {
-    return (device.has(Device.OUTAGES) && device.outages().unread)
+    return (device.has(Device.OUTAGES) && !device.hasPackedExtras() && device.outages().unread)
         || ZonesLeft.isAwaited(device)
         || (device.has(Device.BUSY) && device.ledger().mayBeLate);
   }
@@ -389,7 +389,7 @@ public final class LateVisits implements Timeline.OutageListener {
 
   /// Whether the reading of one of the device's backlogs has stopped short.
   public static boolean isInterrupted(Device device) {
-    return device.has(Device.OUTAGES) && device.outages().beingRead() != null;
+    return !device.activeOutages().isEmpty() && device.outages().beingRead() != null;
   }
 
   /// Goes on with such a reading, and returns whether none is left.
@@ -446,7 +446,7 @@ public final class LateVisits implements Timeline.OutageListener {
   }
 
   private void putAway(Device device, Reading reading) {
-    StateWriter out = new StateWriter();
+    StateWriter out = new StateWriter(twin.follows(Provision.STATE_HAS_ONE_FORM));
     LoneDevice.write(twin, out);
     out.bytes.blob(aside.alerts.array(), 0, aside.alerts.size()).varint(aside.alerts.alerts());
     reading.twin = Stowed.of(out, world.spill);

@@ -115,6 +115,7 @@ public final class CatalogChange {
     for (int index = 0; index < pipeline.table.size(); index++) {
       if (!device.moveTo(index).has(Device.VACANT)) {
         action.accept(device);
+        pipeline.world.pasts.packIdle();
       }
     }
   }

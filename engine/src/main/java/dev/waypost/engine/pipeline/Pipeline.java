@@ -156,7 +156,9 @@ public final class Pipeline {
     device.operator().tally.openPairs += device.episodeCount();
     world.meter.charge(device, 0);
     world.rows.episodes.settle(device.index());
-    device.notePast();
+    if (device.has(Device.EXTRAS)) {
+      device.notePast();
+    }
     inquiries.adopt(device);
     world.zonesLeft.list(device);
     device.set(Device.WAITING, false);

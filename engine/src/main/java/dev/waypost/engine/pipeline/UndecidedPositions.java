@@ -33,14 +33,12 @@ public final class UndecidedPositions {
         since = Math.min(since, run.firstArrivedAt + leadAt(sample, leadNow));
       }
     }
-    if (device.has(Device.OUTAGES)) {
-      for (Outage outage : device.outages().active) {
-        long lead = leadAt(outage.next, leadNow);
-        if (outage.deferred != null) {
-          since = Math.min(since, outage.next.arrivedAt + lead);
-        } else if (outage.hasUnread()) {
-          since = Math.min(since, Math.max(outage.firstUnreadAt, outage.next.arrivedAt) + lead);
-        }
+    for (Outage outage : device.activeOutages()) {
+      long lead = leadAt(outage.next, leadNow);
+      if (outage.deferred != null) {
+        since = Math.min(since, outage.next.arrivedAt + lead);
+      } else if (outage.hasUnread()) {
+        since = Math.min(since, Math.max(outage.firstUnreadAt, outage.next.arrivedAt) + lead);
       }
     }
     return since;

@@ -1,6 +1,8 @@
 package dev.waypost.engine.sequence;
 
 import dev.waypost.engine.track.Undecided;
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,6 +20,7 @@ public final class Suspects {
   private static final int COUNT_BITS = 3;
 
   private final IntArrayList freePlaces = new IntArrayList();
+  private final Fix copied = new Fix();
   private long[] words = new long[PLACE_WORDS];
   private int places;
 
@@ -77,6 +80,27 @@ public final class Suspects {
     if (held[device] != 0) {
       freePlaces.add(held[device] >>> COUNT_BITS);
       held[device] = 0;
+    }
+  }
+
+  /// Gives a device that has none those of another.
+  public void copy(Suspects from, int fromDevice, int device) {
+    for (int i = 0; i < from.count(fromDevice); i++) {
+      add(device, from.read(fromDevice, i, copied));
+    }
+  }
+
+  public void write(int device, ByteWriter out) {
+    int count = count(device);
+    out.varint(count);
+    for (int i = 0; i < count; i++) {
+      read(device, i, copied).writeTo(out);
+    }
+  }
+
+  public void read(int device, ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      add(device, Fix.readFrom(in));
     }
   }
 

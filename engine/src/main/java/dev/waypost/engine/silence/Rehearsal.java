@@ -39,7 +39,7 @@ final class Rehearsal {
     }
     aside.version = world.version;
     aside.rows.copy(world.rows, device.index(), 0);
-    aside.rows.extras[0] = null;
+    aside.rows.extras.set(0, null);
     copy.set(Device.EXTRAS, false);
 
     if (device.has(Device.PINS)) {

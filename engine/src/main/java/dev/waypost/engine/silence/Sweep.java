@@ -480,7 +480,8 @@ public final class Sweep {
   public void writeTo(StateWriter out) {
     out.each(dates, date -> out.bytes.signed(date.wallMillis).varint(date.operator));
     out.each(orders, order -> order.writeTo(out.bytes));
-    out.each(pass.values(), order -> order.writeTo(out.bytes));
+    out.eachUnordered(
+        pass.values(), Comparator.comparingInt(Order::operator), order -> order.writeTo(out.bytes));
     out.each(
         putOff.values().stream().flatMap(own -> own.values().stream()).toList(),
         order -> order.writeTo(out.bytes));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Mark;
+import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.sequence.Runs;
 import dev.waypost.engine.storage.InlineKey;
@@ -16,6 +17,7 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -464,7 +466,7 @@ public final class Device extends DeviceRow {
       pins().putAll(moved);
       pairTimes().renumber(survivors, world.spill);
     }
-    Extras extras = rows.extras[index];
+    Extras extras = wholeExtras();
     if (extras != null) {
       Map<Integer, Integer> early = new TreeMap<>();
       extras.earlyRevisions.forEach((zone, note) -> early.put(zone, (int) note[0]));
@@ -488,11 +490,11 @@ public final class Device extends DeviceRow {
 
   /// The device's extras, in which `part` is made if it is not there.
   public Extras extras(int part) {
-    rows.noteOpened(index);
-    Extras extras = rows.extras[index];
+    rows.extras.noteOpened(index);
+    Extras extras = wholeExtras();
     if (extras == null) {
       extras = new Extras();
-      rows.extras[index] = extras;
+      rows.extras.set(index, extras);
     }
     if ((part & (LEDGER | OUTAGES)) != 0) {
       openPast(extras);
@@ -502,6 +504,25 @@ public final class Device extends DeviceRow {
       set(part, true);
     }
     return extras;
+  }
+
+  /// Its extras, if it has any, as an object. A long past may still be stowed.
+  @Nullable Extras wholeExtras() {
+    Extras extras = rows.extras.object(index);
+    return extras == null && hasPackedExtras() ? unpackExtras() : extras;
+  }
+
+  /// If so, it holds no position, and none of its outages needs anything before its deadline.
+  public boolean hasPackedExtras() {
+    return rows.extras.isPacked(index);
+  }
+
+  private Extras unpackExtras() {
+    if (!world.aside) {
+      operator().tally.countPacked(this, -1);
+    }
+    notePast();
+    return rows.extras.unpack(index);
   }
 
   private void openPast(Extras extras) {
@@ -517,7 +538,7 @@ public final class Device extends DeviceRow {
   }
 
   void stowAsRetired() {
-    Extras extras = rows.extras[index];
+    Extras extras = wholeExtras();
     if (extras != null) {
       world.pasts.stowRetired(extras);
     }
@@ -526,14 +547,15 @@ public final class Device extends DeviceRow {
   /// Forgets parts of the extras.
   public void drop(int parts) {
     if (has(parts & (LEDGER | OUTAGES))) {
-      openPast(requireNonNull(rows.extras[index]));
+      openPast(requireNonNull(wholeExtras()));
     }
     if (has(parts)) {
       set(parts, false);
-      requireNonNull(rows.extras[index]).clear(parts);
+      Extras extras = requireNonNull(wholeExtras());
+      extras.clear(parts);
       if (!has(EXTRAS)) {
-        operator().tally.forget(requireNonNull(rows.extras[index]));
-        rows.extras[index] = null;
+        operator().tally.forget(extras);
+        rows.extras.drop(index);
       }
     }
   }
@@ -601,6 +623,11 @@ public final class Device extends DeviceRow {
   /// See [Extras#pinnedAt].
   public @Nullable Fix pinnedAt() {
     return has(PINS) ? extras(PINS).pinnedAt : null;
+  }
+
+  /// Those of its outages whose backlog has begun to come. It unpacks nothing.
+  public List<Outage> activeOutages() {
+    return has(OUTAGES) && !hasPackedExtras() ? outages().active : List.of();
   }
 
   public Outages outages() {

@@ -223,7 +223,7 @@ public final class DeviceTable {
   private void clearRow(Device device) {
     int index = device.index();
     Operator operator = device.operator();
-    Extras extras = rows.extras[index];
+    Extras extras = rows.extras.object(index);
     if (extras != null) {
       operator.tally.forget(extras);
     }
@@ -232,7 +232,6 @@ public final class DeviceTable {
     byte[] key = device.key();
     delete(DeviceKey.tableHash(key, 0) << Integer.SIZE | (index + 1));
     rows.clear(index);
-    world.watches.forget(index);
     // It keeps its key, since a restore drops any row whose slot is not the shard's.
     device.create(key, 0, operator);
     device.set(Device.VACANT, true);

@@ -32,7 +32,7 @@ final class EpisodeCache {
   }
 
   /// Only for when no caller has a device's episodes in hand.
-  void trim(@Nullable Episodes[] byDevice) {
+  void trim(@Nullable Episodes[] byDevice, @Nullable OpeningOrder order) {
     if (bytes > roomBytes) {
       roomBytes = spill.heapBytesForEpisodes();
       while (bytes > roomBytes) {
@@ -40,7 +40,7 @@ final class EpisodeCache {
         bytes -= listed.removeFirstLong();
         Episodes episodes = byDevice[device];
         if (episodes != null && episodes.heapBytes() > 0) {
-          byDevice[device] = episodes.spilled(spill);
+          byDevice[device] = episodes.spilled(spill, order);
         }
       }
     }

@@ -11,28 +11,32 @@ import static dev.waypost.engine.state.Episodes.USERS;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /// The bytes of one device's [Episodes]. A pair of a device that has stood since it appeared takes
 /// a byte or two.
 ///
 /// ```
-/// openings, free ones included | pairs | revisions in the margin
+/// openings | pairs | revisions in the margin
 /// pair: varint rise in zone:*, other opening:1, lingered or revised:1 | what those two call for
 /// ```
 final class EpisodeCodec {
   private EpisodeCodec() {}
 
-  static byte[] encoded(Episodes of) {
+  /// @param order null to leave the openings as they lie, as release 0.5.0 did
+  static byte[] encoded(Episodes of, @Nullable OpeningOrder order) {
     ByteWriter bytes = new ByteWriter(64 + 3 * of.size + 2 * of.openingsEnd);
-    encode(of, bytes);
+    encode(of, order, bytes);
     return bytes.toByteArray();
   }
 
-  static void encode(Episodes of, ByteWriter out) {
-    out.varint(of.openingsEnd / OPENING_WORDS);
+  static void encode(Episodes of, @Nullable OpeningOrder order, ByteWriter out) {
+    int openings = order == null ? of.openingsEnd / OPENING_WORDS : order.take(of);
+    out.varint(openings);
     long seq = 0;
     long time = 0;
-    for (int at = 0; at < of.openingsEnd; at += OPENING_WORDS) {
+    for (int number = 0; number < openings; number++) {
+      int at = order == null ? number * OPENING_WORDS : order.opening(number);
       out.signed(of.openings[at + SEQ] - seq).signed(of.openings[at + TIME] - time);
       out.varint(of.openings[at + EPOCH_UNOBSERVED]);
       seq = of.openings[at + SEQ];
@@ -42,13 +46,15 @@ final class EpisodeCodec {
     int zone = 0;
     int opening = 0;
     for (int pair = of.next(NONE); pair != NONE; pair = of.next(pair)) {
-      boolean other = of.openingOf(pair) != opening;
+      int at = of.openingOf(pair);
+      int own = order == null ? at / OPENING_WORDS : order.number(at);
+      boolean other = own != opening;
       boolean marked = of.lingered(pair) || of.revised(pair) != 0;
       out.varint((of.zone(pair) - zone) * 4L + (other ? 2 : 0) + (marked ? 1 : 0));
       zone = of.zone(pair);
-      opening = of.openingOf(pair);
+      opening = own;
       if (other) {
-        out.varint(opening / OPENING_WORDS);
+        out.varint(opening);
       }
       if (marked) {
         out.varint(of.revision(pair) - zone);

@@ -3,12 +3,12 @@ package dev.waypost.engine.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Every device's open [Episodes], by its number. Nearly all devices have a few at most. Theirs lie
@@ -53,6 +53,8 @@ public final class EpisodeRows {
   }
 
   private final EpisodeCache cache;
+  private final BooleanSupplier isCanonical;
+  private final OpeningOrder order = new OpeningOrder();
   private final ByteReader reader = new ByteReader();
   private final ByteWriter writer = new ByteWriter();
   private byte[] cells = new byte[0];
@@ -70,9 +72,14 @@ public final class EpisodeRows {
   private boolean changed;
 
   /// @param own false if the objects are all borrowed from other rows, and must never be changed
-  EpisodeRows(Spill spill, boolean own) {
+  EpisodeRows(Spill spill, boolean own, BooleanSupplier isCanonical) {
+    this.isCanonical = isCanonical;
     cache = new EpisodeCache(spill);
     generation = own ? 0 : -1;
+  }
+
+  private @Nullable OpeningOrder order() {
+    return isCanonical.getAsBoolean() ? order : null;
   }
 
   private static int offset(int device) {
@@ -128,7 +135,7 @@ public final class EpisodeRows {
   private Episodes object(int device) {
     Episodes episodes = requireNonNull(objects[device]);
     if (episodes.isPacked()) {
-      cache.trim(objects);
+      cache.trim(objects, order());
       episodes = episodes.unpacked();
       objects[device] = episodes;
       cache.note(device, episodes);
@@ -152,7 +159,7 @@ public final class EpisodeRows {
       return false;
     }
     writer.clear();
-    EpisodeCodec.encode(episodes, writer);
+    EpisodeCodec.encode(episodes, order(), writer);
     return setCell(device, episodes.size(), writer.array(), 0, writer.size());
   }
 
@@ -192,7 +199,7 @@ public final class EpisodeRows {
     if (cells[offset(device)] == OBJECT) {
       cache.note(device, requireNonNull(objects[device]));
     }
-    cache.trim(objects);
+    cache.trim(objects, order());
   }
 
   /// Gives a device that has none the episodes of another, with which it then shares an object.
@@ -234,19 +241,57 @@ public final class EpisodeRows {
         Arrays.copyOfRange(objects, first, end));
   }
 
+  /// Writes a device's episodes for a snapshot that has begun.
+  void save(int device, StateWriter out) {
+    int at = offset(device);
+    int length = cells[at];
+    if (length == OBJECT) {
+      saveObject(device, out);
+    } else if (cells[at + 1] == 0) {
+      out.bytes.bool(false);
+    } else {
+      out.bytes.bool(true).blob(cells, at + HEAD_BYTES, length);
+    }
+  }
+
+  private void saveObject(int device, StateWriter out) {
+    Episodes open = requireNonNull(objects[device]);
+    if (open.canPack()) {
+      open = open.packed(); // They have not changed since the last snapshot.
+      objects[device] = open;
+    }
+    out.bytes.bool(open.size() > 0);
+    if (open.size() > 0) {
+      open.save(order, out);
+    }
+  }
+
+  /// Leaves nothing of the bytes that earlier rules made, as those differ between replicas.
+  public void encodeAfresh(int devices) {
+    putAway();
+    for (int device = 0; device < devices; device++) {
+      Episodes open = read(device);
+      if (open != null) {
+        replace(device, open);
+        settle(device);
+      }
+    }
+  }
+
   /// Writes a device's episodes as they are, whether or not they have been put away.
   void write(int device, StateWriter out) {
     Episodes open = read(device);
     out.bytes.bool(open != null);
     if (open != null) {
       writer.clear();
-      EpisodeCodec.encode(open, writer);
+      EpisodeCodec.encode(open, order(), writer);
       out.bytes.blob(writer.array(), 0, writer.size());
     }
   }
 
-  /// Reads what that or [Page#write] wrote. `blocks` are in the [Spill].
-  public void readFrom(int device, ByteReader in, Iterator<MemorySegment> blocks) {
+  /// Reads what that, [#save] or [Page#write] wrote.
+  public void readFrom(int device, StateReader state) {
+    ByteReader in = state.bytes();
     drop(device);
     if (!in.bool()) {
       return;
@@ -264,7 +309,7 @@ public final class EpisodeRows {
       return;
     }
     in.position(start);
-    Episodes episodes = Episodes.readFrom(in, blocks, 0);
+    Episodes episodes = Episodes.readFrom(in, () -> state.spill().keep(state.blocks().next()), 0);
     if (episodes.isPacked() || !encode(episodes, device)) {
       setObject(device, episodes);
     }

@@ -12,7 +12,7 @@ import dev.waypost.model.Halves;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +42,7 @@ public final class Episodes {
   private static final int REST_SHIFT = 56;
   private static final int LONGS_PER_LINE = 8;
   static final int IN_BLOCK = 1;
+  private static final int MOST_INLINE_BYTES = 512;
 
   /// More pairs than this take longer to read ahead than a search waits for the few it needs.
   private static final int MOST_TOUCHED = 512;
@@ -507,21 +508,38 @@ public final class Episodes {
     }
     byte[] kept = written;
     if (kept == null && size > LONGS_PER_LINE) {
-      kept = EpisodeCodec.encoded(this);
+      kept = EpisodeCodec.encoded(this, null);
       written = kept;
     }
     if (kept == null) {
-      EpisodeCodec.encode(this, out.varint(0));
+      EpisodeCodec.encode(this, null, out.varint(0));
     } else {
       out.blob(kept);
     }
   }
 
+  /// The same in a form that does not depend on how they are kept. Only long ones are a block.
+  void save(OpeningOrder order, StateWriter state) {
+    MemorySegment bytes = spilled;
+    if (bytes == null) {
+      byte[] kept = written;
+      kept = kept == null ? EpisodeCodec.encoded(this, order) : kept;
+      written = kept;
+      bytes = MemorySegment.ofArray(kept);
+    }
+    if (bytes.byteSize() > MOST_INLINE_BYTES) {
+      state.bytes.varint(IN_BLOCK).varint(size);
+      state.blocks.add(Sealed.plain(bytes));
+    } else {
+      state.bytes.blob(bytes.toArray(ValueLayout.JAVA_BYTE));
+    }
+  }
+
   /// Large episodes come back [#packed]. `blocks` are in the [Spill].
-  public static Episodes readFrom(ByteReader in, Iterator<MemorySegment> blocks, int generation) {
+  public static Episodes readFrom(ByteReader in, Supplier<MemorySegment> blocks, int generation) {
     int length = in.count();
     if (length == IN_BLOCK) {
-      return packed(in.count(), null, blocks.next());
+      return packed(in.count(), null, blocks.get());
     }
     if (length == 0) {
       return EpisodeCodec.decode(in, new Episodes(generation));
@@ -541,12 +559,12 @@ public final class Episodes {
   }
 
   /// The same, [#packed] and off the heap.
-  Episodes spilled(Spill spill) {
+  Episodes spilled(Spill spill, @Nullable OpeningOrder order) {
+    if (spilled != null) {
+      return packed(size, null, spilled);
+    }
     byte[] kept = written;
-    return packed(
-        size,
-        null,
-        spilled != null ? spilled : spill.keep(kept != null ? kept : EpisodeCodec.encoded(this)));
+    return packed(size, null, spill.keep(kept != null ? kept : EpisodeCodec.encoded(this, order)));
   }
 
   /// Whether a snapshot has written these, and kept their bytes.

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 /// The state that only some devices have, some of the time. A flag of [Device] stands for each
 /// part.
 public final class Extras {
-  /// A past with more runs and outages than this is long.
-  private static final int SHORT_PAST = 2;
+  /// A past with more runs and outages than this is long. Shorter ones are packed instead.
+  static final int SHORT_PAST = 5;
+
+  /// The same under the rules by which none was packed.
+  static final int SHORT_UNPACKED_PAST = 2;
 
   /// With more positions than this, a past is little beside them, and slow to take out.
   private static final int MOST_STOWED_POSITIONS = 1_024;
@@ -87,9 +90,24 @@ public final class Extras {
   }
 
   /// Whether it has one on the heap that could be stowed.
-  boolean hasLongPast() {
-    return pastLength() > SHORT_PAST
+  boolean hasPastLongerThan(int length) {
+    return pastLength() > length
         && (long) heldPositions() + latePositions() <= MOST_STOWED_POSITIONS;
+  }
+
+  /// Whether they are only a short past in which nothing waits. See [ExtrasRows].
+  boolean isAtRest() {
+    return pins == null
+        && leap == null
+        && !isStowed()
+        && pastLength() <= SHORT_PAST
+        && (ledger == null || ledger.heldPositions() == 0)
+        && (outages == null
+            || (outages.active.isEmpty() && !outages.unread && !outages.isWatched()));
+  }
+
+  boolean isStowed() {
+    return locker != null && !locker.isEmpty();
   }
 
   private int pastLength() {
@@ -103,10 +121,8 @@ public final class Extras {
   }
 
   /// Puts its past away, and returns how many more bytes of the spill that took.
-  long stow(Spill spill) {
-    var past = new StateWriter();
-    past.optional(ledger, part -> part.writeTo(past));
-    past.optional(outages, part -> part.writeTo(past));
+  long stow(Spill spill, boolean isCanonical) {
+    StateWriter past = encodePast(isCanonical);
     stowedHeld = heldPositions();
     stowedGaps = openGaps();
     stowedLate = latePositions();
@@ -114,6 +130,13 @@ public final class Extras {
     outages = null;
     locker = locker == null ? new Locker() : locker;
     return locker.put(past, spill);
+  }
+
+  private StateWriter encodePast(boolean isCanonical) {
+    var past = new StateWriter(isCanonical);
+    past.optional(ledger, part -> part.writeTo(past));
+    past.optional(outages, part -> part.writeTo(past));
+    return past;
   }
 
   /// Brings its past onto the heap, if it is stowed.
@@ -170,14 +193,18 @@ public final class Extras {
   }
 
   public void writeTo(StateWriter out) {
-    if (locker == null || locker.isEmpty()) {
-      out.optional(ledger, part -> part.writeTo(out));
-    } else {
+    boolean asStowed = out.isCanonical && hasPastLongerThan(SHORT_PAST);
+    if (locker != null && !locker.isEmpty()) {
       out.bytes.u8(STOWED).varint(stowedHeld).varint(stowedGaps).varint(stowedLate);
       locker.writeTo(out);
+    } else if (asStowed) {
+      out.bytes.u8(STOWED).varint(heldPositions()).varint(openGaps()).varint(latePositions());
+      Locker.writeAsPut(encodePast(true), out);
+    } else {
+      out.optional(ledger, part -> part.writeTo(out));
     }
     out.optional(pins, part -> part.writeTo(out));
-    out.optional(outages, part -> part.writeTo(out));
+    out.optional(asStowed ? null : outages, part -> part.writeTo(out));
     out.optional(leap, part -> part.writeTo(out.bytes));
     out.optional(pinnedAt, fix -> fix.writeTo(out.bytes));
     out.bytes.varint(doubts).signed(doubtedMillis);

@@ -6,7 +6,6 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteWriter;
-import java.util.Collections;
 
 /// Writes and reads all the state of the one device of a [World#aside], but for a long key.
 public final class LoneDevice {
@@ -16,7 +15,7 @@ public final class LoneDevice {
   public static void write(Device device, StateWriter out) {
     writeRowAndEpisodes(device, out);
     if (device.has(Device.EXTRAS)) {
-      requireNonNull(device.rows.extras[device.index()]).writeTo(out);
+      requireNonNull(device.wholeExtras()).writeTo(out);
     }
     writeUndecided(device, out.bytes);
   }
@@ -37,10 +36,7 @@ public final class LoneDevice {
   }
 
   static void writeUndecided(Device device, ByteWriter out) {
-    out.varint(device.suspectCount());
-    for (int i = 0; i < device.suspectCount(); i++) {
-      device.suspect(i, new Fix()).writeTo(out);
-    }
+    device.rows.suspects.write(device.index(), out);
     device.rows.tentatives.write(device.index(), out);
   }
 
@@ -48,7 +44,7 @@ public final class LoneDevice {
   public static void read(Device device, StateReader in) {
     readRowAndEpisodes(device, in);
     if (device.has(Device.EXTRAS)) {
-      device.rows.extras[device.index()] = Extras.readFrom(in);
+      device.rows.extras.set(device.index(), Extras.readFrom(in));
     }
     readUndecided(device, in);
   }
@@ -64,7 +60,7 @@ public final class LoneDevice {
     for (int word = 0; word < DeviceRow.STATE_WORDS; word++) {
       device.row()[device.at() + word] = in.bytes().signed();
     }
-    device.rows.episodes.readFrom(device.index(), in.bytes(), Collections.emptyIterator());
+    device.rows.episodes.readFrom(device.index(), in);
   }
 
   private static void readUndecided(Device device, StateReader in) {

@@ -107,7 +107,8 @@ public final class Meter {
   /// must follow whatever may have raised an alert or changed the device's extras.
   public void charge(Device device, long work) {
     spend(device, work);
-    Extras extras = device.has(Device.EXTRAS) ? world.rows.takeIfOpened(device.index()) : null;
+    Extras extras =
+        device.has(Device.EXTRAS) ? world.rows.extras.takeIfOpened(device.index()) : null;
     if (extras != null) {
       device.operator().tally.recount(extras);
     }

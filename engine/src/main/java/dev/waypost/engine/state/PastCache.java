@@ -3,16 +3,28 @@ package dev.waypost.engine.state;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.model.Provision;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 
 /// Bounds the heap that devices with long pasts take. A past is a ledger and the outages that are
 /// remembered with it, for a day. Beyond the room that the [Spill] gives, those that were used
 /// longest ago go there, and come back when they are needed. Replicas may differ in which those
-/// are: it never affects an alert.
+/// are: it never affects an alert. Short pasts are [packed][#packIdle] instead.
 public final class PastCache {
   private static final int NONE = -1;
 
+  /// The next position of a device with any of these flags is likely to need its extras.
+  private static final int IN_DEMAND =
+      Device.BUSY
+          | Device.WATCHED
+          | Device.OVERTAKEN
+          | (Device.EXTRAS & ~(Device.LEDGER | Device.OUTAGES));
+
   private final World world;
+  private final Device probe;
+
+  /// The devices whose pasts have been used since [#packIdle], some more than once.
+  private final IntArrayList used = new IntArrayList(0);
 
   // One block keeps a whole file of a spill, so blocks of unlike lives do not share any.
   private final Spill ofLive;
@@ -33,6 +45,7 @@ public final class PastCache {
 
   PastCache(World world) {
     this.world = world;
+    probe = new Device(world);
     ofLive = world.spill.apart();
     ofRetired = world.spill.apart();
   }
@@ -45,11 +58,14 @@ public final class PastCache {
   /// Notes that a device's past is about to be used. No caller may still have another's in hand,
   /// but for the one before it and the pinned one.
   void use(int device) {
+    if ((used.isEmpty() || used.topInt() != device) && hasOneForm()) {
+      used.add(device);
+    }
     if (device != inUse && roomBytes < Long.MAX_VALUE) {
       int before = inUse;
       inUse = device;
-      Extras extras = before == NONE ? null : world.rows.extras[before];
-      if (extras != null && extras.hasLongPast()) {
+      Extras extras = before == NONE ? null : world.rows.extras.object(before);
+      if (extras != null && isLong(extras)) {
         resting.remove(before);
         waiting.remove(before);
         long size = extras.heapBytes();
@@ -60,6 +76,53 @@ public final class PastCache {
         }
       }
     }
+  }
+
+  /// Packs the extras that have been used and are at rest again. No caller may have any in hand.
+  public void packIdle() {
+    if (used.isEmpty()) {
+      return;
+    }
+    ExtrasRows all = world.rows.extras;
+    for (int i = 0; i < used.size(); i++) {
+      int device = used.getInt(i);
+      Extras extras = probe.moveTo(device).has(IN_DEMAND) ? null : all.object(device);
+      if (extras != null && all.pack(device)) {
+        probe.operator().tally.forget(extras);
+        probe.operator().tally.countPacked(probe, 1);
+      }
+    }
+    used.clear();
+    all.trim();
+  }
+
+  private boolean hasOneForm() {
+    return world.has(Provision.STATE_HAS_ONE_FORM);
+  }
+
+  private boolean isLong(Extras extras) {
+    return extras.hasPastLongerThan(hasOneForm() ? Extras.SHORT_PAST : Extras.SHORT_UNPACKED_PAST);
+  }
+
+  /// Leaves nothing of the forms in which earlier rules stowed pasts, as those differ between
+  /// replicas.
+  public void encodeAfresh(int devices) {
+    for (int device = 0; device < devices; device++) {
+      Extras extras = world.rows.extras.object(device);
+      if (extras != null) {
+        extras.unstow(world.spill);
+        probe.moveTo(device).operator().tally.recount(extras);
+        use(device);
+        packIdle();
+      }
+    }
+    world.operators.select(null).forEach(operator -> operator.retired.encodeAfresh(this));
+  }
+
+  /// The same for a retired device.
+  void encodeAfresh(Extras extras) {
+    extras.unstow(world.spill);
+    stowRetired(extras);
   }
 
   private final class Shelf {
@@ -101,10 +164,10 @@ public final class PastCache {
   }
 
   private void stow(int device) {
-    Extras extras = world.rows.extras[device];
-    if (extras != null && extras.hasLongPast()) {
-      long takenBytes = extras.stow(ofLive);
-      new Device(world).moveTo(device).operator().tally.recount(extras);
+    Extras extras = world.rows.extras.object(device);
+    if (extras != null && isLong(extras)) {
+      long takenBytes = extras.stow(ofLive, hasOneForm());
+      probe.moveTo(device).operator().tally.recount(extras);
       if (takenBytes > 0) {
         moveOldest(takenBytes);
         housed.addAndMoveToLast(device);
@@ -116,7 +179,7 @@ public final class PastCache {
   private void moveOldest(long owedBytes) {
     for (int left = housed.size(); left > 0 && owedBytes > 0; left--) {
       int device = housed.removeFirstInt();
-      Extras extras = world.rows.extras[device];
+      Extras extras = world.rows.extras.object(device);
       if (extras != null && extras.locker != null) {
         owedBytes -= extras.locker.moveTo(ofLive);
         housed.add(device);
@@ -126,9 +189,9 @@ public final class PastCache {
 
   /// For the extras of a device that no longer has a row.
   void stowRetired(Extras extras) {
-    if (extras.hasLongPast() && world.has(Provision.LONG_PASTS_ARE_STOWED)) {
+    if (isLong(extras) && world.has(Provision.LONG_PASTS_ARE_STOWED)) {
       extras.locker = null;
-      extras.stow(ofRetired);
+      extras.stow(ofRetired, hasOneForm());
     }
   }
 }

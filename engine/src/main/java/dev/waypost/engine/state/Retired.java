@@ -79,7 +79,7 @@ public final class Retired {
               device.lastMark(),
               device.viewTimeMillis(),
               device.flags() & (SEQUENCE_FLAGS | Device.PINS),
-              device.rows.extras[device.index()],
+              device.wholeExtras(),
               device.traits(),
               device.intervals(),
               device.heardAt(),
@@ -115,8 +115,7 @@ public final class Retired {
       device.setEpoch(end.last.epoch());
       device.setSeq(end.last.seq());
       device.setTimeMillis(end.last.timeMillis());
-      device.rows.extras[device.index()] = end.extras;
-      device.rows.noteOpened(device.index());
+      device.rows.extras.set(device.index(), end.extras);
       device.setTraits(end.traits);
       device.setIntervals(end.intervals);
       device.setHeardAt(end.heardAt);
@@ -138,10 +137,21 @@ public final class Retired {
         standIn.set(end.flags, true);
         standIn.setTraits(end.traits);
         standIn.setIntervals(end.intervals);
-        standIn.rows.extras[standIn.index()] = end.extras;
+        standIn.rows.extras.set(standIn.index(), end.extras);
         extraBytes -= end.extraBytes();
         change.accept(standIn);
         standIn.stowAsRetired();
+        extraBytes += end.extraBytes();
+      }
+    }
+  }
+
+  /// See [PastCache#encodeAfresh].
+  void encodeAfresh(PastCache pasts) {
+    for (End end : ends.values()) {
+      if (end.extras != null) {
+        extraBytes -= end.extraBytes();
+        pasts.encodeAfresh(end.extras);
         extraBytes += end.extraBytes();
       }
     }
@@ -158,8 +168,9 @@ public final class Retired {
   }
 
   void writeTo(StateWriter out) {
-    out.each(
+    out.eachUnordered(
         ends.entrySet(),
+        Map.Entry.comparingByKey(),
         entry -> {
           End end = entry.getValue();
           end.last.writeTo(out.bytes.i64(entry.getKey()).varint(end.flags));

@@ -3,91 +3,163 @@ package dev.waypost.engine.state;
 import dev.waypost.engine.storage.InlineKey;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Halves;
 import dev.waypost.model.LittleEndian;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/// Packs the state in a device's row, but for its key. A checkpoint's bytes are written, encrypted
-/// and sent to each follower, so a byte saved here is worth several nanoseconds. For one thread.
+/// Packs the rows of devices, each after the one before. It halves the bytes that a checkpoint
+/// writes and sends, for about what those would cost. An instance is for one snapshot.
 ///
 /// ```
-/// row: 2 bits for each half of each word | each half less that of DeviceRow.likeliestWord, zigzag,
-///      in 0, 1, 2 or 4 bytes as its bits say
+/// row: u8 length | 2 bits for each half of each word of state
+///      | each half less that of DeviceRow.likeliestWord, zigzag, in 0, 1, 2 or 4 bytes as its bits say
+///      | u8 length - 1, device id
 /// ```
 public final class RowCodec {
-  /// How far before each word lies the one that it is likeliest to resemble.
-  private static final int[] DISTANCES =
-      IntStream.range(InlineKey.WORDS, DeviceRow.STATE_WORDS)
-          .map(word -> word - DeviceRow.likeliestWord(word))
+  private static final int FIRST = InlineKey.WORDS;
+  private static final int WORDS = DeviceRow.STATE_WORDS - FIRST;
+  private static final int TAG_BYTES = (WORDS + 1) / 2;
+  private static final int MOST_BYTES = TAG_BYTES + WORDS * Long.BYTES;
+
+  /// The words that are likeliest to resemble another of their own row.
+  private static final int[] ECHOES =
+      IntStream.range(FIRST, DeviceRow.STATE_WORDS)
+          .filter(word -> DeviceRow.likeliestWord(word) >= 0)
           .toArray();
 
-  private final int words;
-  private final int tagBytes;
-  private final byte[] packed;
+  private static final int[] ECHOED = Arrays.stream(ECHOES).map(DeviceRow::likeliestWord).toArray();
+
+  /// By the leading bytes of zeros in each half, high first: the tags, then the bits of the low
+  /// half, then the bytes of both.
+  private static final int[] FORMS =
+      IntStream.range(0, 64).map(zeros -> form(tag(zeros & 7), tag(zeros >> 3))).toArray();
+
+  /// The same by the tags.
+  private static final int[] FORMS_BY_TAGS =
+      IntStream.range(0, 16).map(tags -> form(tags & 3, tags >> 2)).toArray();
+
+  private static final long[] MASKS = {0, 0xff, 0xffff, 0xffff_ffffL};
+
+  private static final long SIGNS = Halves.pair(Integer.MIN_VALUE, Integer.MIN_VALUE);
+  private static final long ONES = Halves.pair(1, 1);
+
+  /// The last row's state, and a spare word that makes them even.
+  private final long[] last = new long[WORDS + 1];
+
+  private final long[] changes = new long[WORDS + 1];
+  private final byte[] packed = new byte[1 + MOST_BYTES + Long.BYTES];
+  private final byte[] inlineKey = new byte[InlineKey.BYTES];
+  private final ByteWriter key = new ByteWriter();
 
   public RowCodec() {
-    words = DeviceRow.STATE_WORDS - InlineKey.WORDS;
-    tagBytes = (words + 1) / 2;
-    packed = new byte[tagBytes + words * Long.BYTES];
-    if (packed.length > 0xff) {
+    if (MOST_BYTES > 0xff) {
       throw new IllegalStateException("a packed row's length must fit in a byte");
     }
   }
 
-  /// Writes the row at `at`, which another must precede.
-  public void write(long[] rows, int at, ByteWriter out) {
-    byte[] bytes = packed;
-    Arrays.fill(bytes, 0, tagBytes, (byte) 0);
-    int size = tagBytes;
-    for (int i = 0; i < words; i++) {
-      long word = rows[at + InlineKey.WORDS + i];
-      long like = rows[at + InlineKey.WORDS + i - DISTANCES[i]];
-      int low = zigzag(Halves.low(word) - Halves.low(like));
-      int high = zigzag(Halves.high(word) - Halves.high(like));
-      int lowTag = tag(low);
-      int highTag = tag(high);
-      bytes[i >> 1] |= (byte) ((lowTag | highTag << 2) << (4 * (i & 1)));
-      LittleEndian.putInt(bytes, size, low);
-      size += width(lowTag);
-      LittleEndian.putInt(bytes, size, high);
-      size += width(highTag);
-    }
-    out.u8(size).raw(bytes, 0, size);
+  private static int tag(int zeroBytes) {
+    return Math.clamp(Integer.BYTES - zeroBytes, 0, 3);
   }
 
-  /// Reads a row into `at`, which the row that preceded it when written must precede.
-  public void read(ByteReader in, long[] rows, int at) {
+  private static int form(int lowTag, int highTag) {
+    int lowBytes = (1 << lowTag) >> 1;
+    int highBytes = (1 << highTag) >> 1;
+    return lowTag | highTag << 2 | (lowBytes * Byte.SIZE) << 8 | (lowBytes + highBytes) << 16;
+  }
+
+  public void write(Device device, ByteWriter out) {
+    write(device.row(), device.at(), device.key(inlineKey), out);
+  }
+
+  /// Writes the row at `at`, and the id in its device's key.
+  public void write(long[] rows, int at, byte[] deviceKey, ByteWriter out) {
+    for (int i = 0; i < ECHOES.length; i++) {
+      last[ECHOES[i] - FIRST] = rows[at + ECHOED[i]];
+    }
+    for (int i = 0; i < WORDS; i++) {
+      changes[i] = zigzag(subtract(rows[at + FIRST + i], last[i]));
+    }
+    System.arraycopy(rows, at + FIRST, last, 0, WORDS);
+    byte[] bytes = packed;
+    int size = 1 + TAG_BYTES;
+    for (int i = 0; i < TAG_BYTES; i++) {
+      long even = changes[2 * i];
+      long odd = changes[2 * i + 1];
+      int evenForm = formOf(even);
+      int oddForm = formOf(odd);
+      bytes[1 + i] = (byte) (evenForm | oddForm << 4);
+      LittleEndian.putLong(bytes, size, joined(even, evenForm));
+      size += evenForm >>> 16;
+      LittleEndian.putLong(bytes, size, joined(odd, oddForm));
+      size += oddForm >>> 16;
+    }
+    bytes[0] = (byte) (size - 1);
+    int idLength = DeviceKey.deviceLength(deviceKey, 0);
+    bytes[size] = (byte) (idLength - 1);
+    out.raw(bytes, 0, size + 1).raw(deviceKey, DeviceKey.deviceOffset(deviceKey, 0), idLength);
+  }
+
+  private static int formOf(long halves) {
+    int highZeros = Integer.numberOfLeadingZeros(Halves.high(halves));
+    int lowZeros = Integer.numberOfLeadingZeros(Halves.low(halves));
+    return FORMS[(highZeros & 0x38) | lowZeros >> 3];
+  }
+
+  private static long joined(long halves, int form) {
+    return (halves & 0xffff_ffffL) | halves >>> Integer.SIZE << (form >>> 8);
+  }
+
+  /// Fills a device's row and gives it its key. Returns that key, which is good until the next
+  /// call.
+  public byte[] read(ByteReader in, Device device) {
     byte[] bytes = packed;
     int length = in.u8();
-    System.arraycopy(in.array(), in.skip(length), bytes, 0, Math.min(length, bytes.length));
-    int size = tagBytes;
-    for (int i = 0; i < words; i++) {
-      int tags = bytes[i >> 1] >> (4 * (i & 1));
-      int low = difference(bytes, size, tags & 3);
-      size += width(tags & 3);
-      int high = difference(bytes, size, tags >> 2 & 3);
-      size += width(tags >> 2 & 3);
-      long like = rows[at + InlineKey.WORDS + i - DISTANCES[i]];
-      rows[at + InlineKey.WORDS + i] =
-          Halves.pair(Halves.high(like) + high, Halves.low(like) + low);
+    System.arraycopy(in.array(), in.skip(length), bytes, 0, Math.min(length, MOST_BYTES));
+    int size = TAG_BYTES;
+    for (int i = 0; i < WORDS; i++) {
+      int tags = bytes[i >> 1] >> (4 * (i & 1)) & 15;
+      int form = FORMS_BY_TAGS[tags];
+      long both = LittleEndian.getLong(bytes, size);
+      size += form >>> 16;
+      changes[i] = (both & MASKS[tags & 3]) | (both >>> (form >>> 8) & MASKS[tags >> 2]) << 32;
     }
+    for (int i = 0; i < WORDS; i++) {
+      last[i] = add(last[i], unzigzag(changes[i]));
+    }
+    for (int i = 0; i < ECHOES.length; i++) {
+      int word = ECHOES[i] - FIRST;
+      last[word] = add(last[ECHOED[i] - FIRST], unzigzag(changes[word]));
+    }
+    System.arraycopy(last, 0, device.row(), device.at() + FIRST, WORDS);
+    int idLength = in.u8() + 1;
+    key.clear();
+    DeviceKey.write(key, device.operator().nameBytes, in.array(), in.skip(idLength), idLength);
+    device.setKey(key.array(), 0);
+    return key.array();
   }
 
-  private static int zigzag(int value) {
-    return value << 1 ^ value >> 31;
+  // These work on both halves of a word at once, in loops that the compiler makes vectors of.
+
+  private static long subtract(long a, long b) {
+    return ((a | SIGNS) - (b & ~SIGNS)) ^ ((a ^ ~b) & SIGNS);
   }
 
-  private static int difference(byte[] bytes, int at, int tag) {
-    int zigzag = LittleEndian.getInt(bytes, at) & (int) ((1L << (Byte.SIZE * width(tag))) - 1);
-    return zigzag >>> 1 ^ -(zigzag & 1);
+  private static long add(long a, long b) {
+    return ((a & ~SIGNS) + (b & ~SIGNS)) ^ ((a ^ b) & SIGNS);
   }
 
-  private static int tag(int zigzag) {
-    return Math.min((39 - Integer.numberOfLeadingZeros(zigzag)) >> 3, 3);
+  private static long zigzag(long halves) {
+    return (halves << 1 & ~ONES) ^ spread(halves >>> 31 & ONES);
   }
 
-  private static int width(int tag) {
-    return (1 << tag) >> 1;
+  private static long unzigzag(long halves) {
+    return (halves >>> 1 & ~SIGNS) ^ spread(halves & ONES);
+  }
+
+  /// Fills each half with its lowest bit, which is the only one that may be set.
+  private static long spread(long bits) {
+    return (bits << Integer.SIZE) - bits;
   }
 }

@@ -1,14 +1,12 @@
 package dev.waypost.engine.state;
 
-import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Suspects;
 import dev.waypost.engine.storage.StateWriter;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The storage of devices, by number. Everything that an ordinary position touches is in [#words];
-/// the other arrays are read only when a flag there says that they hold something.
+/// each [Part] is read only when a flag there says that it holds something.
 ///
 /// It is one array rather than pages, so that moving to a device changes an int. Storing a
 /// reference at each move would cost the collector's write barrier, whose fence ends the overlap of
@@ -17,17 +15,12 @@ public final class Rows {
   /// With the array's header, puts each row in four cache lines rather than five.
   private static final int PADDING_WORDS = 2;
 
-  private static final int EXTRAS_DEPTH = 5;
-
   public static final byte[] NO_KEY = {};
 
   public long[] words = new long[0];
   public final EpisodeRows episodes;
-  public @Nullable Extras[] extras = new Extras[0];
-
-  /// A bit for each device whose extras have not been opened since its operator's [Tally] counted
-  /// them.
-  private long[] counted = new long[0];
+  public final ExtrasRows extras = new ExtrasRows();
+  final Watches watches = new Watches();
 
   /// The whole key where it does not fit in the row, and otherwise [#NO_KEY].
   public byte[][] longKeys = new byte[0][];
@@ -44,7 +37,6 @@ public final class Rows {
   /// See [ShortVersions].
   final long firstVersion;
 
-  private final Fix copied = new Fix();
   private final StateWriter scratch = new StateWriter();
 
   /// Keeps early reads from being optimised away.
@@ -63,62 +55,49 @@ public final class Rows {
   }
 
   public void reserve(int devices) {
-    if (devices > extras.length) {
-      int old = extras.length;
-      int capacity = Math.max(devices, extras.length + extras.length / 2 + 16);
-      words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, DeviceRow.WORDS));
-      episodes.reserve(capacity);
-      extras = Arrays.copyOf(extras, capacity);
-      counted = Arrays.copyOf(counted, capacity / Long.SIZE + 1);
-      jobs = Arrays.copyOf(jobs, capacity);
-      suspects.reserve(capacity);
-      tentatives.reserve(capacity);
-      longKeys = Arrays.copyOf(longKeys, capacity);
-      Arrays.fill(longKeys, old, capacity, NO_KEY);
+    if (devices > capacity()) {
+      resize(Math.max(devices, capacity() + capacity() / 2 + 16));
     }
+  }
+
+  public int capacity() {
+    return longKeys.length;
+  }
+
+  /// No device may have a number beyond the new capacity.
+  public void resize(int capacity) {
+    int old = Math.min(capacity(), capacity);
+    words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, DeviceRow.WORDS));
+    episodes.reserve(capacity);
+    extras.reserve(capacity);
+    jobs = Arrays.copyOf(jobs, capacity);
+    suspects.reserve(capacity);
+    tentatives.reserve(capacity);
+    longKeys = Arrays.copyOf(longKeys, capacity);
+    Arrays.fill(longKeys, old, capacity, NO_KEY);
   }
 
   /// Gives a device the state of another, with which it then shares objects, and no clearance.
   public void copy(Rows from, int fromIndex, int index) {
     clear(index);
     System.arraycopy(from.words, offset(fromIndex), words, offset(index), DeviceRow.STATE_WORDS);
-    episodes.copy(from.episodes, fromIndex, index);
-    extras[index] = from.extras[fromIndex];
     jobs[index] = from.jobs[fromIndex];
     longKeys[index] = from.longKeys[fromIndex];
     hasLongKeys |= from.hasLongKeys;
-    tentatives.copy(from.tentatives, fromIndex, index);
-    for (int i = 0; i < from.suspects.count(fromIndex); i++) {
-      suspects.add(index, from.suspects.read(fromIndex, i, copied));
-    }
+    Part.copyAll(from, fromIndex, this, index);
   }
 
   public void clear(int index) {
     Arrays.fill(words, offset(index), offset(index + 1), 0);
-    episodes.drop(index);
-    extras[index] = null;
     jobs[index] = null;
-    suspects.drop(index);
-    tentatives.drop(index);
     longKeys[index] = NO_KEY;
+    Part.dropAll(this, index);
   }
 
   /// An empty writer, good until the next call. Unlike a new one, it is in the processor's cache.
   public StateWriter scratch() {
-    scratch.bytes.clear();
-    scratch.blocks.clear();
+    scratch.clear();
     return scratch;
-  }
-
-  void noteOpened(int index) {
-    counted[index / Long.SIZE] &= ~(1L << index);
-  }
-
-  /// A device's extras, if they have been opened since this was last asked.
-  @Nullable Extras takeIfOpened(int index) {
-    long bit = counted[index / Long.SIZE] & 1L << index;
-    counted[index / Long.SIZE] |= 1L << index;
-    return bit == 0 ? extras[index] : null;
   }
 
   /// See `ReadAhead`.
@@ -130,20 +109,20 @@ public final class Rows {
 
   /// Reads the extras of some devices, one step down their references at a time.
   public long touchExtras(int[] devices, int count, boolean onlyOutages) {
-    long read = 0;
-    for (int depth = 0; depth < EXTRAS_DEPTH; depth++) {
-      for (int i = 0; i < count; i++) {
-        Extras more = extras[devices[i]];
-        read += more == null ? 0 : onlyOutages ? more.touchOutages(depth) : more.touch(depth);
-      }
-    }
-    return read;
+    return extras.touch(devices, count, onlyOutages);
   }
 
-  /// The same for a range of devices.
-  public void touchExtrasOfAll(int first, int end) {
-    int[] devices = IntStream.range(first, end).filter(index -> extras[index] != null).toArray();
-    readSum += touchExtras(devices, devices.length, false);
+  /// The same for the parts of a range of devices that do not lie in their order.
+  public void touchParts(int first, int end) {
+    int[] devices = new int[end - first];
+    int count = 0;
+    for (int index = first; index < end; index++) {
+      devices[count] = index;
+      count += extras.object(index) == null ? 0 : 1;
+    }
+    readSum += touchExtras(devices, count, false) + extras.touchPacked(first, end);
+    Arrays.setAll(devices, i -> first + i);
+    readSum += suspects.touch(devices, devices.length) + tentatives.touch(devices, devices.length);
   }
 
   long touchLongKey(int index) {

@@ -31,12 +31,18 @@ public final class Tally {
     keyBytes += device.has(Device.LONG_KEY) ? sign * (device.key().length + 24L) : 0;
     countOverflow(device, sign);
     countWatches(device, sign);
+    countPacked(device, sign);
     countJobs(sign * JobZones.heapBytes(device));
   }
 
   /// The same for what its [Watches] keep beyond a bare pulse.
   public void countWatches(Device device, int sign) {
     extraBytes += sign * device.watches().extraBytes(device.index());
+  }
+
+  /// The same for its extras, if they are packed.
+  void countPacked(Device device, int sign) {
+    extraBytes += (long) sign * device.rows.extras.packedBytes(device.index());
   }
 
   /// Counts a change in what is kept of its devices' job zones.

@@ -7,6 +7,9 @@ import java.util.stream.Stream;
 
 /// What is kept of devices for their silence and their speed.
 public final class Watches {
+  private static final int PULSE = 1;
+  private static final int HASTE = 2;
+
   public final SideTable<Pulse> pulses = new SideTable<>();
   public final SideTable<Haste> hastes = new SideTable<>();
 
@@ -44,6 +47,27 @@ public final class Watches {
     hastes.set(to, source.hastes.get(from));
   }
 
+  void write(int index, ByteWriter out) {
+    Pulse pulse = pulses.get(index);
+    Haste haste = hastes.get(index);
+    out.u8((pulse == null ? 0 : PULSE) | (haste == null ? 0 : HASTE));
+    if (pulse != null) {
+      pulse.writeTo(out);
+    }
+    if (haste != null) {
+      haste.writeTo(out);
+    }
+  }
+
+  void read(int index, ByteReader in) {
+    int parts = in.u8();
+    if (parts != 0) {
+      pulses.set(index, (parts & PULSE) == 0 ? null : Pulse.readFrom(in));
+      hastes.set(index, (parts & HASTE) == 0 ? null : Haste.readFrom(in));
+    }
+  }
+
+  /// Those of all devices, for a `FormerSnapshot`.
   public void writeTo(ByteWriter out) {
     pulses.writeTo(out, Pulse::writeTo);
     hastes.writeTo(out, Haste::writeTo);

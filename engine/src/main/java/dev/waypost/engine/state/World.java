@@ -34,7 +34,7 @@ public final class World {
   public final Meter meter;
   public final LastDates lastDates;
   public final JobZones jobs;
-  public final Watches watches = new Watches();
+  public final Watches watches;
   public final OwnClocks ownClocks = new OwnClocks();
 
   /// Whether what happens here is only tried out, on copies of devices.
@@ -102,7 +102,9 @@ public final class World {
     this.probe = catalog.newProbe();
     this.operators = operators;
     this.spill = spill;
-    rows = new Rows(new EpisodeRows(spill, !aside), catalog.horizon().version());
+    var episodes = new EpisodeRows(spill, !aside, () -> has(Provision.STATE_HAS_ONE_FORM));
+    rows = new Rows(episodes, catalog.horizon().version());
+    watches = rows.watches;
     pasts = real == null ? new PastCache(this) : real.pasts;
     meter = new Meter(this);
     late = new LatePositions(this);
@@ -174,6 +176,11 @@ public final class World {
       pinsInUse = pins;
     }
     return pins.open();
+  }
+
+  /// Leaves no device's pins in use.
+  public void putPinsAway() {
+    pinsInUse.putAway(spill);
   }
 
   /// The operator, with this tick's delays. They are looked up by its name only once.

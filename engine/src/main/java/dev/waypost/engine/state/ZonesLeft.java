@@ -98,9 +98,10 @@ public final class ZonesLeft {
   }
 
   private static @Nullable Outage asking(Device device) {
-    for (int i = 0; device.has(Device.OUTAGES) && i < device.outages().active.size(); i++) {
-      if (device.outages().active.get(i).isAsking()) {
-        return device.outages().active.get(i);
+    List<Outage> active = device.activeOutages();
+    for (int i = 0; i < active.size(); i++) {
+      if (active.get(i).isAsking()) {
+        return active.get(i);
       }
     }
     return null;

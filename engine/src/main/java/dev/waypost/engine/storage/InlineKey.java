@@ -12,10 +12,14 @@ public final class InlineKey {
   private InlineKey() {}
 
   public static void write(byte[] key, int offset, int length, long[] row, int at) {
-    byte[] padded = new byte[BYTES];
-    System.arraycopy(key, offset, padded, 0, Math.min(length, BYTES));
+    if (offset + BYTES > key.length) {
+      write(Arrays.copyOfRange(key, offset, offset + BYTES), 0, length, row, at);
+      return;
+    }
     for (int word = 0; word < WORDS; word++) {
-      row[at + word] = LittleEndian.getLong(padded, word * Long.BYTES);
+      int halfBits = Math.clamp(length - word * Long.BYTES, 0, Long.BYTES) * Byte.SIZE / 2;
+      long kept = ~(-1L << halfBits << halfBits);
+      row[at + word] = LittleEndian.getLong(key, offset + word * Long.BYTES) & kept;
     }
   }
 

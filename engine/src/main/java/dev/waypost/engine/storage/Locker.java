@@ -94,6 +94,15 @@ public final class Locker {
   /// Only if it is not empty.
   public void writeTo(StateWriter out) {
     shared = true;
+    write(contents, blocks, out);
+  }
+
+  /// Writes some state as a locker that held it would.
+  public static void writeAsPut(StateWriter state, StateWriter out) {
+    write(Spill.HEAP.seal(state.bytes.toByteArray()), state.blocks, out);
+  }
+
+  private static void write(Sealed contents, List<Sealed> blocks, StateWriter out) {
     out.blocks.add(contents);
     out.each(blocks, out.blocks::add);
   }

@@ -11,7 +11,11 @@ public record StateReader(ByteReader bytes, Iterator<byte[]> blocks, Spill spill
 
   /// For state that has no blocks.
   public static StateReader of(byte[] bytes) {
-    return new StateReader(new ByteReader(bytes), Collections.emptyIterator(), Spill.HEAP);
+    return of(new ByteReader(bytes));
+  }
+
+  public static StateReader of(ByteReader bytes) {
+    return new StateReader(bytes, Collections.emptyIterator(), Spill.HEAP);
   }
 
   public void each(Runnable readOne) {

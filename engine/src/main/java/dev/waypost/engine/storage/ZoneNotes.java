@@ -182,7 +182,7 @@ public final class ZoneNotes {
   public void writeTo(StateWriter out, boolean withRuns) {
     out.bytes.varint(unstowed());
     if (newest != null) {
-      (words == 1 ? newest : new TreeMap<>(newest))
+      (newest.size() == 1 || (words == 1 && !out.isCanonical) ? newest : new TreeMap<>(newest))
           .forEach(
               (zone, note) -> {
                 out.bytes.varint(zone);

@@ -69,7 +69,7 @@ class EpisodesTest {
     Episodes read =
         Episodes.readFrom(
             new ByteReader(out.bytes.toByteArray()),
-            out.blocks.stream().map(block -> MemorySegment.ofArray(block.open())).iterator(),
+            out.blocks.stream().map(block -> MemorySegment.ofArray(block.open())).iterator()::next,
             0);
     return read.isPacked() ? read.unpacked().copy(0) : read;
   }

@@ -1,0 +1,182 @@
+package dev.waypost.engine;
+
+import dev.waypost.engine.pipeline.Pipeline;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Digest;
+import dev.waypost.engine.state.Part;
+import dev.waypost.engine.state.RowCodec;
+import dev.waypost.engine.storage.Chunk;
+import dev.waypost.engine.storage.Sealed;
+import dev.waypost.engine.storage.StateReader;
+import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.model.Checksums;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Rules;
+import dev.waypost.model.SlotRange;
+import dev.waypost.model.UnknownFormatException;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/// A [Snapshot] that is packed in one pass as it is taken. Replicas with equal state pack equal
+/// bytes, so a hash of them is a digest that leaves nothing out. Long episodes, long pasts and held
+/// positions are blocks, which it shares with the engine.
+///
+/// ```
+/// snapshot: a chunk of SharedState | a chunk of devices for each page
+/// device:   its row and its id, by RowCodec | each Part that it has
+/// ```
+final class FlatSnapshot implements Snapshot {
+  private static final int FORMAT = 1;
+
+  /// A page's rows and their bytes fit the processor's cache.
+  private static final int PAGE_DEVICES = 512;
+
+  @FunctionalInterface
+  private interface Chunks {
+    StateReader next() throws IOException;
+  }
+
+  private final Rules rules;
+  private final List<Chunk> pages = new ArrayList<>();
+  private final Chunk shared;
+
+  /// @param audits whether all the state goes into the digest, which the snapshot then has too
+  FlatSnapshot(Pipeline pipeline, boolean audits) {
+    rules = pipeline.world.rules;
+    var writer = new PageWriter(pipeline);
+    long hash = pipeline.digest.value;
+    while (writer.hasNext()) {
+      StateWriter page = writer.next();
+      hash = audits ? mix(hash, page) : hash;
+      pages.add(Chunk.of(page));
+    }
+    if (audits) {
+      pipeline.digest.value = mix(hash, writer.shared());
+    }
+    shared = Chunk.of(writer.shared());
+  }
+
+  private static long mix(long hash, StateWriter state) {
+    long mixed = Digest.mix(hash, Checksums.of(state.bytes.array(), 0, state.bytes.size()));
+    for (Sealed block : state.blocks) {
+      mixed = Digest.mix(mixed, block.checksum());
+    }
+    return mixed;
+  }
+
+  @Override
+  public void writeTo(OutputStream stream) throws IOException {
+    var out = new DataOutputStream(stream);
+    out.writeByte(FORMAT_MARK + FORMAT);
+    out.writeByte(rules.number());
+    shared.writeTo(out);
+    for (Chunk page : pages) {
+      page.writeTo(out);
+    }
+    out.flush();
+  }
+
+  /// See [Snapshot#copy].
+  static void copy(Pipeline from, SlotRange keep, Pipeline to) throws IOException {
+    to.world.rules = from.world.rules;
+    var writer = new PageWriter(from);
+    var state = new SharedState(writer.shared().open(to.world.spill), to);
+    readPages(state, () -> writer.next().open(to.world.spill), keep, to);
+  }
+
+  static void read(int format, DataInputStream in, SlotRange keep, Pipeline pipeline)
+      throws IOException {
+    UnknownFormatException.unlessEqual("an engine's state", format, FORMAT);
+    pipeline.world.rules = Rules.of(in.readUnsignedByte());
+    Chunks chunks = () -> Chunk.read(in, pipeline.world.spill);
+    readPages(new SharedState(chunks.next(), pipeline), chunks, keep, pipeline);
+  }
+
+  private static void readPages(SharedState state, Chunks chunks, SlotRange keep, Pipeline pipeline)
+      throws IOException {
+    var page = new PageReader(state, keep, pipeline);
+    for (int first = 0; first < state.size; first += PAGE_DEVICES) {
+      page.read(chunks.next(), first, Math.min(state.size, first + PAGE_DEVICES));
+    }
+    state.finish(keep);
+  }
+
+  /// What it returns is good until its next call.
+  private static final class PageWriter {
+    private final Pipeline pipeline;
+    private final Device device;
+    private final RowCodec codec = new RowCodec();
+    private final StateWriter out = StateWriter.canonical();
+    private int first;
+
+    PageWriter(Pipeline pipeline) {
+      this.pipeline = pipeline;
+      device = new Device(pipeline.world);
+      pipeline.world.rows.episodes.beginSnapshot();
+      pipeline.world.putPinsAway();
+    }
+
+    StateWriter shared() {
+      out.clear();
+      SharedState.write(pipeline, out);
+      return out;
+    }
+
+    boolean hasNext() {
+      return first < pipeline.table.size();
+    }
+
+    StateWriter next() {
+      int end = Math.min(pipeline.table.size(), first + PAGE_DEVICES);
+      out.clear();
+      device.rows.touchParts(first, end);
+      for (int index = first; index < end; index++) {
+        codec.write(device.moveTo(index), out.bytes);
+        Part.writeAll(device, out);
+      }
+      first = end;
+      return out;
+    }
+  }
+
+  /// Reads each device into the next free row, and empties that again if it is of other slots.
+  private static final class PageReader {
+    private final SharedState state;
+    private final SlotRange keep;
+    private final Pipeline pipeline;
+    private final Device device;
+    private final RowCodec codec = new RowCodec();
+    private final int[] numbers = new int[PAGE_DEVICES];
+    private final long[] tableHashes = new long[PAGE_DEVICES];
+
+    PageReader(SharedState state, SlotRange keep, Pipeline pipeline) {
+      this.state = state;
+      this.keep = keep;
+      this.pipeline = pipeline;
+      device = new Device(pipeline.world);
+    }
+
+    void read(StateReader in, int first, int end) {
+      boolean keepsAll = keep.equals(SlotRange.ALL);
+      int kept = 0;
+      for (int number = first; number < end; number++) {
+        byte[] key = codec.read(in.bytes(), device.moveTo(pipeline.table.size() + kept));
+        Part.readAll(device, in);
+        if (keepsAll || keep.contains(DeviceKey.slot(DeviceKey.hash(key, 0)))) {
+          numbers[kept] = number;
+          tableHashes[kept++] = DeviceKey.tableHash(key, 0);
+        } else {
+          device.rows.clear(device.index());
+        }
+      }
+      pipeline.table.touch(tableHashes, kept);
+      for (int i = 0; i < kept; i++) {
+        state.keep(numbers[i], tableHashes[i]);
+      }
+    }
+  }
+}
