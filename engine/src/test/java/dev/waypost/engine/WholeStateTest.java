@@ -54,6 +54,9 @@ class WholeStateTest {
           "Sealed.checksum",
           "Sealed.keyHigh",
           "Tail.size",
+          "Tail.lowestEpoch",
+          "Tail.lowestSeq",
+          "Tail.lowestMillis",
           "Tail.lowestSerial",
           "ZoneNotes.words");
 

@@ -126,6 +126,10 @@ public enum Provision {
   /// A few positions that are missing between two of a backlog are a small gap.
   LOSSES_ARE_SMALL_GAPS(Rules.V6),
 
+  /// While a counter and a clock keep step, positions are ordered with no search, and a small gap
+  /// leaves only notes.
+  POSITIONS_IN_STEP_GO_BY_NUMBER(Rules.V6),
+
   // The track filter, speeds, and edits during a silence.
 
   /// A device that stood, and reports with no position missing, meets the edits of its silence

@@ -8,13 +8,13 @@ import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Link;
-import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DoubtfulSteps;
 import dev.waypost.engine.state.Extras;
+import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.Leap;
 import dev.waypost.engine.state.Missed;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Timeline {
   /// Told of each hole that is given up, before the position that follows it is judged.
   public interface OutageListener {
-    void givenUp(Device device, Mark after, Fix next, Link link);
+    void givenUp(Device device, Fix next, Link link);
   }
 
   /// A counter below this can restart and reach its number again within a small gap.
@@ -73,6 +73,11 @@ public final class Timeline {
     return plain;
   }
 
+  /// The rest of that, after [#takeNext].
+  public void offerNext(Device device, Fix fix) {
+    tracker.offer(device, fix);
+  }
+
   /// A step or, if our clock saw far more time pass, that time.
   private static long longerIfUnheard(Device device, Fix fix, long step) {
     long unheard = fix.arrivedAt - device.heardAt();
@@ -106,7 +111,7 @@ public final class Timeline {
     device.setSeq(fix.seq);
     device.setTimeMillis(fix.timeMillis);
     device.setIntervals(Intervals.push(device.intervals(), step));
-    device.setPace(Pace.join(device.pace(), Pace.of(fix.timeMillis, device.wallMillis()), step));
+    device.setPace(Pace.join(device.pace(), paceOf(device, fix), step));
     fix.trusted = true;
     Unobserved.stamp(device, fix);
     if (device.has(Device.WATCHED)) {
@@ -117,7 +122,7 @@ public final class Timeline {
   }
 
   private static void follow(Device device, Fix fix) {
-    if (device.has(Device.WATCHED) && !Tracker.isUnusable(device, fix)) {
+    if (device.has(Device.WATCHED) && !GapNotes.has(device) && !Tracker.isUnusable(device, fix)) {
       device.outages().follow(fix);
     }
   }
@@ -160,8 +165,8 @@ public final class Timeline {
       endLeap(device, null);
     }
     device.set(Device.BLIND, blind);
-    if (!link.isClosed()) {
-      outages.givenUp(device, device.lastMark(), fix, link);
+    if (!link.isClosed() && !GapNotes.has(device)) {
+      outages.givenUp(device, fix, link);
       Retraces.giveUp(world, device, fix, link);
     }
     long missing = Math.max(link.missing(), link.rebooted() ? 1 : 0);

@@ -7,6 +7,7 @@ import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DoubtfulSteps;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.state.Unobserved;
@@ -196,7 +197,7 @@ public final class Transitions {
     if (label.lingers) {
       expectLinger(device, episodes, pair);
     }
-    if (device.has(Device.OUTAGES)) {
+    if (device.has(Device.OUTAGES | Device.WATCHED)) {
       tellOutages(device, episodes.zone(pair));
     }
     return pair;
@@ -240,7 +241,7 @@ public final class Transitions {
       carryOpening(
           device, new Notice.OpenZone(revisions.id(revision), episodes.openingNumber(pair)));
     }
-    if (device.has(Device.OUTAGES)) {
+    if (device.has(Device.OUTAGES | Device.WATCHED)) {
       tellOutages(device, episodes.zone(pair));
     }
     episodes.close(pair);
@@ -397,6 +398,12 @@ public final class Transitions {
   }
 
   private void tellOutages(Device device, int zone) {
+    if (GapNotes.has(device)) {
+      device.rows.notes.visit(device, zone);
+    }
+    if (!device.has(Device.OUTAGES)) {
+      return;
+    }
     Outages outages = device.outages();
     if (outages.isEmpty()) {
       outages.forgetAll();

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.engine.judge.Borderline;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.order.Sequencer;
+import dev.waypost.engine.order.SmallGaps;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Mark;
 import dev.waypost.engine.sequence.Retrace;
 import dev.waypost.engine.sequence.Retrace.Step;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.LoneDevice;
 import dev.waypost.engine.state.Retraces;
 import dev.waypost.engine.state.Standing;
@@ -42,7 +44,10 @@ public final class Mender {
   /// Whether that one has had a tentative enter at the straggler, or before.
   private boolean mayHaveEntered;
 
-  public Mender(World world) {
+  private final SmallGaps smallGaps;
+
+  public Mender(World world, SmallGaps smallGaps) {
+    this.smallGaps = smallGaps;
     this.world = world;
     logged = new Twin(world);
     timely = new Twin(world);
@@ -51,7 +56,11 @@ public final class Mender {
   /// Looks at a position that has just come, which goes on to the order stage in any case. Returns
   /// whether it has been mended, and can begin no late visit.
   public boolean offer(Device device, Fix fix) {
-    Retrace retrace = fix.seq < device.seq() ? Retraces.of(device) : null;
+    if (fix.seq >= device.seq()) {
+      return false;
+    }
+    smallGaps.openFor(device, fix);
+    Retrace retrace = Retraces.of(device);
     if (retrace == null
         || retrace.isSpent()
         || fix.byTime
@@ -87,7 +96,8 @@ public final class Mender {
 
   /// Tries again with a straggler whose twin had not come to agree with the device.
   public void afterPosition(Device device) {
-    Retrace retrace = device.has(Device.WATCHED) ? Retraces.of(device) : null;
+    Retrace retrace =
+        device.has(Device.WATCHED) && !GapNotes.has(device) ? Retraces.of(device) : null;
     Fix straggler = retrace == null ? null : retrace.straggler;
     if (retrace != null && straggler != null) {
       timely.start(device, retrace);

@@ -44,7 +44,7 @@ final class Twin {
     transitions = new Transitions(aside);
     edits = new Edits(aside, transitions);
     timeline =
-        new Timeline(aside, new Tracker(aside, new Judge(aside, transitions)), (_, _, _, _) -> {});
+        new Timeline(aside, new Tracker(aside, new Judge(aside, transitions)), (_, _, _) -> {});
   }
 
   void start(Device original, Retrace retrace) {

@@ -13,6 +13,7 @@ import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.sequence.SpareFixes;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
@@ -33,8 +34,11 @@ final class Front {
 
   private final World world;
   private final Timeline timeline;
+  private final SmallGaps smallGaps;
+  private final SpareFixes spare = new SpareFixes();
 
-  Front(World world, Timeline timeline) {
+  Front(World world, Timeline timeline, SmallGaps smallGaps) {
+    this.smallGaps = smallGaps;
     this.world = world;
     this.timeline = timeline;
   }
@@ -50,7 +54,9 @@ final class Front {
 
   /// Judges the ledger's `interrupted` run while the operator's credit lasts, and returns whether
   /// that was all of it.
-  boolean resume(Device device, Ledger ledger) {
+  ///
+  /// @param inStep whether the run is [InStep] with the front, so that a small gap is only noted
+  boolean resume(Device device, Ledger ledger, boolean inStep) {
     Run run = requireNonNull(ledger.interrupted);
     Backlog rows = requireNonNull(run.rows);
     boolean whole = isOfShortLine(device, ledger);
@@ -59,18 +65,70 @@ final class Front {
         fix -> {
           world.releasable--;
           fix.epoch = run.epoch;
-          Run position = runOf(device, fix, fix.serial);
-          position.loose = run.loose;
           boolean within = rows.size() + 1 < run.size;
-          position.follows = within ? Run.NOWHERE : run.follows;
-          take(device, ledger, fix, position, within || isLoneTie(ledger.front(), run));
+          if (!(within && isNextBeat(device, ledger, run, fix) && passNext(device, ledger, fix))) {
+            takeHeld(device, ledger, run, fix, within, inStep && !within);
+          }
           world.meter.chargeHeld(device);
+          spare.give(fix);
         },
-        world.spill);
+        world.spill,
+        spare);
     if (rows.size() == 0) {
       ledger.interrupted = null;
     }
     return rows.size() == 0;
+  }
+
+  private void takeHeld(
+      Device device, Ledger ledger, Run run, Fix fix, boolean within, boolean inStep) {
+    Run position = runOf(device, fix, fix.serial);
+    position.loose = run.loose;
+    position.follows = within ? Run.NOWHERE : run.follows;
+    if (inStep) {
+      takeInStep(device, ledger, fix, position);
+    } else {
+      take(device, ledger, fix, position, within || isLoneTie(ledger.front(), run));
+    }
+  }
+
+  /// Whether a held position is as ordinary as it would have been in time.
+  private boolean isNextBeat(Device device, Ledger ledger, Run run, Fix fix) {
+    Run front = ledger.judged.getLast();
+    return fix.seq == device.seq() + 1
+        && fix.ownTime
+        && !(fix.byTime || run.loose || front.byTime || Habits.skips(device))
+        && front.toMillis == device.timeMillis()
+        && ledger.wary + ledger.rises == 0
+        && ledger.ties.isEmpty()
+        && ledger.unheard.fixes.isEmpty()
+        && Trail.isOneBeat(fix.timeMillis - front.toMillis, device.usualIntervalMillis())
+        && world.has(Provision.POSITIONS_IN_STEP_GO_BY_NUMBER);
+  }
+
+  /// Judges a position that has just come, with the next number and on the beat, if its time is
+  /// plain. Returns whether it is.
+  boolean takeNext(Device device, Ledger ledger, Fix fix) {
+    fix.serial = ledger.turns + 1;
+    boolean plain = passNext(device, ledger, fix);
+    if (plain) {
+      InStep.countTurn(ledger, fix);
+    }
+    return plain;
+  }
+
+  private boolean passNext(Device device, Ledger ledger, Fix fix) {
+    if (!Timeline.takeNext(device, fix)) {
+      return false;
+    }
+    ledger.judged.getLast().lengthen(fix, device.wallAt(fix), device.usualIntervalMillis());
+    timeline.offerNext(device, fix);
+    return true;
+  }
+
+  /// Judges a position that is [InStep] with the front.
+  void takeInStep(Device device, Ledger ledger, Fix fix, Run position) {
+    takeNew(device, ledger, fix, position, false, true);
   }
 
   /// After an interruption the other held runs are sorted afresh, perhaps into another order. So a
@@ -109,6 +167,7 @@ final class Front {
 
   /// Judges a position. `within` says that it is of one run with the last.
   void take(Device device, Ledger ledger, Fix fix, Run position, boolean within) {
+    smallGaps.open(device);
     Run front = ledger.front();
     if (front == null) {
       fix.epoch = fix.epoch == ABSENT ? device.epoch() : fix.epoch;
@@ -121,11 +180,12 @@ final class Front {
     } else {
       ledger.ties.clear();
       ledger.unheard.endAt(position);
-      takeNew(device, ledger, fix, position, within);
+      takeNew(device, ledger, fix, position, within, false);
     }
   }
 
-  private void takeNew(Device device, Ledger ledger, Fix fix, Run position, boolean within) {
+  private void takeNew(
+      Device device, Ledger ledger, Fix fix, Run position, boolean within, boolean inStep) {
     Rhythm rhythm = Habits.rhythm(device);
     WildTimes.forgetLast(ledger, position, rhythm);
     Run front = ledger.judged.getLast();
@@ -155,6 +215,10 @@ final class Front {
     ledger.wary =
         wentBack || link.kind() == Link.Kind.RELAPSES ? Recent.MOST : Math.max(0, ledger.wary - 1);
     ledger.rises = fix.byTime || ledger.ignoresCounter ? ledger.rises : 0;
+    boolean keepsFront = inStep && sameEpoch && link.stepMillis() <= rhythm.reachMillis();
+    if (!(keepsFront && (link.isClosed() || smallGaps.note(device, front, fix, link)))) {
+      smallGaps.open(device);
+    }
     int outages = lastOutage(device);
     device.set(Device.BY_TIME, fix.byTime);
     long intervals = device.intervals();

@@ -22,6 +22,7 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.LoneDevice;
+import dev.waypost.engine.state.Timers;
 import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.state.ZonesLeft;
@@ -60,19 +61,22 @@ public final class LateVisits implements Timeline.OutageListener {
   private final Timeline timeline;
   private final Device twin;
 
-  public LateVisits(World world, Transitions transitions) {
+  public final SmallGaps smallGaps;
+
+  public LateVisits(World world, Transitions transitions, Timers timers) {
     this.world = world;
     this.transitions = transitions;
     aside = world.aside();
     twin = new Device(aside).moveTo(0);
     asideTransitions = new Transitions(aside);
     tracker = new Tracker(aside, new Judge(aside, asideTransitions));
-    timeline = new Timeline(aside, tracker, (_, _, _, _) -> {});
+    timeline = new Timeline(aside, tracker, (_, _, _) -> {});
     outset = new Outset(aside, timeline, asideTransitions);
+    smallGaps = new SmallGaps(world, timers, twin);
   }
 
-  @Override
-  public void givenUp(Device device, Mark after, Fix next, Link link) {
+  /// Whether a hole is too short for a backlog.
+  static boolean isSmall(World world, Device device, Fix next, Link link) {
     // A clock that was set back hides some of an outage, which ours saw in full. Where the counter
     // may have restarted, ours is asked whatever the device's pace, which one wild time upsets.
     boolean mayHide =
@@ -83,10 +87,13 @@ public final class LateVisits implements Timeline.OutageListener {
             || ((next.byTime || link.stepMillis() < 0) && Pace.isLive(device.pace()));
     long hiddenMillis =
         mayHide && world.hasTrueClock ? next.arrivedAt - device.heardAt() - link.stepMillis() : 0;
-    boolean small =
-        link.hole() == Link.Hole.NONE
-            && (hiddenMillis <= 2 * device.usualIntervalMillis()
-                || hiddenMillis + link.stepMillis() < Limits.SMALL_GAP_SPAN_MILLIS);
+    return link.hole() == Link.Hole.NONE
+        && (hiddenMillis <= 2 * device.usualIntervalMillis()
+            || hiddenMillis + link.stepMillis() < Limits.SMALL_GAP_SPAN_MILLIS);
+  }
+
+  @Override
+  public void givenUp(Device device, Fix next, Link link) {
     boolean unseen =
         link.missing() == 0
             && !next.byTime
@@ -99,23 +106,23 @@ public final class LateVisits implements Timeline.OutageListener {
       return;
     }
     Outages outages = device.outages();
-    Fix previous = device.has(Device.PLACED) ? believed(device) : null;
-    long expiresAt =
-        device.now() + (small ? Limits.OUTAGE_WAIT_MILLIS : Limits.LATE_BACKLOG_MILLIS);
-    Outage outage =
-        new Outage(
-            after,
-            outages.lastSerial() + 1,
-            previous,
-            device.viewTimeMillis(),
-            next.copy(),
-            expiresAt);
-    outage.outset = Outset.of(device);
-    outages.add(outage);
+    long keptMillis =
+        isSmall(world, device, next, link) ? Limits.OUTAGE_WAIT_MILLIS : Limits.LATE_BACKLOG_MILLIS;
+    outages.add(outageOf(device, outages.lastSerial() + 1, next, device.now() + keptMillis));
     device.set(Device.WATCHED, true);
     if (device.has(Device.PINS)) {
       device.pins().keySet().forEach(zone -> outages.visited(zone, world.spill));
     }
+  }
+
+  /// For a device that is about to take the position after a hole.
+  static Outage outageOf(Device device, int serial, Fix next, long expiresAt) {
+    Fix previous = device.has(Device.PLACED) ? believed(device) : null;
+    Outage outage =
+        new Outage(
+            device.lastMark(), serial, previous, device.viewTimeMillis(), next.copy(), expiresAt);
+    outage.outset = Outset.of(device);
+    return outage;
   }
 
   /// Whether a position came apart from the last, after a pause in which another count had room.
@@ -285,7 +292,7 @@ public final class LateVisits implements Timeline.OutageListener {
 
     outages.takeUpRereading();
     takeUpDeferred(device, outages);
-    device.set(Device.WATCHED, outages.isWatched());
+    device.watch(outages.isWatched());
     if (outages.deadline > now && !outages.isEmpty()) {
       return;
     }
@@ -360,7 +367,7 @@ public final class LateVisits implements Timeline.OutageListener {
     device.outages().expire(device.now());
     if (device.outages().isEmpty() && !device.has(Device.OVERTAKEN)) {
       device.drop(Device.OUTAGES);
-      device.set(Device.WATCHED, false);
+      device.watch(false);
     }
     Sequencer.tidy(device);
   }
@@ -368,6 +375,7 @@ public final class LateVisits implements Timeline.OutageListener {
   /// Takes the handles of the catalog's next generation. A backlog that was being looked through is
   /// begun again, which repeats no visit.
   public void renumber(Device device, Survivors survivors) {
+    smallGaps.open(device);
     if (!device.has(Device.OUTAGES)) {
       return;
     }

@@ -54,7 +54,7 @@ public final class Ledgers {
     return run;
   }
 
-  private static void catchUp(Run front, Device device) {
+  static void catchUp(Run front, Device device) {
     if (front.size == 1 || front.lastSeq != device.seq()) {
       front.lastSeq = device.seq();
       front.toSeq = device.seq();

@@ -16,6 +16,7 @@ import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.state.World;
@@ -52,16 +53,22 @@ public final class Sequencer {
   private final Inquiries inquiries;
   private final Vetting vetting;
   private final Upload upload;
+  private final InStep inStep;
+  private final SteadyUpload steadyUpload;
+  private final SmallGaps smallGaps;
 
   public Sequencer(World world, Timeline timeline, LateVisits lateVisits) {
     this.world = world;
     this.timeline = timeline;
-    front = new Front(world, timeline);
+    smallGaps = lateVisits.smallGaps;
+    front = new Front(world, timeline, smallGaps);
     past = new Past(world, lateVisits);
     intake = new Intake(world, front, past);
     inquiries = new Inquiries(world);
     vetting = new Vetting(world);
     upload = new Upload(world, front);
+    inStep = new InStep(world, front);
+    steadyUpload = new SteadyUpload(world, front);
   }
 
   /// Whether a position follows the device's last, with nothing unusual in the way.
@@ -93,6 +100,12 @@ public final class Sequencer {
         && fix.arrivedAt - device.heardAt() - step <= Limits.SMALL_GAP_SPAN_MILLIS;
   }
 
+  /// Takes a position if it only makes an upload longer, and returns whether it did. The device's
+  /// waits are then as they were.
+  public boolean goesOn(Device device, Fix fix) {
+    return steadyUpload.goesOn(device, fix);
+  }
+
   public void arrive(Device device, Fix fix) {
     if (isNext(device, fix) && timeline.passIfPlain(device, fix)) {
       return;
@@ -104,11 +117,12 @@ public final class Sequencer {
       world.count(Counter.DUPLICATES);
       return;
     }
-    if (upload.goesOn(device, fix)) {
+    steadyUpload.end();
+    if ((InStep.mayTake(device, fix) && takeInStep(device, fix)) || upload.goesOn(device, fix)) {
       return;
     }
     upload.end();
-    Ledger ledger = Ledgers.open(device);
+    Ledger ledger = openFully(device);
     if (ledger.doubted == null) {
       long turns = ledger.turns;
       take(device, ledger, fix, Recent.hash(fix), null, device.now());
@@ -121,13 +135,51 @@ public final class Sequencer {
     Ledgers.close(device, ledger);
   }
 
-  /// The same for a straggler that has been judged in its place, and can show no late visit.
+  private void endUploads() {
+    upload.end();
+    steadyUpload.end();
+  }
+
+  /// The device's ledger, with all that was left out while it was [InStep].
+  private Ledger openFully(Device device) {
+    Ledger ledger = Ledgers.open(device);
+    smallGaps.open(device);
+    inStep.catchUpHashes(ledger);
+    return ledger;
+  }
+
+  private boolean takeInStep(Device device, Fix fix) {
+    long seq = fix.seq;
+    long timeMillis = fix.timeMillis;
+    Gaps.Sent sent = Gaps.Sent.with(fix);
+    Ledger ledger = Ledgers.open(device);
+    Intake.Taken taken = inStep.take(device, ledger, fix);
+    if (taken == null) {
+      return false;
+    }
+    upload.end();
+    List<Run> line = ledger.held.all();
+    Gaps.note(device, ledger, line, taken, sent, past.costs(device, ledger));
+    if (taken.run() != null && seq == line.getLast().lastSeq) {
+      device.set(Device.SWEEP_SOON, false);
+    }
+    advance(device, ledger, line, device.now(), true);
+    world.count(Counter.WAITED, taken.run() != null && ledger.waiting > 0 ? 1 : 0);
+    ledger.unheard.heardMillis = device.wallAt(fix);
+    Ledgers.close(device, ledger);
+    steadyUpload.begin(device, ledger, seq, timeMillis);
+    return true;
+  }
+
+  /// The same as [#arrive] for a straggler that has been judged in its place, and can show no late
+  /// visit.
   public void arriveMended(Device device, Fix fix) {
     if (!Mishaps.isSound(device, fix)) {
       arrive(device, fix);
       return;
     }
-    Ledger ledger = Ledgers.open(device);
+    endUploads();
+    Ledger ledger = openFully(device);
     if (past.fill(device, ledger, Front.runOf(device, fix, ledger.turns + 1))) {
       ledger.turns++;
       ledger.unheard.heardMillis = device.wallAt(fix);
@@ -228,7 +280,7 @@ public final class Sequencer {
           || !Habits.rhythm(device).adjoins(ledger.judged.getLast(), run)) {
         continue;
       }
-      release(device, ledger, List.of(run));
+      release(device, ledger, List.of(run), false);
     }
   }
 
@@ -290,8 +342,18 @@ public final class Sequencer {
 
   /// Does what is due by `now`. At the end of time, no more positions will come.
   public void attend(Device device, long now) {
-    upload.end();
+    endUploads();
     Ledger ledger = Ledgers.open(device);
+    List<Run> line = inStep.line(device, ledger);
+    if (line == null) {
+      attendFully(device, openFully(device), now);
+    } else {
+      advance(device, ledger, line, now, true);
+    }
+    Ledgers.close(device, ledger);
+  }
+
+  private void attendFully(Device device, Ledger ledger, long now) {
     vetting.reviewDismissed(device, ledger);
     boolean resumes = ledger.doubted != null;
     vetting.release(
@@ -299,11 +361,10 @@ public final class Sequencer {
     if (ledger.doubted == null && (!resumes || deadline(device) <= now || now == END_OF_TIME)) {
       settle(device, ledger, now);
     }
-    Ledgers.close(device, ledger);
   }
 
   private void settle(Device device, Ledger ledger, long now) {
-    boolean going = ledger.interrupted == null || front.resume(device, ledger);
+    boolean going = ledger.interrupted == null || front.resume(device, ledger, false);
     intake.reviewCounter(device, ledger);
     List<Run> line = going ? past.sort(device, ledger, now, arriving(ledger, now)) : List.of();
     advance(device, ledger, line, now);
@@ -314,6 +375,13 @@ public final class Sequencer {
     return ledger.unsettledAt == Limits.NEVER || now >= ledger.letGoAt
         ? null
         : ledger.nearest().stream().max(Comparator.comparingLong(run -> run.lastTurn)).orElse(null);
+  }
+
+  /// Keeps a device's notes short.
+  public void openFullNotes(Device device) {
+    if (GapNotes.has(device) && GapNotes.areFull(device)) {
+      smallGaps.open(device);
+    }
   }
 
   /// Forgets the holes whose outages have been forgotten.
@@ -348,9 +416,16 @@ public final class Sequencer {
     return believed;
   }
 
+  private void advance(Device device, Ledger ledger, List<Run> line, long now) {
+    advance(device, ledger, line, now, false);
+  }
+
   /// Judges the runs ahead of the front for as long as none has to wait.
-  private void advance(Device device, Ledger ledger, List<Run> first, long now) {
+  ///
+  /// @param byNumber whether the line is all that is held, and [InStep] has found it sound
+  private void advance(Device device, Ledger ledger, List<Run> first, long now, boolean byNumber) {
     List<Run> line = first;
+    boolean sound = byNumber;
     long deadline = Limits.NEVER;
     boolean wasUnproven = ledger.awaited == Awaited.PROOF;
     ledger.awaited = Awaited.NOTHING;
@@ -370,16 +445,22 @@ public final class Sequencer {
         break;
       }
       deadline = Limits.NEVER;
-      if (unsettled) {
-        release(device, ledger, line);
+      if (sound) {
+        List<Run> rest = releaseInStep(device, ledger, line);
+        sound = rest != null;
+        line = rest != null ? rest : past.sort(device, openFully(device), now, null);
       } else {
-        releaseDue(device, ledger, line, now);
+        if (unsettled) {
+          release(device, ledger, line, false);
+        } else {
+          releaseDue(device, ledger, line, now);
+        }
+        ledger.awaited = Awaited.NOTHING;
+        line =
+            ledger.interrupted == null
+                ? past.sort(device, ledger, now, unsettled ? ledger.front() : null)
+                : List.of();
       }
-      ledger.awaited = Awaited.NOTHING;
-      line =
-          ledger.interrupted == null
-              ? past.sort(device, ledger, now, unsettled ? ledger.front() : null)
-              : List.of();
     }
     inquiries.review(device, ledger);
     boolean waits =
@@ -390,6 +471,19 @@ public final class Sequencer {
     if (ledger.interrupted != null) {
       world.meter.putOff(device);
     }
+  }
+
+  /// Judges the first run of a sound line if it is in step with the front. Returns the runs that
+  /// may follow it now, or null if they need a search.
+  private @Nullable List<Run> releaseInStep(Device device, Ledger ledger, List<Run> line) {
+    ledger.awaited = Awaited.NOTHING;
+    if (!Trail.areInStep(ledger.judged.getLast(), line.getFirst(), Habits.rhythm(device))) {
+      return null;
+    }
+    release(device, ledger, line, true);
+    return ledger.interrupted != null || ledger.held.isEmpty()
+        ? List.of()
+        : inStep.line(device, ledger);
   }
 
   private long dueBy(Ledger ledger, long now) {
@@ -404,7 +498,7 @@ public final class Sequencer {
     Run nextByTime;
     do {
       nextByTime = ledger.held.after(rest.getFirst());
-      release(device, ledger, rest);
+      release(device, ledger, rest, false);
       rest.removeIf(run -> !ledger.held.contains(run));
     } while (!rest.isEmpty()
         && ledger.interrupted == null
@@ -441,7 +535,7 @@ public final class Sequencer {
     return Math.max(patience.deadline(last, link), inquiries.deadline(device, ledger, next, costs));
   }
 
-  private void release(Device device, Ledger ledger, List<Run> line) {
+  private void release(Device device, Ledger ledger, List<Run> line, boolean sound) {
     Run last = ledger.front();
     Run next = line.getFirst();
     Costs costs = past.costs(device, ledger);
@@ -461,7 +555,7 @@ public final class Sequencer {
       }
     }
     ledger.interrupted = next;
-    front.resume(device, ledger);
+    front.resume(device, ledger, sound);
   }
 
   private void countWaiting(Device device, Ledger ledger, boolean waits) {
@@ -474,7 +568,7 @@ public final class Sequencer {
   /// After judging a device failed, has it try again. If it keeps failing with none of its held
   /// positions taken, they are given up.
   public void recover(Device device) {
-    upload.end();
+    endUploads();
     if (!device.has(Device.BUSY)) {
       return;
     }

@@ -115,6 +115,11 @@ final class Trail {
     return steps > 0 && Math.abs(beats - steps) <= steps * BEAT_TOLERANCE;
   }
 
+  /// The same for two positions with neighbouring numbers.
+  static boolean isOneBeat(long stepMillis, long beatMillis) {
+    return Math.abs(stepMillis - beatMillis) <= beatMillis * BEAT_TOLERANCE;
+  }
+
   /// The same for held runs with no `seq`, where the order of arrival stands in for the counter.
   private static boolean cameInStep(Run before, Run after, Rhythm rhythm) {
     long beatMillis = beatMillis(before, after, rhythm);

@@ -16,7 +16,6 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
-import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -212,18 +211,7 @@ final class Upload {
   private static boolean onlyWaits(Device device, Ledger ledger) {
     return (ledger.awaited == Awaited.OUTAGE || ledger.awaited == Awaited.SMALL_GAP)
         && ledger.deadline > device.now()
-        && ledger.letGoAt == Limits.NEVER
-        && ledger.unsettledAt == Limits.NEVER
-        && ledger.interrupted == null
-        && ledger.replayed == null
-        && ledger.inquiry == null
-        && ledger.doubted == null
-        && ledger.dismissed.isEmpty()
-        && ledger.retriesUntil == Limits.LONG_AGO
-        && ledger.unheard.fixes.isEmpty()
-        && !ledger.ignoresCounter
-        && ledger.skips == 0
-        && ledger.unruly == 0
+        && ledger.isCalm()
         && ledger.held.count() <= MOST_RUNS
         && (!device.has(Device.OUTAGES) || device.outages().active.isEmpty());
   }
@@ -250,7 +238,7 @@ final class Upload {
         && (ledger.held.areFew() || Past.arePlain(front, ledger.nearest(), costs));
   }
 
-  private static boolean endBy(Run front, List<Run> runs) {
+  static boolean endBy(Run front, List<Run> runs) {
     for (Run run : runs) {
       boolean endsBlind = !run.isTimed() || run.toSeq < run.lastSeq;
       if (run.byTime

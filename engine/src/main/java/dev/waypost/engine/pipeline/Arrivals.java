@@ -300,7 +300,10 @@ public final class Arrivals {
       }
       try {
         long standing = watching ? pipeline.vigil.standing(device) : 0;
-        finish(device, passage);
+        if (!finish(device, passage) && !Waits.mayAwaitAmidUpload(device)) {
+          chargeAmidUpload(k + 1 < unfinished && passages[order[k + 1]].device == passage.device);
+          continue;
+        }
         pipeline.mender.afterPosition(device);
         if (watching) {
           pipeline.vigil.hear(device, batch, passage.row, standing);
@@ -313,12 +316,25 @@ public final class Arrivals {
     }
   }
 
-  private void finish(Device device, Passage passage) {
+  /// What the device holds is counted only after the last of its rows.
+  private void chargeAmidUpload(boolean goesOn) {
+    if (goesOn) {
+      world.meter.chargeWork(device, 0);
+    } else {
+      world.meter.charge(device, 0);
+    }
+  }
+
+  /// Returns false if the position has only made an upload longer, which changes no wait.
+  private boolean finish(Device device, Passage passage) {
     Fix fix = passage.fix;
     switch (passage.stage) {
       case READ, STAMPED -> {
         if (passage.stage == READ) {
           stamp(device, fix, passage.backlog);
+        }
+        if (pipeline.sequencer.goesOn(device, fix)) {
+          return false;
         }
         if (pipeline.mender.offer(device, fix)) {
           pipeline.sequencer.arriveMended(device, fix);
@@ -334,6 +350,7 @@ public final class Arrivals {
       }
       default -> {}
     }
+    return true;
   }
 
   /// Notes when a position came, and what our clock makes of its time.

@@ -3,6 +3,7 @@ package dev.waypost.engine.pipeline;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.track.Estimate;
 import java.util.ArrayList;
@@ -68,6 +69,10 @@ record ErasedStays(Pipeline pipeline, Device device) {
           all.kind(node) == Tentatives.Kind.EXIT
               && pipeline.world.revisions.zone(all.revision(node)) == zone;
       node = isItsExit ? all.remove(device, node) : all.next(node);
+    }
+    if (GapNotes.has(device)) {
+      device.rows.notes.visit(device, zone);
+      device.rows.notes.breakOff(device);
     }
     if (device.has(Device.OUTAGES)) {
       device.outages().visited(zone, pipeline.world.spill);

@@ -104,6 +104,7 @@ public final class Erasing {
   }
 
   private Outcome eraseDevice(ErasedPeriod period, Set<String> overlapping) {
+    pipeline.lateVisits.smallGaps.open(device);
     var places = new ErasedPlaces(world, device, period);
     long judgedMillis = judgedMillis();
     boolean losesPlace = device.has(Device.PLACED) && places.covers(judgedMillis);

@@ -53,6 +53,7 @@ public final class Forgetting {
       remove(pipeline, device);
       return true;
     }
+    pipeline.lateVisits.smallGaps.open(device);
     forgetOldPlaces();
     return false;
   }

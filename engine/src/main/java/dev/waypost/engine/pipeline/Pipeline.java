@@ -68,14 +68,14 @@ public final class Pipeline {
     table = new DeviceTable(world);
     timers = new Timers(world);
     transitions = new Transitions(world);
-    lateVisits = new LateVisits(world, transitions);
+    lateVisits = new LateVisits(world, transitions, timers);
     judge = new Judge(world, transitions);
     tracker = new Tracker(world, judge);
     Timeline timeline = new Timeline(world, tracker, lateVisits);
     sequencer = new Sequencer(world, timeline, lateVisits);
     inquiries = new Inquiries(world);
 
-    mender = new Mender(world);
+    mender = new Mender(world, lateVisits.smallGaps);
     silence = new Silence(world, transitions, tracker);
     vigil = new Vigil(world, timers);
     rollCall = new RollCall(world, table, timers);
@@ -108,6 +108,7 @@ public final class Pipeline {
     world.count(Counter.FAULTS);
 
     sequencer.recover(device);
+    world.rows.notes.drop(device);
     device.unplace();
     device.drop(Device.EXTRAS & ~(Device.LEDGER | Device.FORMER_TIMES));
     device.set(Device.WATCHED, false);

@@ -45,6 +45,7 @@ final class Retirement {
     }
     boolean judged = isJudged();
     if (judged) {
+      pipeline.lateVisits.smallGaps.open(device);
       closeEpisodes(undatedVersion);
       device.unplace();
       PairTimes.unpinAll(device);

@@ -35,28 +35,41 @@ public final class Backlog {
   private static final class Tail {
     final Fix first;
     Fix last;
-    Mark lowest;
+    long lowestEpoch;
+    long lowestSeq;
+    long lowestMillis;
     long lowestSerial;
+
     @Nullable ByteWriter rest;
     int size = 1;
 
     Tail(Fix fix) {
       first = fix.copy();
       last = first;
-      lowest = fix.mark();
+      setLowest(fix);
+    }
+
+    private void setLowest(Fix fix) {
+      lowestEpoch = fix.epoch;
+      lowestSeq = fix.seq;
+      lowestMillis = fix.timeMillis;
       lowestSerial = fix.serial;
+    }
+
+    Block seal(Spill spill) {
+      return new Block(
+          new Mark(lowestEpoch, lowestSeq, lowestMillis), lowestSerial, spill.seal(encode()));
     }
 
     void add(Fix fix) {
       if (rest == null) {
-        rest = new ByteWriter(128);
+        rest = new ByteWriter(384);
         last = first.copy();
       }
       fix.writeAfter(last, rest);
       last.set(fix);
-      if (fix.compareTo(lowest) < 0) {
-        lowest = fix.mark();
-        lowestSerial = fix.serial;
+      if (Mark.compare(fix.epoch, fix.seq, lowestEpoch, lowestSeq) < 0) {
+        setLowest(fix);
       }
       size++;
     }
@@ -67,10 +80,10 @@ public final class Backlog {
       return (rest == null ? out : out.raw(rest.array(), 0, rest.size())).toByteArray();
     }
 
-    List<Fix> decode() {
+    List<Fix> decode(SpareFixes spare) {
       return rest == null
           ? Arrays.asList(first)
-          : decodeAfter(first, new ByteReader(rest.array(), 0, rest.size()));
+          : decodeAfter(first, new ByteReader(rest.array(), 0, rest.size()), spare);
     }
   }
 
@@ -118,7 +131,7 @@ public final class Backlog {
     blocks.addAll(other.blocks);
     size += other.size;
     if (other.tail != null) {
-      other.tail.decode().forEach(fix -> append(fix, spill));
+      other.tail.decode(new SpareFixes()).forEach(fix -> append(fix, spill));
     }
   }
 
@@ -129,7 +142,7 @@ public final class Backlog {
     }
     tail.add(fix);
     if (tail.size == BLOCK_POSITIONS) {
-      blocks.add(new Block(tail.lowest, tail.lowestSerial, spill.seal(tail.encode())));
+      blocks.add(tail.seal(spill));
       tail = null;
     }
   }
@@ -137,9 +150,14 @@ public final class Backlog {
   /// Takes out positions in sequence, and copies in their order of arrival, until `enough` says so.
   /// If `action` throws, the positions after its own stay.
   public void release(BooleanSupplier enough, Consumer<Fix> action, Spill spill) {
+    release(enough, action, spill, new SpareFixes());
+  }
+
+  /// The same, for an action that gives each position to `spare` when it is done with it.
+  public void release(BooleanSupplier enough, Consumer<Fix> action, Spill spill, SpareFixes spare) {
     Merge open = new Merge();
     if (tail != null) {
-      open.add(tail.decode());
+      open.add(tail.decode(spare));
       tail = null;
     }
     try {
@@ -147,7 +165,7 @@ public final class Backlog {
         Fix next = open.peek();
         Block block = blocks.peek();
         if (block != null && (next == null || next.compareTo(block.lowest) >= 0)) {
-          open.add(decode(blocks.remove().bytes.open()));
+          open.add(decode(blocks.remove().bytes.open(), spare));
         } else {
           size--;
           action.accept(open.remove());
@@ -160,16 +178,16 @@ public final class Backlog {
     }
   }
 
-  private static List<Fix> decode(byte[] block) {
+  private static List<Fix> decode(byte[] block, SpareFixes spare) {
     ByteReader in = new ByteReader(block);
-    return decodeAfter(Fix.readFrom(in), in);
+    return decodeAfter(Fix.readFrom(in), in, spare);
   }
 
-  private static List<Fix> decodeAfter(Fix first, ByteReader in) {
+  private static List<Fix> decodeAfter(Fix first, ByteReader in, SpareFixes spare) {
     List<Fix> fixes = new ArrayList<>(in.hasMore() ? BLOCK_POSITIONS : 1);
     fixes.add(first);
     while (in.hasMore()) {
-      fixes.add(Fix.readAfter(fixes.getLast(), in));
+      fixes.add(Fix.readAfter(fixes.getLast(), in, spare.take()));
     }
     return fixes;
   }
@@ -196,7 +214,7 @@ public final class Backlog {
                 new Block(
                     Mark.readFrom(bytes), bytes.varint(), in.spill().seal(in.blocks().next()))));
     if (bytes.bool()) {
-      decode(bytes.blob()).forEach(fix -> backlog.append(fix, in.spill()));
+      decode(bytes.blob(), new SpareFixes()).forEach(fix -> backlog.append(fix, in.spill()));
     }
     return backlog;
   }

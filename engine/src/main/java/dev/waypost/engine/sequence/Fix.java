@@ -222,7 +222,12 @@ public final class Fix {
   }
 
   public static Fix readAfter(Fix base, ByteReader in) {
-    Fix fix = base.copy();
+    return readAfter(base, in, new Fix());
+  }
+
+  /// The same into another instance, which it returns.
+  static Fix readAfter(Fix base, ByteReader in, Fix fix) {
+    fix.set(base);
     int flags = in.u8();
     fix.setFlags(flags);
     fix.seq += in.signed();

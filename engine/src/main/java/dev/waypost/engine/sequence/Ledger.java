@@ -143,6 +143,22 @@ public final class Ledger {
     return judged.isEmpty() ? null : judged.getLast();
   }
 
+  /// Whether nothing is in doubt or under way, but for any wait of the held runs.
+  public boolean isCalm() {
+    return letGoAt == Limits.NEVER
+        && unsettledAt == Limits.NEVER
+        && interrupted == null
+        && replayed == null
+        && inquiry == null
+        && doubted == null
+        && dismissed.isEmpty()
+        && retriesUntil == Limits.LONG_AGO
+        && unheard.fixes.isEmpty()
+        && !ignoresCounter
+        && skips == 0
+        && unruly == 0;
+  }
+
   /// Whether a position that came after a turn has been judged.
   public boolean hasJudgedAfter(long turn) {
     for (int i = judged.size() - 1; i >= 0; i--) {

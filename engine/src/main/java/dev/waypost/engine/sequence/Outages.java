@@ -28,7 +28,7 @@ public final class Outages {
   private static final int REMEMBERED = 256;
 
   /// As many as the track filter waits for.
-  private static final int FOLLOWING = 4;
+  public static final int FOLLOWING = 4;
 
   /// More than [#FOLLOWING] are fresh only if unusable positions lie between them.
   private static final int MOST_FRESH = 16;

@@ -73,6 +73,10 @@ public final class Recent {
         && hashes.lastIndexOf(hash) >= 0;
   }
 
+  public boolean isEmpty() {
+    return hashes.isEmpty();
+  }
+
   public boolean endsWith(long hash) {
     return !hashes.isEmpty() && hashes.topLong() == hash;
   }

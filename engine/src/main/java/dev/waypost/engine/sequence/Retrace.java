@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 public final class Retrace {
   /// It is kept until a position is taken this long after its newest gap.
-  private static final long SPAN_MILLIS = 40 * Limits.SECOND;
+  public static final long SPAN_MILLIS = 40 * Limits.SECOND;
 
   private static final int MOST_STEPS = 128;
   private static final int WORDS = Fix.WORDS + 1;

@@ -1,6 +1,7 @@
 package dev.waypost.engine.sequence;
 
 import static dev.waypost.model.Position.ABSENT;
+import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
@@ -9,6 +10,8 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.Halves;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +146,13 @@ public final class Run {
     writeTo(out);
     rows = own;
     return readFrom(StateReader.of(out.bytes.toByteArray()));
+  }
+
+  /// Copies of its rows, in sequence.
+  public List<Fix> fixes() {
+    List<Fix> fixes = new ArrayList<>();
+    requireNonNull(rows).copy(Spill.HEAP).release(() -> false, fixes::add, Spill.HEAP);
+    return fixes;
   }
 
   public boolean mayHideGap() {
@@ -351,6 +361,46 @@ public final class Run {
     if (rows != null && other.rows != null) {
       rows = rows.join(other.rows, spill);
     }
+  }
+
+  /// The same for a usable position with the next number at either end, and its own time. It does
+  /// not take the row.
+  public void lengthen(Fix fix, long wallMillis, long intervalMillis) {
+    long place = Halves.pair(fix.latE7, fix.lonE7);
+    if (fix.seq > lastSeq) {
+      lastSeq = fix.seq;
+      toSeq = fix.seq;
+      toMillis = fix.timeMillis;
+      toPlace = place;
+    } else {
+      firstSeq = fix.seq;
+      fromSeq = fix.seq;
+      fromMillis = fix.timeMillis;
+      fromPlace = place;
+    }
+    size += size < Integer.MAX_VALUE ? 1 : 0;
+    reported = false;
+    pace = Pace.join(pace, Pace.of(fix.timeMillis, wallMillis), intervalMillis);
+    firstDatedMillis = datedMillis == 0 ? wallMillis : Math.min(firstDatedMillis, wallMillis);
+    datedMillis = Math.max(datedMillis, wallMillis);
+    firstArrivedAt = Math.min(firstArrivedAt, fix.arrivedAt);
+    arrivedAt = Math.max(arrivedAt, fix.arrivedAt);
+    firstTurn = Math.min(firstTurn, fix.serial);
+    lastTurn = Math.max(lastTurn, fix.serial);
+  }
+
+  /// Gives up all of a counted run that lies before one of its positions.
+  public void beginAt(Run position) {
+    firstSeq = position.firstSeq;
+    fromSeq = position.fromSeq;
+    fromMillis = position.fromMillis;
+    fromPlace = position.fromPlace;
+    firstArrivedAt = position.firstArrivedAt;
+    firstDatedMillis = position.firstDatedMillis;
+    size = (int) Math.min(Integer.MAX_VALUE, lastSeq - firstSeq + 1);
+    follows = NOWHERE;
+    loose = false;
+    rough = false;
   }
 
   private boolean hasEnds() {

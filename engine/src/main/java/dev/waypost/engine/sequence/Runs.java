@@ -124,13 +124,27 @@ public final class Runs {
     positions++;
   }
 
+  /// The same for one that is usable and has the next number, and whose `serial` is its turn.
+  public void lengthen(Run run, Fix fix, long intervalMillis, Spill spill) {
+    heapBytes -= run.heapBytes();
+    run.lengthen(fix, fix.wallMillis, intervalMillis);
+    fix.epoch = 0;
+    requireNonNull(run.rows).add(fix, fix.serial, spill);
+    heapBytes += run.heapBytes();
+    positions++;
+  }
+
   /// Whether any has no fix.
   public boolean hasBlind() {
-    return !isEmpty() && (many == null ? few.getFirst() : many.sorted.first()).isBlind();
+    return !isEmpty() && first().isBlind();
   }
 
   public boolean contains(Run run) {
     return many == null ? search(run) >= 0 : many.sorted.contains(run);
+  }
+
+  public Run first() {
+    return many == null ? few.getFirst() : many.sorted.first();
   }
 
   public Run last() {

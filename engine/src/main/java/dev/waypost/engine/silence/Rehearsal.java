@@ -40,6 +40,7 @@ final class Rehearsal {
     aside.version = world.version;
     aside.rows.copy(world.rows, device.index(), 0);
     aside.rows.extras.set(0, null);
+    aside.rows.notes.clear(0);
     copy.set(Device.EXTRAS, false);
 
     if (device.has(Device.PINS)) {

@@ -9,6 +9,7 @@ import dev.waypost.engine.order.LateVisits;
 import dev.waypost.engine.order.Sequencer;
 import dev.waypost.engine.sequence.Outages;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Timers;
 import dev.waypost.engine.state.World;
@@ -60,10 +61,19 @@ public final class Waits {
     return (device.has(MAY_WAIT) && !isOnlyFollowed(device)) || device.isBehindEdits();
   }
 
+  /// The same after a position that has only made an upload longer.
+  public static boolean mayAwaitAmidUpload(Device device) {
+    return device.operator().watched
+        || (GapNotes.has(device) ? GapNotes.areFull(device) : device.has(Device.WATCHED));
+  }
+
   /// Whether its outages only keep its positions, and its timer is set for their end.
   private static boolean isOnlyFollowed(Device device) {
     if ((device.flags() & MAY_WAIT) != Device.WATCHED) {
       return false;
+    }
+    if (GapNotes.has(device)) {
+      return !GapNotes.areFull(device);
     }
     Outages outages = device.outages();
     return outages.onlyKeepsPositions()
@@ -126,6 +136,7 @@ public final class Waits {
         next = silence.presumeSuspects(device, now);
       }
     }
+    sequencer.openFullNotes(device);
     if (device.has(Device.OUTAGES)) {
       lateVisits.attend(device, now);
     }

@@ -102,7 +102,8 @@ public final class Device extends DeviceRow {
   /// Its [Ledger] knows something that the row does not, so its next position is not ordinary.
   public static final int BUSY = 1 << 17;
 
-  /// One of its outages needs its next position, or has a backlog that is yet to be read.
+  /// One of its outages needs its next position or has a backlog that is yet to be read, or it has
+  /// [GapNotes].
   public static final int WATCHED = 1 << 24;
 
   // Each of these says that the part of Extras with its name is there.
@@ -222,6 +223,11 @@ public final class Device extends DeviceRow {
   /// is sending backlog, once we no longer refuse the rest of it.
   public long waitStart(long arrivedAt) {
     return has(BEHIND_BACKLOG) ? Math.max(arrivedAt, operator().backlogRefusedAt) : arrivedAt;
+  }
+
+  /// Says whether its outages need it [#WATCHED].
+  public void watch(boolean needed) {
+    set(WATCHED, needed || GapNotes.has(this));
   }
 
   /// Whether a wait keeps some of its positions from being judged.

@@ -12,6 +12,7 @@ public enum Part {
   EPISODES(Part.UNFLAGGED),
   SUSPECTS(Device.SUSPECTS),
   TENTATIVES(Device.TENTATIVE),
+  NOTES(Device.WATCHED),
   WATCHES(Part.UNFLAGGED);
 
   private static final int UNFLAGGED = 0;
@@ -41,6 +42,7 @@ public enum Part {
           case EPISODES -> rows.episodes.save(index, out);
           case SUSPECTS -> rows.suspects.write(index, out.bytes);
           case TENTATIVES -> rows.tentatives.write(index, out.bytes);
+          case NOTES -> rows.notes.write(index, out.bytes);
           case WATCHES -> rows.watches.write(index, out.bytes);
           case null -> throw new AssertionError();
         }
@@ -60,6 +62,7 @@ public enum Part {
           case EPISODES -> rows.episodes.readFrom(index, in);
           case SUSPECTS -> rows.suspects.read(index, in.bytes());
           case TENTATIVES -> rows.tentatives.read(index, in.bytes());
+          case NOTES -> rows.notes.read(index, in.bytes());
           case WATCHES -> rows.watches.read(index, in.bytes());
           case null -> throw new AssertionError();
         }
@@ -75,6 +78,7 @@ public enum Part {
         case EPISODES -> to.episodes.copy(from.episodes, fromIndex, index);
         case SUSPECTS -> to.suspects.copy(from.suspects, fromIndex, index);
         case TENTATIVES -> to.tentatives.copy(from.tentatives, fromIndex, index);
+        case NOTES -> to.notes.copy(from.notes, fromIndex, index);
         case WATCHES -> {} // A copy raises no notices.
         case null -> throw new AssertionError();
       }
@@ -88,6 +92,7 @@ public enum Part {
         case EPISODES -> rows.episodes.drop(index);
         case SUSPECTS -> rows.suspects.drop(index);
         case TENTATIVES -> rows.tentatives.drop(index);
+        case NOTES -> rows.notes.clear(index);
         case WATCHES -> rows.watches.forget(index);
         case null -> throw new AssertionError();
       }

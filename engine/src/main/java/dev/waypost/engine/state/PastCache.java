@@ -86,7 +86,7 @@ public final class PastCache {
     ExtrasRows all = world.rows.extras;
     for (int i = 0; i < used.size(); i++) {
       int device = used.getInt(i);
-      Extras extras = probe.moveTo(device).has(IN_DEMAND) ? null : all.object(device);
+      Extras extras = isInDemand(probe.moveTo(device)) ? null : all.object(device);
       if (extras != null && all.pack(device)) {
         probe.operator().tally.forget(extras);
         probe.operator().tally.countPacked(probe, 1);
@@ -94,6 +94,10 @@ public final class PastCache {
     }
     used.clear();
     all.trim();
+  }
+
+  private static boolean isInDemand(Device device) {
+    return device.has(GapNotes.has(device) ? IN_DEMAND & ~Device.WATCHED : IN_DEMAND);
   }
 
   private boolean hasOneForm() {

@@ -49,13 +49,17 @@ public final class Retraces {
 
   /// Notes a position that is about to be judged, and was taken `stepMillis` after the last.
   public static void follow(Device device, Fix fix, long stepMillis) {
-    Retrace retrace = of(device);
-    if (retrace == null) {
-      return;
-    }
     boolean plain =
         stepMillis > 0 && fix.ownTime && !fix.byTime && fix.epoch == device.believedEpoch();
-    if (!plain || !retrace.add(fix, device.catalogVersion())) {
+    if (GapNotes.has(device)) {
+      if (!plain) {
+        device.rows.notes.breakOff(device);
+      }
+      device.rows.notes.follow(device, fix);
+      return;
+    }
+    Retrace retrace = of(device);
+    if (retrace != null && !(plain && retrace.add(fix, device.catalogVersion()))) {
       device.outages().retrace = null;
     }
   }

@@ -33,6 +33,7 @@ public final class Rows {
 
   public final Suspects suspects = new Suspects();
   public final Tentatives tentatives;
+  public final GapNotes notes = new GapNotes();
 
   /// See [ShortVersions].
   final long firstVersion;
@@ -73,6 +74,7 @@ public final class Rows {
     jobs = Arrays.copyOf(jobs, capacity);
     suspects.reserve(capacity);
     tentatives.reserve(capacity);
+    notes.reserve(capacity);
     longKeys = Arrays.copyOf(longKeys, capacity);
     Arrays.fill(longKeys, old, capacity, NO_KEY);
   }
@@ -109,7 +111,8 @@ public final class Rows {
 
   /// Reads the extras of some devices, one step down their references at a time.
   public long touchExtras(int[] devices, int count, boolean onlyOutages) {
-    return extras.touch(devices, count, onlyOutages);
+    return extras.touch(devices, count, onlyOutages)
+        + (onlyOutages ? notes.touch(devices, count) : 0);
   }
 
   /// The same for the parts of a range of devices that do not lie in their order.
@@ -123,6 +126,7 @@ public final class Rows {
     readSum += touchExtras(devices, count, false) + extras.touchPacked(first, end);
     Arrays.setAll(devices, i -> first + i);
     readSum += suspects.touch(devices, devices.length) + tentatives.touch(devices, devices.length);
+    readSum += notes.touch(devices, devices.length);
   }
 
   long touchLongKey(int index) {

@@ -33,6 +33,7 @@ public final class Tally {
     countWatches(device, sign);
     countPacked(device, sign);
     countJobs(sign * JobZones.heapBytes(device));
+    countNotes(sign * device.rows.notes.heapBytes(device.index()));
   }
 
   /// The same for what its [Watches] keep beyond a bare pulse.
@@ -47,6 +48,11 @@ public final class Tally {
 
   /// Counts a change in what is kept of its devices' job zones.
   public void countJobs(long bytes) {
+    extraBytes += bytes;
+  }
+
+  /// The same for their [GapNotes].
+  void countNotes(long bytes) {
     extraBytes += bytes;
   }
 
