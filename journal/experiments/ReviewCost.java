@@ -17,7 +17,7 @@ public class ReviewCost {
     var zones = UnsavedZones.create();
     zones.edit(0, ZoneReader.readAll(Files.newInputStream(Path.of(args[0], "zones.ndjson")), ZoneOptions.DEFAULT, _ -> {}));
     var replay = new Replay(zones.catalog());
-    Path folder = Files.createTempDirectory("cost");
+    Path folder = Files.createTempDirectory(Path.of(args[0]), "cost");
     var record = new LocalRecord(zones.catalog(), replay::engine, folder);
     replay.setListener(record);
     var reviewer = new Reviewer(record);
@@ -37,7 +37,7 @@ public class ReviewCost {
         if (now / 1000 == second) continue;
         if (now / 60_000 != second / 60) history.cut();
         second = now / 1000;
-        if (now - first < 100 * 60_000) {
+        if (now - first < 90 * 60_000) {
           seen.clear();
           lateBefore = replay.engine().count(dev.waypost.engine.tick.Counter.LATE);
         }
@@ -51,7 +51,7 @@ public class ReviewCost {
           long began = cpu.getCurrentThreadCpuTime();
           var result = reviewer.review(device, now, Boolean.parseBoolean(args[1]));
           String kind = result.map(r -> r.outcome().name()).orElse("put off") + " " + d.need()
-              + (d.mending() != null ? " mended" : !d.stragglers().isEmpty() ? " stragglers" : d.lateStamp() != Dossier.NONE ? " late" : "");
+              + (d.mending() != null ? " mended" : !d.stragglers().isEmpty() ? " stragglers" : !d.latecomers().equals(Latecomers.NONE) ? " late" : "");
           long[] sums = seen.computeIfAbsent(kind, _ -> new long[3]);
           sums[0]++;
           sums[1] += cpu.getCurrentThreadCpuTime() - began;

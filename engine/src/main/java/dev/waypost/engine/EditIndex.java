@@ -7,16 +7,21 @@ import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.DeviceKey;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /// The versions of a catalog that edited each operator's zones, so that a [Rerun] need not read
 /// those of all the others. Safe for any thread.
 public final class EditIndex {
+  /// The versions that edited one operator's zones. A plain one has no dates and no job zones.
+  private record Edits(LongArrayList plain, LongArrayList others) {
+    Edits() {
+      this(new LongArrayList(0), new LongArrayList(0));
+    }
+  }
+
   private final ZoneCatalog catalog;
-  private final Map<String, LongArrayList> versions = new HashMap<>();
+  private final Map<String, Edits> versions = new HashMap<>();
   private long readVersion;
 
   public EditIndex(ZoneCatalog catalog) {
@@ -28,39 +33,27 @@ public final class EditIndex {
   }
 
   /// The edits that may concern one device, up to the catalog's present version.
-  synchronized EditLog of(String operator, String device) {
+  synchronized DeviceEdits of(String operator, String device) {
     for (long newest = catalog.version(); readVersion < newest; ) {
       readVersion = catalog.versionAfter(readVersion);
       for (EditedOperator edit : catalog.edited(readVersion)) {
         if (edit.isForAll()) {
-          versions.computeIfAbsent(edit.zones().name(), _ -> new LongArrayList(1)).add(readVersion);
+          Edits own = versions.computeIfAbsent(edit.zones().name(), _ -> new Edits());
+          boolean isPlain = edit.effectiveMillis().length == 0 && !edit.jobs();
+          (isPlain ? own.plain : own.others).add(readVersion);
         }
       }
     }
-    LongArrayList own = versions.getOrDefault(operator, new LongArrayList(0));
-    long[] sorted = own.elements();
-    int count = own.size();
-    long[] jobs =
-        catalog
-            .jobs()
-            .concerning(DeviceKey.of(operator, device), readVersion)
-            .mapToLong(catalog.revisions()::version)
-            .sorted()
-            .distinct()
-            .toArray();
-    return new EditLog() {
-      @Override
-      public long after(long version) {
-        return Math.min(firstAfter(version, sorted, count), firstAfter(version, jobs, jobs.length));
-      }
-
-      @Override
-      public List<EditedOperator> at(long version) {
-        return catalog.edited(version).stream()
-            .filter(edit -> edit.zones().name().equals(operator))
-            .toList();
-      }
-    };
+    Edits own = versions.getOrDefault(operator, new Edits());
+    LongArrayList jobs =
+        LongArrayList.toList(
+            catalog
+                .jobs()
+                .concerning(DeviceKey.of(operator, device), readVersion)
+                .mapToLong(catalog.revisions()::version)
+                .sorted()
+                .distinct());
+    return new DeviceEdits(catalog, operator, own.plain, own.others, jobs);
   }
 
   /// The first later version in which an edit with no date changes a zone that the device could
@@ -109,11 +102,5 @@ public final class EditIndex {
                   && savedMillis > fromMillis
                   && revisions.effectiveMillis(job) < Math.min(toMillis, savedMillis);
             });
-  }
-
-  private static long firstAfter(long version, long[] sorted, int count) {
-    int found = Arrays.binarySearch(sorted, 0, count, version + 1);
-    int next = found < 0 ? ~found : found;
-    return next < count ? sorted[next] : Long.MAX_VALUE;
   }
 }

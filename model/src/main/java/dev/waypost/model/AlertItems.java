@@ -105,7 +105,7 @@ public final class AlertItems {
   }
 
   /// The number of alerts in the group.
-  int count() {
+  public int count() {
     return count;
   }
 
@@ -244,6 +244,18 @@ public final class AlertItems {
     return Map.of();
   }
 
+  /// The number whose digits name the episode of an alert that is no notice.
+  public long episodeBits() {
+    return AlertIds.episodeBits(
+        in.array(),
+        groupOffset,
+        zoneOffset,
+        zoneLength,
+        openingRevision(),
+        epoch - epochsSince,
+        seq - seqsSince);
+  }
+
   public Alert toAlert() {
     return toAlert(null);
   }
@@ -258,10 +270,7 @@ public final class AlertItems {
         device,
         zone,
         revision,
-        notice != null
-            ? noticeEpisode
-            : AlertIds.episode(
-                operator, device, zone, openingRevision(), epoch - epochsSince, seq - seqsSince),
+        notice != null ? noticeEpisode : AlertIds.episode(episodeBits()),
         epoch,
         seq,
         decidedSeq,

@@ -40,6 +40,11 @@ public record AlertTypes(int bits) {
     return (bits >>> type.ordinal() & 1) != 0;
   }
 
+  /// Otherwise it has only notices.
+  public boolean hasAnyUsual() {
+    return (bits & USUAL.bits) != 0;
+  }
+
   /// The groups with only the wanted alerts. If that is all of them, it is the same array.
   public byte[] keep(byte[] groups) {
     AlertCursor group = AlertCursor.over(groups);
@@ -60,6 +65,12 @@ public record AlertTypes(int bits) {
       }
     } while (group.next());
     return kept.toByteArray();
+  }
+
+  /// False for a group with no alerts, for a notice of another type, and for any other group if
+  /// only notices are wanted. It moves the walk on.
+  public boolean mayHaveAnyOf(AlertItems group) {
+    return group.next() && (group.type().isNotice() ? has(group.type()) : hasAnyUsual());
   }
 
   /// A notice is alone in its group, so the first item tells.

@@ -5,10 +5,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /// Appends to a file past the page cache, for bytes that are written once and seldom read. Cached,
 /// they would cost a fresh page and a copy each, and push the mapped zones out of memory.
@@ -16,6 +20,7 @@ import java.nio.file.Path;
 /// The disk takes only whole blocks, so until [#close] the file may end in zeros. Not thread-safe.
 public final class UncachedOutput extends OutputStream {
   private static final int BLOCK_BYTES = 4096;
+  private static final int FILL_BYTES = 1 << 20;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
   private static final OpenOption DIRECT = directOption();
 
@@ -27,10 +32,18 @@ public final class UncachedOutput extends OutputStream {
   private long bufferOffset;
   private boolean synced = true;
 
+  /// Writes all of an empty file, and syncs it. `content` stays on the caller's thread.
+  public static void fill(Path file, DurableFiles.Content content) throws IOException {
+    try (Arena arena = Arena.ofConfined();
+        var out = new UncachedOutput(file, arena.allocate(FILL_BYTES).asByteBuffer())) {
+      content.writeTo(out);
+    }
+  }
+
   /// The file must exist. `scratch` is a direct buffer of at least two blocks, lent until [#close].
   public UncachedOutput(Path file, ByteBuffer scratch) throws IOException {
     buffer = scratch.alignedSlice(BLOCK_BYTES);
-    channel = open(file, buffer.slice(0, BLOCK_BYTES));
+    channel = open(file, READ, WRITE);
     long size = channel.size();
     int tailBytes = (int) (size % BLOCK_BYTES);
     bufferOffset = size - tailBytes;
@@ -94,15 +107,17 @@ public final class UncachedOutput extends OutputStream {
     bufferOffset += end - tailBytes;
   }
 
-  /// Some file systems have no direct I/O, or only in larger blocks. They get the same writes,
-  /// cached.
-  private static FileChannel open(Path file, ByteBuffer block) throws IOException {
+  /// Opens a file past the page cache, to be read or written in whole blocks of 4,096 bytes. Some
+  /// file systems have no direct I/O, or only in larger blocks. They get the same calls, cached.
+  public static FileChannel open(Path file, OpenOption... options) throws IOException {
+    Set<OpenOption> all = new HashSet<>(List.of(options));
     try (FileChannel trial = FileChannel.open(file, READ, DIRECT)) {
-      trial.read(block, 0);
+      trial.read(ByteBuffer.allocate(BLOCK_BYTES), 0);
+      all.add(DIRECT);
     } catch (IOException | UnsupportedOperationException _) {
-      return FileChannel.open(file, READ, WRITE);
+      // It is opened as usual, which reports any other fault.
     }
-    return FileChannel.open(file, READ, WRITE, DIRECT);
+    return FileChannel.open(file, all);
   }
 
   /// Naming it in source draws a warning from javac that cannot be suppressed.

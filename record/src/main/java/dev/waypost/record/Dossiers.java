@@ -75,8 +75,7 @@ public final class Dossiers {
       Dossier dossier = Dossier.fromBytes(note);
       if (slots.contains(dossier.slot())) {
         hashes.addTo(hashOf(dossier), 1);
-        noteNeed(dossier, note);
-        count(dossier.operator(), heapBytesOf(keyOf(dossier.operator(), dossier.device())));
+        list(dossier, keyOf(dossier.operator(), dossier.device()), note, 0);
       } else {
         notes.remove(keyOf(dossier.operator(), dossier.device()));
       }
@@ -261,7 +260,11 @@ public final class Dossiers {
   }
 
   private Dossier get(byte[] key) {
-    return get(DeviceKey.operator(key, 0), DeviceKey.device(key, 0));
+    String operator = DeviceKey.operator(key, 0);
+    String device = DeviceKey.device(key, 0);
+    return hashes.containsKey(DeviceKey.tableHash(key, 0))
+        ? get(operator, device)
+        : Dossier.empty(operator, device);
   }
 
   /// The open stays that an erasure has ended, by their episodes.
@@ -389,18 +392,26 @@ public final class Dossiers {
 
   private void put(Dossier dossier) {
     String key = keyOf(dossier.operator(), dossier.device());
-    long hash = hashOf(dossier);
-    byte[] note = dossier.toBytes();
-    long bytesBefore = heapBytesOf(key);
-    noteNeed(dossier, note);
-    if (!dossier.isEmpty()) {
-      if (notes.put(key, note) == null) {
-        hashes.addTo(hash, 1);
-      }
-    } else if (notes.remove(key) != null && hashes.addTo(hash, -1) == 1) {
-      hashes.remove(hash);
+    byte[] note = dossier.isEmpty() ? null : dossier.toBytes();
+    byte[] before = note == null ? notes.remove(key) : notes.put(key, note);
+    long bytesBefore = before == null ? 0 : heapBytesOf(key, before, needy.containsKey(key));
+    list(dossier, key, note, bytesBefore);
+    if (before == null && note != null) {
+      hashes.addTo(hashOf(dossier), 1);
+    } else if (before != null && note == null && hashes.addTo(hashOf(dossier), -1) == 1) {
+      hashes.remove(hashOf(dossier));
     }
-    count(dossier.operator(), heapBytesOf(key) - bytesBefore);
+  }
+
+  /// Notes a dossier's need and its memory.
+  private void list(Dossier dossier, String key, byte @Nullable [] note, long bytesBefore) {
+    boolean isNeedy = dossier.need() != Dossier.Need.NOTHING;
+    if (isNeedy && note != null) {
+      needy.put(key, note);
+    } else if (bytesBefore > 0) {
+      needy.remove(key);
+    }
+    count(dossier.operator(), (note == null ? 0 : heapBytesOf(key, note, isNeedy)) - bytesBefore);
   }
 
   /// An estimate for each operator that has dossiers. For any thread.
@@ -409,25 +420,13 @@ public final class Dossiers {
   }
 
   /// One that needs anything is listed again here, and again in its owner's [Agenda].
-  private long heapBytesOf(String key) {
-    byte[] note = notes.get(key);
-    return note == null
-        ? 0
-        : (needy.containsKey(key) ? 3 : 1) * (150L + key.length() + note.length);
+  private static long heapBytesOf(String key, byte[] note, boolean isNeedy) {
+    return (isNeedy ? 3 : 1) * (150L + key.length() + note.length);
   }
 
   private void count(String operator, long bytes) {
     if (bytes != 0) {
       heapBytes.merge(operator, bytes, (had, more) -> had + more == 0 ? null : had + more);
-    }
-  }
-
-  private void noteNeed(Dossier dossier, byte[] note) {
-    String key = keyOf(dossier.operator(), dossier.device());
-    if (dossier.need() == Dossier.Need.NOTHING) {
-      needy.remove(key);
-    } else {
-      needy.put(key, note);
     }
   }
 

@@ -1,10 +1,13 @@
 package dev.waypost.store;
 
 import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertItems;
+import dev.waypost.model.AlertTypes;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +27,11 @@ public final class AlertLog {
 
   /// It also ends after so many archived segments, so that a quiet operator's comes in time.
   static final int MOST_OBJECTS = 16;
+
+  /// Or after so many of any kind, or after passing over so many groups.
+  private static final int MOST_SEGMENTS = 256;
+
+  private static final int MOST_PASSED = 200_000;
 
   /// @param groups for an [AlertCursor]
   /// @param next where to go on
@@ -79,10 +87,22 @@ public final class AlertLog {
     }
   }
 
-  private record Alerts(ByteWriter out) implements Gatherer {
+  private static final class Alerts implements Gatherer {
+    private final ByteWriter out = new ByteWriter();
+    private final AlertTypes types;
+
+    /// The alerts of the group that was last counted.
+    private int count;
+
+    Alerts(AlertTypes types) {
+      this.types = types;
+    }
+
     @Override
     public int count(AlertCursor group) {
-      return group.count();
+      AlertItems items = group.items();
+      count = items.count();
+      return types.equals(AlertTypes.ALL) || types.mayHaveAnyOf(items) ? count : 0;
     }
 
     @Override
@@ -92,7 +112,7 @@ public final class AlertLog {
 
     @Override
     public void take(AlertCursor group, int from, int to) {
-      if (to - from == group.count()) {
+      if (to - from == count) {
         out.raw(group.array(), group.offset(), group.length());
       } else {
         group.slice(from, to, out);
@@ -144,12 +164,27 @@ public final class AlertLog {
   public Page read(
       @Nullable String operator, SlotRange slots, AlertPlace from, long throughStamp, int limit)
       throws IOException {
-    return read(operator, slots, from, throughStamp, limit, new Alerts(new ByteWriter()));
+    return read(operator, AlertTypes.ALL, slots, from, throughStamp, limit);
+  }
+
+  /// The same, without the groups that plainly have none of some types.
+  public Page read(
+      @Nullable String operator,
+      AlertTypes types,
+      SlotRange slots,
+      AlertPlace from,
+      long throughStamp,
+      int limit)
+      throws IOException {
+    return read(operator, AlertKeys.of(types), slots, from, throughStamp, limit, new Alerts(types));
   }
 
   /// The same for any kind of item.
+  ///
+  /// @param notices if only some notices are wanted, their [AlertKeys]
   Page read(
       @Nullable String operator,
+      int @Nullable [] notices,
       SlotRange slots,
       AlertPlace from,
       long throughStamp,
@@ -183,10 +218,15 @@ public final class AlertLog {
         start.stamp(),
         new Wanted(
             id -> id.afterStamp() < reach, operator == null ? AlertRecords.SAMPLE : operator),
-        records ->
-            operator == null
-                ? records.forEach(start, scan)
-                : records.forEach(records.list(operator, null), start, scan));
+        records -> {
+          IntList listed = notices == null ? null : records.notices(operator, notices);
+          if (listed != null) {
+            return records.forEach(listed, start, scan);
+          }
+          return operator == null
+              ? records.forEach(start, scan)
+              : records.forEachOf(operator, start, scan);
+        });
     AlertPlace end = AlertPlace.after(reach);
     AlertPlace next = scan.full || end.isBefore(start) ? scan.next : end;
     return new Page(items.groups(), scan.alerts, next, !scan.full && reach == through, false);
@@ -217,8 +257,9 @@ public final class AlertLog {
   /// The last stamp that a page from this one may come to.
   private static long reachOf(SegmentSeries.View<AlertHead> view, long fromStamp) {
     int objects = 0;
+    int segments = 0;
     for (Segment<AlertHead> segment : segmentsFrom(view, fromStamp)) {
-      if (segment.id().isArchived() && ++objects == MOST_OBJECTS) {
+      if ((segment.id().isArchived() && ++objects == MOST_OBJECTS) || ++segments == MOST_SEGMENTS) {
         return segment.id().lastStamp();
       }
     }
@@ -259,10 +300,18 @@ public final class AlertLog {
     SegmentSeries.View<AlertHead> view = series.view();
     return stamp == 0 || stamp < view.headAfterStamp()
         ? Optional.empty()
-        : Optional.of(view.head().alertedAfter(stamp));
+        : Optional.of(view.head().records().alertedAfter(stamp));
   }
 
-  /// The same, but it reads up to a page of segments before it gives up.
+  /// Whether anyone may have had any, as far as [#alertedAfter] would tell.
+  public Optional<Boolean> hasAlertsAfter(long stamp) {
+    SegmentSeries.View<AlertHead> view = series.view();
+    return stamp == 0 || stamp < view.headAfterStamp()
+        ? Optional.empty()
+        : Optional.of(view.head().lastStamp() > stamp);
+  }
+
+  /// As [#alertedAfter], but it reads up to a page of segments before it gives up.
   public Optional<Set<String>> readAlertedAfter(long stamp) throws IOException {
     Optional<Set<String>> known = alertedAfter(stamp);
     if (known.isPresent() || stamp == 0) {
@@ -465,6 +514,7 @@ public final class AlertLog {
     private final AlertCursor group = new AlertCursor();
     private final Gatherer items;
     private int alerts;
+    private int seen;
     private AlertPlace next;
     private boolean full;
 
@@ -480,6 +530,11 @@ public final class AlertLog {
     @Override
     public boolean visit(AlertRecords.Stored record) {
       if (record.stamp() > throughStamp) {
+        return false;
+      }
+      if (++seen - alerts > MOST_PASSED && record.group() > 0) {
+        full = true;
+        next = new AlertPlace(record.stamp(), record.group(), 0);
         return false;
       }
       if (record.group() == 0

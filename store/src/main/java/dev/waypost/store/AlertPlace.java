@@ -10,10 +10,8 @@ public record AlertPlace(long stamp, int group, int alert) implements Comparable
   /// Before the oldest alert that is kept, whichever that is.
   public static final AlertPlace START = new AlertPlace(0, 0, 0);
 
-  private static final Comparator<AlertPlace> ORDER =
-      Comparator.comparingLong(AlertPlace::stamp)
-          .thenComparingInt(AlertPlace::group)
-          .thenComparingInt(AlertPlace::alert);
+  private static final Comparator<AlertPlace> WITHIN_ENTRY =
+      Comparator.comparingInt(AlertPlace::group).thenComparingInt(AlertPlace::alert);
 
   /// The place after all the alerts of the entry with this stamp.
   public static AlertPlace after(long stamp) {
@@ -26,7 +24,9 @@ public record AlertPlace(long stamp, int group, int alert) implements Comparable
 
   @Override
   public int compareTo(AlertPlace other) {
-    return ORDER.compare(this, other);
+    return stamp != other.stamp
+        ? Long.compare(stamp, other.stamp)
+        : WITHIN_ENTRY.compare(this, other);
   }
 
   public void writeTo(ByteWriter out) {

@@ -44,12 +44,20 @@ interface AlertRecords {
     return "\n\n" + operator;
   }
 
+  /// Whether a list is that of an operator's groups.
+  static boolean isOperator(String list) {
+    return !list.equals(SAMPLE) && !list.startsWith(amendmentsOf(""));
+  }
+
   static void write(
       ByteWriter body, long stampRise, int group, byte[] bytes, int offset, int length) {
     body.varint(stampRise).varint(group).blob(bytes, offset, length);
   }
 
   long afterStamp();
+
+  /// Whether its file has [AlertIndex]es, or will have.
+  boolean isIndexed() throws IOException;
 
   /// The length of all the records together.
   int size() throws IOException;
@@ -60,13 +68,15 @@ interface AlertRecords {
   /// correction or amendment that the selection picks.
   IntList list(String name, @Nullable Selection selection) throws IOException;
 
+  /// Where the groups start, of an operator or of all, that may be notices with these [AlertKeys].
+  /// Null if any may be.
+  @Nullable IntList notices(@Nullable String operator, int[] keys) throws IOException;
+
   /// The names of the lists.
   Set<String> names() throws IOException;
 
   default List<String> alertedOperators() throws IOException {
-    return names().stream()
-        .filter(name -> !name.equals(SAMPLE) && !name.startsWith(amendmentsOf("")))
-        .toList();
+    return names().stream().filter(AlertRecords::isOperator).toList();
   }
 
   default List<String> amendedOperators() throws IOException {
@@ -80,8 +90,9 @@ interface AlertRecords {
   /// The bytes that a list's records take.
   long weight(String name) throws IOException;
 
+  /// A file goes on for more than a header after its last record.
   default Stored record(int offset) throws IOException {
-    var header = new ByteReader(read(offset, Math.min(MAX_HEADER_BYTES, size() - offset)));
+    var header = new ByteReader(read(offset, MAX_HEADER_BYTES));
     long stamp = afterStamp() + header.varint();
     int group = header.count();
     int length = header.count();
@@ -97,6 +108,11 @@ interface AlertRecords {
       }
     }
     return true;
+  }
+
+  /// The same for all of an operator's groups.
+  default boolean forEachOf(String operator, AlertPlace from, Visitor visitor) throws IOException {
+    return forEach(list(operator, null), from, visitor);
   }
 
   /// Visits every record from a place on, and returns whether it came to the end of them.

@@ -1,7 +1,6 @@
 package dev.waypost.store;
 
 import dev.waypost.model.ByteReader;
-import dev.waypost.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
@@ -17,61 +16,24 @@ import org.jspecify.annotations.Nullable;
 /// chunk = visit filter | blob of (varint rise in offset)*
 /// ```
 ///
-/// The sample's list comes first, so its offset is the size of the records.
+/// The sample's list comes first, so its offset is the size of the records. In an indexed segment,
+/// an operator's list of more than one chunk has an [AlertIndex], and filters of times alone. The
+/// sample's index has everyone's notices.
 final class AlertSegment implements AlertRecords {
-  private static final int CHUNK_RECORDS = 32;
-
-  record Listed(IntList offsets, long weight) {}
+  static final int CHUNK_RECORDS = 32;
 
   private final PageReader file;
   private final long afterStamp;
-  private final int size;
+  private int size = -1;
 
-  AlertSegment(PageReader file, long afterStamp) throws IOException {
+  AlertSegment(PageReader file, long afterStamp) {
     this.file = file;
     this.afterStamp = afterStamp;
-    SegmentDirectory.Extent sample = SegmentDirectory.find(file, SAMPLE);
-    size = sample == null ? 0 : (int) sample.offset();
   }
 
-  /// `lists` is in order of name.
-  static void write(byte[] records, int size, Map<String, Listed> lists, PageWriter out)
-      throws IOException {
-    out.write(records, 0, size);
-    var directory = new SegmentDirectory();
-    var chunks = new ByteWriter();
-    var rises = new ByteWriter();
-    var filter = new VisitFilter.Builder();
-    var in = new ByteReader(records, 0, size);
-    for (Map.Entry<String, Listed> list : lists.entrySet()) {
-      IntList offsets = list.getValue().offsets();
-      chunks.clear();
-      for (int first = 0; first < offsets.size(); first += CHUNK_RECORDS) {
-        rises.clear();
-        for (int i = first; i < Math.min(first + CHUNK_RECORDS, offsets.size()); i++) {
-          rises.varint(offsets.getInt(i) - (i == first ? 0 : offsets.getInt(i - 1)));
-          if (!list.getKey().equals(SAMPLE)) {
-            in.position(offsets.getInt(i));
-            addRecord(in, filter);
-          }
-        }
-        filter.drainTo(chunks);
-        chunks.blob(rises.array(), 0, rises.size());
-      }
-      directory.add(list.getKey(), chunks, list.getValue().weight(), out);
-    }
-    directory.finish(out);
-  }
-
-  private static void addRecord(ByteReader record, VisitFilter.Builder filter) {
-    record.varint();
-    boolean amendment = record.count() == 0;
-    int length = record.count();
-    if (amendment) {
-      filter.addAmendment(new ByteReader(record.array(), record.position(), length));
-    } else {
-      filter.addGroup(record.array(), record.position(), length);
-    }
+  @Override
+  public boolean isIndexed() throws IOException {
+    return file.isIndexed();
   }
 
   @Override
@@ -80,7 +42,11 @@ final class AlertSegment implements AlertRecords {
   }
 
   @Override
-  public int size() {
+  public int size() throws IOException {
+    if (size < 0) {
+      SegmentDirectory.Extent sample = SegmentDirectory.find(file, SAMPLE);
+      size = sample == null ? 0 : (int) sample.offset();
+    }
     return size;
   }
 
@@ -91,13 +57,26 @@ final class AlertSegment implements AlertRecords {
 
   @Override
   public IntList list(String name, @Nullable Selection selection) throws IOException {
+    int[] keys =
+        selection != null && AlertRecords.isOperator(name) ? AlertKeys.of(selection) : null;
+    IntList indexed = keys == null ? null : AlertIndex.find(file, name, keys);
+    return indexed == null ? filtered(name, selection) : indexed;
+  }
+
+  @Override
+  public @Nullable IntList notices(@Nullable String operator, int[] keys) throws IOException {
+    return AlertIndex.find(file, operator == null ? SAMPLE : operator, keys);
+  }
+
+  private IntList filtered(String name, @Nullable Selection selection) throws IOException {
     var offsets = new IntArrayList();
-    SegmentDirectory.Extent extent = SegmentDirectory.find(file, name);
+    long[] extent =
+        KeptIndexes.find(file, name, found -> new long[] {found.offset(), found.length()});
     if (extent == null) {
       return offsets;
     }
     VisitFilter filter = selection == null ? null : new VisitFilter(selection);
-    for (ByteReader in = extent.read(file); in.hasMore(); ) {
+    for (var in = new ByteReader(file.read(extent[0], (int) extent[1])); in.hasMore(); ) {
       boolean wanted = filter == null ? VisitFilter.skip(in) : filter.mayMatch(in);
       int end = in.count() + in.position();
       for (int offset = 0; wanted && in.position() < end; ) {
@@ -111,7 +90,7 @@ final class AlertSegment implements AlertRecords {
 
   /// Adds the periods outside which [#list] gives nothing for a selection.
   void addVisitTimesTo(Hours.Builder times) throws IOException {
-    for (SegmentDirectory.Extent list : SegmentDirectory.readAll(file).values()) {
+    for (SegmentDirectory.Extent list : lists().values()) {
       for (ByteReader in = list.read(file); in.hasMore(); in.skip(in.count())) {
         VisitFilter.addPeriodTo(times, in);
       }
@@ -120,7 +99,13 @@ final class AlertSegment implements AlertRecords {
 
   @Override
   public Set<String> names() throws IOException {
-    return SegmentDirectory.readAll(file).keySet();
+    return lists().keySet();
+  }
+
+  private Map<String, SegmentDirectory.Extent> lists() throws IOException {
+    Map<String, SegmentDirectory.Extent> all = SegmentDirectory.readAll(file);
+    all.keySet().removeIf(AlertIndex::isName);
+    return all;
   }
 
   @Override

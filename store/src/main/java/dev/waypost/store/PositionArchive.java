@@ -8,7 +8,6 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -255,8 +254,8 @@ public final class PositionArchive {
     if (selection.device() == null) {
       return SegmentDirectory.find(part.pages(), selection.operator()) != null;
     }
-    long rank = CodedTrack.rankOf(DeviceKey.of(selection.operator(), selection.device()), 0);
-    return PositionSegment.forEach(part.pages(), selection.operator(), rank, rank + 1, _ -> true);
+    byte[] key = DeviceKey.of(selection.operator(), selection.device());
+    return PositionSegment.forDevice(part.pages(), key, _ -> true);
   }
 
   static long takenAtMillis(PositionCursor row) {
@@ -316,7 +315,10 @@ public final class PositionArchive {
     boolean file(PageReader file) throws IOException {
       for (String name :
           wantsAll() ? SegmentDirectory.readAll(file).keySet() : List.of(selection.operator())) {
-        if (enter(name) && !PositionSegment.forEach(file, name, rank, endRank, this::visit)) {
+        if (enter(name)
+            && !(key == null
+                ? PositionSegment.forEach(file, name, rank, endRank, this::visit)
+                : PositionSegment.forDevice(file, key, this::visit))) {
           return false;
         }
       }
@@ -349,9 +351,6 @@ public final class PositionArchive {
     }
 
     private boolean visit(CodedTrack track) {
-      if (key != null && !Arrays.equals(key, track.key())) {
-        return true;
-      }
       if (track.rank() != rank) {
         rank = track.rank();
         rowsAtRank = 0;

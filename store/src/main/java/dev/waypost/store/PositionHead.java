@@ -36,21 +36,24 @@ final class PositionHead implements Head {
   /// For each bin, the address up to which its operators are listed.
   private final int[] listed = new int[RowLog.BINS];
 
-  /// It expects rows of these `slots`, and as many as the `previous` head had.
+  /// It expects rows of these `slots`, and goes on from the `previous` head.
   PositionHead(
       long afterStamp, SlotRange slots, SegmentSizes sizes, @Nullable PositionHead previous) {
     this.afterStamp = afterStamp;
     this.sizes = sizes;
     log = new RowLog(slots, previous == null ? 0 : previous.log.words());
+    if (previous != null) {
+      log.changeHindrances(previous.log.latestHindrances());
+    }
   }
 
   void append(long arrival, long version, PositionBatch batch) {
     log.add(arrival, version, batch);
   }
 
-  /// Holds for the rows that are appended from now on.
-  void setHindrances(Map<String, Hindrance> all) {
-    log.setHindrances(all);
+  /// These operators have these in the rows that are appended from now on.
+  void changeHindrances(Map<String, Hindrance> changed) {
+    log.changeHindrances(changed);
   }
 
   /// For rows that hold their own times and version.

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Halves;
 import dev.waypost.model.SlotRange;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
@@ -35,17 +37,86 @@ final class PositionSegment {
     if (extent == null) {
       return true;
     }
-    ByteReader index = extent.read(file);
-    for (long lastRank = 0; index.hasMore() && lastRank < toRank; ) {
-      lastRank += index.varint();
-      long offset = index.varint();
-      int length = index.count();
-      if (lastRank >= fromRank
-          && !visitBlock(
-              file.read(offset, length),
-              operator.getBytes(UTF_8),
-              track -> track.rank() < fromRank || track.rank() >= toRank || visitor.visit(track))) {
+    byte[] name = operator.getBytes(UTF_8);
+    return forEachBlock(
+        file,
+        readIndex(extent.read(file)),
+        fromRank,
+        toRank,
+        block ->
+            visitBlock(
+                block,
+                name,
+                track ->
+                    track.rank() < fromRank || track.rank() >= toRank || visitor.visit(track)));
+  }
+
+  /// Visits the track of the device with this key, if it has one, and returns whether to go on.
+  static boolean forDevice(PageReader file, byte[] key, CodedTrack.Visitor visitor)
+      throws IOException {
+    long[] index =
+        KeptIndexes.find(file, DeviceKey.operator(key, 0), extent -> readIndex(extent.read(file)));
+    long rank = CodedTrack.rankOf(key, 0);
+    return index == null
+        || forEachBlock(file, index, rank, rank + 1, block -> visitIn(block, key, rank, visitor));
+  }
+
+  /// For each block, its last rank and its length as [Halves], and then its offset.
+  private static long[] readIndex(ByteReader in) {
+    var index = new LongArrayList();
+    for (long lastRank = 0; in.hasMore(); ) {
+      lastRank += in.varint();
+      long offset = in.varint();
+      index.add(Halves.pair((int) lastRank, in.count()));
+      index.add(offset);
+    }
+    return index.toLongArray();
+  }
+
+  private static boolean forEachBlock(
+      PageReader file,
+      long[] index,
+      long fromRank,
+      long toRank,
+      SegmentReads.Visitor<byte[]> visitor)
+      throws IOException {
+    int first = 0;
+    for (int end = index.length / 2; first < end; ) {
+      int middle = (first + end) >>> 1;
+      if (index[2 * middle] >>> Integer.SIZE < fromRank) {
+        first = middle + 1;
+      } else {
+        end = middle;
+      }
+    }
+    long lastRank = first == 0 ? 0 : index[2 * first - 2] >>> Integer.SIZE;
+    for (int at = 2 * first; at < index.length && lastRank < toRank; at += 2) {
+      lastRank = index[at] >>> Integer.SIZE;
+      if (!visitor.visit(file.read(index[at + 1], Halves.low(index[at])))) {
         return false;
+      }
+    }
+    return true;
+  }
+
+  /// It compares ids as they lie, and so neither puts any together nor hashes it.
+  private static boolean visitIn(byte[] block, byte[] key, long rank, CodedTrack.Visitor visitor)
+      throws IOException {
+    int device = DeviceKey.deviceOffset(key, 0);
+    int matched = 0;
+    for (var in = new ByteReader(block); in.hasMore(); ) {
+      int shared = in.count();
+      int restLength = in.count();
+      int rest = in.skip(restLength);
+      int length = in.count();
+      int bits = in.skip(length);
+      if (shared <= matched) {
+        int differs =
+            Arrays.mismatch(block, rest, rest + restLength, key, device + shared, key.length);
+        if (differs < 0) {
+          return visitor.visit(new CodedTrack(rank, key, block, bits, length));
+        }
+        matched = shared + differs;
       }
     }
     return true;
@@ -125,7 +196,7 @@ final class PositionSegment {
         operator.getValue().endBlock();
         directory.add(operator.getKey(), operator.getValue().index, 0, out);
       }
-      directory.finish(out);
+      directory.finish(out, PageReader.FORMAT);
     }
 
     /// One operator's.

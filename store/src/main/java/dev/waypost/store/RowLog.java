@@ -68,9 +68,13 @@ final class RowLog {
     return chunks.words();
   }
 
-  /// Holds for the batches from the next on.
-  synchronized void setHindrances(Map<String, Hindrance> all) {
-    hindrances.add(batchCount, all);
+  /// These operators have these from the next batch on.
+  synchronized void changeHindrances(Map<String, Hindrance> changed) {
+    hindrances.add(batchCount, changed);
+  }
+
+  Map<String, Hindrance> latestHindrances() {
+    return hindrances.latest();
   }
 
   synchronized void add(long arrival, long version, PositionBatch batch) {

@@ -36,7 +36,7 @@ final class SegmentDirectory {
   }
 
   /// Writes the directory and ends the file.
-  void finish(PageWriter out) throws IOException {
+  void finish(PageWriter out, int format) throws IOException {
     var root = new ByteWriter();
     var leaf = new ByteWriter();
     int written = 0;
@@ -55,7 +55,7 @@ final class SegmentDirectory {
         leaf.clear();
       }
     }
-    out.finish(root);
+    out.finish(root, format);
   }
 
   static @Nullable Extent find(PageReader file, String name) throws IOException {

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.MalformedException;
+import dev.waypost.model.UncachedOutput;
+import dev.waypost.store.PageReader.Use;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -177,21 +179,36 @@ public final class SegmentFolder {
 
   /// Copies a segment here, over any file of that name, if every page of the copy passes its check.
   public void fetch(SegmentId segment, Source source) throws IOException {
-    Path copy = newDraft(segment);
+    writeByDraft(
+        segment,
+        copy -> {
+          UncachedOutput.fill(copy, out -> copyChunks(source, segment, out));
+          verify(segment, copy);
+        });
+  }
+
+  private static void copyChunks(Source source, SegmentId segment, OutputStream out)
+      throws IOException {
+    long offset = 0;
+    for (int last = CHUNK_BYTES; last == CHUNK_BYTES; offset += last) {
+      byte[] chunk = source.chunk(segment.fileName(), offset);
+      out.write(chunk);
+      last = chunk.length;
+    }
+  }
+
+  private interface Drafting {
+    /// Fills and syncs an empty file.
+    void fill(Path draft) throws IOException;
+  }
+
+  private void writeByDraft(SegmentId segment, Drafting drafting) throws IOException {
+    Path draft = newDraft(segment);
     try {
-      try (OutputStream out = Files.newOutputStream(copy)) {
-        long offset = 0;
-        for (int last = CHUNK_BYTES; last == CHUNK_BYTES; offset += last) {
-          byte[] chunk = source.chunk(segment.fileName(), offset);
-          out.write(chunk);
-          last = chunk.length;
-        }
-      }
-      DurableFiles.sync(copy);
-      verify(segment, copy);
-      DurableFiles.move(copy, file(segment));
+      drafting.fill(draft);
+      DurableFiles.move(draft, file(segment));
     } finally {
-      Files.deleteIfExists(copy);
+      Files.deleteIfExists(draft);
     }
   }
 
@@ -228,25 +245,29 @@ public final class SegmentFolder {
 
   /// Reads a whole segment file, and throws [DamagedSegmentException] if any of it is wrong.
   public static void verify(Path file, Manifest listing) throws IOException {
-    verify(file, listing.lengths().get(String.valueOf(file.getFileName())));
+    verify(file, listing.lengths().get(String.valueOf(file.getFileName())), Use.CACHED);
+  }
+
+  void verify(SegmentId segment) throws IOException {
+    verify(segment, Use.PASSING);
   }
 
   /// It compares a file with the other copies even if its length is listed.
-  void verify(SegmentId segment) throws IOException {
+  void verify(SegmentId segment, Use use) throws IOException {
     if (segment.isRepacked() && lengths.containsKey(segment.fileName())) {
       var _ = isKnownWhole(segment);
     }
-    verify(file(segment), lengthOf(segment));
+    verify(file(segment), lengthOf(segment), use);
   }
 
   void verify(SegmentId segment, Path file) throws IOException {
-    verify(file, lengths.get(segment.fileName()));
+    verify(file, lengths.get(segment.fileName()), Use.PASSING);
   }
 
-  private static void verify(Path file, @Nullable Long length) throws IOException {
+  private static void verify(Path file, @Nullable Long length, Use use) throws IOException {
     DiskThreads.run(
         () -> {
-          try (var reader = PageReader.of(file, length)) {
+          try (var reader = PageReader.of(file, length, use)) {
             reader.verify();
             return true;
           }
@@ -254,9 +275,13 @@ public final class SegmentFolder {
   }
 
   PageReader open(SegmentId segment) throws IOException {
+    return open(segment, Use.CACHED);
+  }
+
+  PageReader open(SegmentId segment, Use use) throws IOException {
     return segment.isArchived()
         ? archive.open(segment)
-        : PageReader.of(file(segment), lengthOf(segment));
+        : PageReader.of(file(segment), lengthOf(segment), use);
   }
 
   /// The size of a segment's file, or 0 if it has none at the moment.
@@ -266,9 +291,15 @@ public final class SegmentFolder {
 
   /// Two checkpoints with no entry between them write the same file, so writes take turns.
   synchronized void write(SegmentId segment, DurableFiles.Content pages) throws IOException {
-    DurableFiles.write(file(segment), pages);
     if (segment.isRepacked()) {
+      DiskThreads.run(
+          () -> {
+            writeByDraft(segment, draft -> UncachedOutput.fill(draft, pages));
+            return true;
+          });
       lengths.put(segment.fileName(), Files.size(file(segment)));
+    } else {
+      DurableFiles.write(file(segment), pages); // Replicas and reviews are about to read it.
     }
   }
 

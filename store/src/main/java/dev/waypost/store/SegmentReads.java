@@ -1,6 +1,8 @@
 package dev.waypost.store;
 
+import dev.waypost.store.PageReader.Use;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,12 +34,13 @@ record SegmentReads(
   }
 
   boolean forEachPart(SegmentId segment, Visitor<Pack.Part> visitor) throws IOException {
-    return DiskThreads.run(() -> readParts(segment, visitor));
+    return DiskThreads.run(() -> readParts(segment, Use.CACHED, visitor));
   }
 
-  private boolean readParts(SegmentId segment, Visitor<Pack.Part> visitor) throws IOException {
+  private boolean readParts(SegmentId segment, Use use, Visitor<Pack.Part> visitor)
+      throws IOException {
     boolean opened = false;
-    try (PageReader file = folder.open(segment)) {
+    try (PageReader file = folder.open(segment, use)) {
       opened = true;
       return Pack.forEach(segment, file, visitor);
     } catch (DamagedSegmentException e) {
@@ -83,20 +86,21 @@ record SegmentReads(
 
   /// Writes a pack of these segments, which follow one another.
   void merge(List<SegmentId> run, SegmentId merged) throws IOException {
-    folder.write(
-        merged,
-        out -> {
-          Pack pack = new Pack(out);
-          for (SegmentId segment : run) {
-            forEachPart(
-                segment,
-                part -> {
-                  pack.add(part);
-                  return true;
-                });
-          }
-          pack.finish();
-        });
+    folder.write(merged, out -> writePack(run, out));
+  }
+
+  private void writePack(List<SegmentId> run, OutputStream out) throws IOException {
+    Pack pack = new Pack(out);
+    for (SegmentId segment : run) {
+      readParts(
+          segment,
+          Use.PASSING,
+          part -> {
+            pack.add(part);
+            return true;
+          });
+    }
+    pack.finish();
   }
 
   /// Writes another replica's pack from the segments that are here, if they make it up exactly.

@@ -7,13 +7,14 @@ import dev.waypost.model.Hindrance;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
+import dev.waypost.store.PageReader.Use;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -147,7 +148,7 @@ public final class ShardHistory {
             checked,
             folder,
             background,
-            (after, _) -> new AlertHead(after, sizes));
+            (after, previous) -> new AlertHead(after, sizes, previous));
     reads = new SegmentReads(folder, this::segments, damaged::add);
     positions = new PositionArchive(positionSeries, reads);
     alerts = new AlertLog(alertSeries, reads, () -> lastStamp, () -> newestDroppedAlertStamp);
@@ -281,8 +282,9 @@ public final class ShardHistory {
   /// @param editMillis the time of that version
   /// @param reclassified before its rows
   /// @param retired the [DeviceKey]s of the devices that it retires
-  /// @param hindrances by operator, in a map that never changes. Null for an entry of release
-  ///   0.3.0, whose rows are saved as that release saved them
+  /// @param hindrances by operator, those that may have changed since the last entry that this
+  ///   history was given. Null for an entry of release 0.3.0, whose rows are saved as that release
+  ///   saved them
   public record Context(
       long version,
       long editMillis,
@@ -321,16 +323,19 @@ public final class ShardHistory {
     boolean hasEvents = context != null && context.hasEvents();
     newestPositionStamp = rows.size() > 0 || hasEvents ? stamp : newestPositionStamp;
     newestAlertStamp = groupsLength > 0 ? stamp : newestAlertStamp;
-    Set<String> alerted = new HashSet<>();
-    alertSeries.view().head().append(stamp, groups, 0, groupsLength, alerted::add);
+    AlertHead alertHead = alertSeries.view().head();
+    if (context != null && context.rules().has(Provision.ALERT_SEGMENTS_ARE_INDEXED)) {
+      alertHead.setIndexed();
+    }
+    alertHead.append(stamp, groups, 0, groupsLength);
     if (context == null) {
       positionSeries.view().head().append(Arrival.of(stamp), 0, rows);
     } else {
       appendWithEvents(Arrival.of(stamp, context.editMillis(), context.rules()), rows, context);
     }
     lastStamp = stamp;
-    if (!alerted.isEmpty()) {
-      signals.signal(alerted);
+    if (groupsLength > 0) {
+      signals.signal(Set.of());
     }
     alertSeries.cutIfFull(stamp);
     positionSeries.cutIfFull(stamp);
@@ -348,8 +353,8 @@ public final class ShardHistory {
       }
     }
     head.append(events);
-    if (context.hindrances() != null && rows.size() > 0) {
-      head.setHindrances(context.hindrances());
+    if (context.hindrances() != null) {
+      head.changeHindrances(context.hindrances());
     }
     head.append(arrival, context.version(), rows);
     events.clear();
@@ -460,7 +465,7 @@ public final class ShardHistory {
     saved = manifest;
   }
 
-  /// Signalled once an entry's alerts can be read.
+  /// Signalled for any operator, once an entry's alerts can be read.
   public AlertSignals signals() {
     return signals;
   }
@@ -535,16 +540,16 @@ public final class ShardHistory {
   /// Checks every page of a segment, and notes it among the [#damaged] if one is wrong.
   public void scrub(SegmentId segment) throws IOException {
     try {
-      verify(segment);
+      verify(segment, Use.PASSING);
     } catch (DamagedSegmentException _) {
       // It has been noted.
     }
   }
 
-  private void verify(SegmentId segment) throws IOException {
+  private void verify(SegmentId segment, Use use) throws IOException {
     try {
       if (positionSeries.isOnDisk(segment) || alertSeries.isOnDisk(segment)) {
-        folder.verify(segment);
+        folder.verify(segment, use);
       }
     } catch (DamagedSegmentException e) {
       damaged.add(segment);
@@ -559,7 +564,7 @@ public final class ShardHistory {
   public Optional<Path> requireSound(String fileName) throws IOException {
     for (SegmentId segment : segments()) {
       if (!segment.isArchived() && segment.fileName().equals(fileName)) {
-        verify(segment);
+        verify(segment, Use.CACHED);
         return Optional.of(folder.file(segment));
       }
     }
@@ -570,7 +575,7 @@ public final class ShardHistory {
   public void requireFiles() throws IOException {
     for (SegmentId segment : segments()) {
       if (sizeBytes(segment) == 0) {
-        verify(segment);
+        verify(segment, Use.CACHED);
       }
     }
   }

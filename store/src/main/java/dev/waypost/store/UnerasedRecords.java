@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Records as erasure leaves them. Only the two `forEach` methods differ from the source's.
+/// Records as erasure leaves them. Only the `forEach` methods differ from the source's.
 record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecords {
   static AlertRecords of(AlertRecords source, Erased erased) {
     return erased.all().isEmpty() ? source : new UnerasedRecords(source, erased);
@@ -32,6 +32,11 @@ record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecor
   @Override
   public boolean forEach(AlertPlace from, Visitor visitor) throws IOException {
     return source.forEach(from, sifting(visitor));
+  }
+
+  @Override
+  public boolean forEachOf(String operator, AlertPlace from, Visitor visitor) throws IOException {
+    return source.forEachOf(operator, from, sifting(visitor));
   }
 
   /// Whether the source has none of this operator's records that erasure would change. Only a
@@ -146,6 +151,21 @@ record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecor
   @Override
   public long afterStamp() {
     return source.afterStamp();
+  }
+
+  @Override
+  public boolean isIndexed() throws IOException {
+    return source.isIndexed();
+  }
+
+  @Override
+  public @Nullable IntList notices(@Nullable String operator, int[] keys) throws IOException {
+    return source.notices(operator, keys);
+  }
+
+  @Override
+  public Stored record(int offset) throws IOException {
+    return source.record(offset);
   }
 
   @Override

@@ -132,11 +132,13 @@ final class VisitFilter {
       last = Math.max(last, amendment.loggedEnteredAtMillis());
     }
 
-    /// Writes the filter of what was added, and starts another.
-    void drainTo(ByteWriter out) {
-      long[] words = new long[Math.ceilDiv(hashes.size(), IDS_PER_WORD)];
+    /// Writes the filter of what was added, and starts another. Without `ids`, it has one word,
+    /// which every id passes.
+    void drainTo(ByteWriter out, boolean ids) {
+      int count = Math.ceilDiv(hashes.size(), IDS_PER_WORD);
+      long[] words = new long[ids ? count : Math.min(count, 1)];
       for (int i = 0; i < hashes.size(); i++) {
-        words[wordOf(hashes.getLong(i), words.length)] |= bitsOf(hashes.getLong(i));
+        words[wordOf(hashes.getLong(i), words.length)] |= ids ? bitsOf(hashes.getLong(i)) : -1;
       }
       out.signed(words.length == 0 ? 0 : first)
           .signed(words.length == 0 ? 0 : last - first)

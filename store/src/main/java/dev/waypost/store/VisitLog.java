@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /// Reads visits from the alert log. An exit holds the whole of its visit, so there is no second
 /// copy to keep in step, and each [Amendment] and [Correction] is applied on reading.
 public final class VisitLog {
-  /// Nothing indexes episodes, so a search for one goes on in another page after so many others.
+  /// In segments with no index, a search for an episode goes on in another page after so many
+  /// others.
   private static final int MOST_PASSED = 100_000;
 
   /// `next` is null once there are no more. Its `alert` counts a group's alerts in stored order.
@@ -232,7 +233,7 @@ public final class VisitLog {
       @Nullable String operator, SlotRange slots, AlertPlace from, long throughStamp, int limit)
       throws IOException {
     var changes = new ChangePage();
-    AlertLog.Page page = log.read(operator, slots, from, throughStamp, limit, changes);
+    AlertLog.Page page = log.read(operator, null, slots, from, throughStamp, limit, changes);
     int count = changes.settle(period -> overlay(period, from.stamp(), page.next().stamp()));
     return new AlertLog.Page(changes.groups(), count, page.next(), page.complete(), page.expired());
   }

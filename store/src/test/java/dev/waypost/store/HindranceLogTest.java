@@ -22,7 +22,7 @@ class HindranceLogTest {
     for (int batch = 0; batch < 100; batch++) {
       for (int changes = random.nextInt(3); changes > 0; changes--) {
         now = Hindrance.of(random.nextInt(4), 0);
-        log.add(batch, now.equals(Hindrance.NONE) ? Map.of() : Map.of("acme", now));
+        log.add(batch, Map.of("acme", now));
       }
       expected.add(now);
 

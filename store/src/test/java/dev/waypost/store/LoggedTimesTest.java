@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Hindrance;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +78,36 @@ class LoggedTimesTest {
         .extracting(Row::event)
         .contains(RETIRED, RECLASSIFIED);
     assertThat(read(history, false)).hasSize(500).extracting(Row::event).containsOnly(NONE);
+  }
+
+  @Test
+  void aHindranceHoldsThroughCutsUntilItChanges() throws IOException {
+    ShardHistory history = open(Manifest.empty(SlotRange.ALL));
+    List<Map<String, Hindrance>> changes =
+        List.of(
+            Map.of("acme", new Hindrance(5, 7, true)),
+            Map.of(Hindrance.EVERYONE, new Hindrance(100, 0, false)),
+            Map.of(),
+            Map.of("acme", Hindrance.NONE));
+    for (int seq = 0; seq < changes.size(); seq++) {
+      var rows = new PositionWriter().add(Position.of("acme", "van", seq, START_MILLIS, 52, 21));
+      history.append(
+          (START_MILLIS + seq) * 1000,
+          new PositionBatch().decode(rows.array(), 0, rows.size()),
+          new byte[0],
+          0,
+          new ShardHistory.Context(1, 0, List.of(), List.of(), changes.get(seq)));
+      history.cut();
+    }
+
+    List<Hindrance> saved = new ArrayList<>();
+    history.positions().forEachSince("acme", "van", 0, row -> saved.add(row.hindrance()));
+    assertThat(saved)
+        .containsExactly(
+            new Hindrance(5, 7, true),
+            new Hindrance(105, 7, true),
+            new Hindrance(105, 7, true),
+            new Hindrance(100, 0, false));
   }
 
   private ShardHistory open(Manifest manifest) throws IOException {

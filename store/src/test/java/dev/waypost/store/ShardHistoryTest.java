@@ -379,7 +379,7 @@ class ShardHistoryTest {
     int lastPage = bytes.length - PageReader.PAGE_BYTES;
     int end = lastPage + PageReader.CONTENT_BYTES;
     ByteBuffer.wrap(bytes)
-        .putInt(end - Long.BYTES - Integer.BYTES, PageReader.FORMAT + 1)
+        .putInt(end - Long.BYTES - Integer.BYTES, PageReader.INDEXED_FORMAT + 1)
         .putInt(end, PageReader.checksum(lastPage / PageReader.PAGE_BYTES, bytes, lastPage));
     Files.write(file, bytes);
 

@@ -75,11 +75,12 @@ class VisitChangesTest {
   }
 
   @Test
-  void aSearchForAnEpisodeTakesManyShortStepsAndFindsIt() throws IOException {
+  void aSearchForAnEpisodeWithNoIndexTakesManyShortStepsAndFindsIt() throws IOException {
     String[] zones = IntStream.range(0, 60_000).mapToObj(zone -> "z" + zone).toArray(String[]::new);
     exit(1_000, 2_000, zones);
     exit(3_000, 4_000, zones);
     Visit last = exit(5_000, 6_000, "yard").getFirst();
+    history.cut();
     Selection one = Selection.of(OPERATOR).withEpisode(last.episode());
     VisitLog log = history.visits();
     VisitLog.Page first = log.read(one, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 9);

@@ -94,6 +94,11 @@ final class Detours implements ShardPort {
   }
 
   @Override
+  public void serveWatch(String name, WatchHandler handler) {
+    direct.serveWatch(name, handler);
+  }
+
+  @Override
   public void serveVisits(String name, VisitsHandler handler) {
     direct.serveVisits(name, handler);
   }

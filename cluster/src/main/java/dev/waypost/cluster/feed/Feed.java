@@ -163,7 +163,7 @@ public final class Feed {
       if (mode == Mode.POLLED) {
         shards.branches().follow(slots);
       }
-      var terms = new Pass.Terms(subject, operator, nowStamp(), mode, patience);
+      var terms = new Pass.Terms(subject, operator, nowStamp(), mode, patience, began);
       int limit = room.take();
       Reading reading =
           large
@@ -182,6 +182,9 @@ public final class Feed {
       }
       cursor = page.cursor();
       if (failure == null && !page.caughtUp()) {
+        if (subject.isRare() && System.nanoTime() - deadline > Pass.SEARCH.toNanos()) {
+          return page;
+        }
         continue;
       }
       long left = deadline - System.nanoTime();
@@ -189,7 +192,8 @@ public final class Feed {
         if (confirmed || failure != null || isVouchedFor(operator, cursor, ranges, began)) {
           return page;
         }
-        var last = new Pass.Terms(subject, operator, nowStamp(), Mode.CONFIRMED, FIRST_PATIENCE);
+        var last =
+            new Pass.Terms(subject, operator, nowStamp(), Mode.CONFIRMED, FIRST_PATIENCE, began);
         return (large
                 ? readInRounds(ranges, last, cursor, limit)
                 : readAll(ranges, last, cursor, limit))
@@ -224,7 +228,9 @@ public final class Feed {
     }
     // Close a round for a short cursor, and pass over what it brings: all of that was logged before
     // this returns. This node's clock has no say, and a shard that falls short keeps its place.
-    var terms = new Pass.Terms(Subject.ALERTS, null, nowStamp(), Mode.CONFIRMED, FULL_PATIENCE);
+    var terms =
+        new Pass.Terms(
+            Subject.ALERTS, null, nowStamp(), Mode.CONFIRMED, FULL_PATIENCE, System.nanoTime());
     long round =
         end.runs(slots).stream()
             .mapToLong(run -> run.place().stamp() - 1)
@@ -309,7 +315,9 @@ public final class Feed {
     if (ranges.isEmpty()) {
       throw new UnansweredException("this node has not learned of the shards yet");
     }
-    return ranges.stream().filter(slots::overlaps).map(slots::shared).toList();
+    return slots.equals(SlotRange.ALL)
+        ? ranges
+        : ranges.stream().filter(slots::overlaps).map(slots::shared).toList();
   }
 
   private record Reading(Pass pass, FeedPage page) {}

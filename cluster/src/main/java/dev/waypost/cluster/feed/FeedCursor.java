@@ -5,15 +5,12 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 
 /// A reader's place in the feed: for each run of slots, a place in the log of whichever shard has
 /// them. It names no shard or node, so it outlives failovers and splits. Immutable.
@@ -27,20 +24,28 @@ public final class FeedCursor {
   /// The slots of `slots` are all at `place`.
   public record Run(SlotRange slots, AlertPlace place) {}
 
-  private final NavigableMap<Integer, AlertPlace> places;
+  /// The first slot of each run, in order, and its place.
+  @SuppressWarnings("ArrayRecordComponent") // They never change.
+  private record Places(int[] starts, AlertPlace[] all) {
+    int runAt(int slot) {
+      int found = Arrays.binarySearch(starts, slot);
+      return found < 0 ? ~found - 1 : found;
+    }
+
+    int endOf(int run) {
+      return run + 1 < starts.length ? starts[run + 1] : SlotRange.SLOTS;
+    }
+  }
+
+  private final Places places;
   private final long round;
   private final boolean skipsExpired;
   private final long begunStamp;
   private final int branch;
 
-  private FeedCursor(
-      NavigableMap<Integer, AlertPlace> places,
-      long round,
-      boolean skipsExpired,
-      long begunStamp,
-      int branch) {
+  private FeedCursor(Places places, long round, boolean skipsExpired, long begunStamp, int branch) {
     this.branch = branch;
-    this.places = Collections.unmodifiableNavigableMap(places);
+    this.places = places;
     this.round = round;
     this.skipsExpired = skipsExpired;
     this.begunStamp = begunStamp;
@@ -79,16 +84,15 @@ public final class FeedCursor {
   }
 
   private static FeedCursor everywhere(AlertPlace place) {
-    return new FeedCursor(new TreeMap<>(Map.of(0, place)), 0, false, 0, 0);
+    return new FeedCursor(new Places(new int[] {0}, new AlertPlace[] {place}), 0, false, 0, 0);
   }
 
   /// The runs, cut to fit a range of slots.
   public List<Run> runs(SlotRange range) {
-    List<Run> runs = new ArrayList<>();
-    for (int slot = range.from(); slot < range.to(); ) {
-      int end =
-          Math.min(range.to(), Objects.requireNonNullElse(places.higherKey(slot), SlotRange.SLOTS));
-      runs.add(new Run(new SlotRange(slot, end), placeOf(places, slot)));
+    List<Run> runs = new ArrayList<>(1);
+    for (int slot = range.from(), run = places.runAt(slot); slot < range.to(); run++) {
+      int end = Math.min(range.to(), places.endOf(run));
+      runs.add(new Run(new SlotRange(slot, end), places.all[run]));
       slot = end;
     }
     return runs;
@@ -96,23 +100,31 @@ public final class FeedCursor {
 
   /// This cursor with some slots at another place.
   public FeedCursor with(SlotRange slots, AlertPlace place) {
-    NavigableMap<Integer, AlertPlace> moved = new TreeMap<>(places);
-    moved.subMap(slots.from(), true, slots.to(), true).clear();
-    if (slots.from() == 0 || !placeOf(places, slots.from() - 1).equals(place)) {
-      moved.put(slots.from(), place);
+    int first = places.runAt(slots.from());
+    if (places.endOf(first) >= slots.to() && places.all[first].equals(place)) {
+      return this;
     }
-    if (slots.to() < SlotRange.SLOTS && !placeOf(places, slots.to()).equals(place)) {
-      moved.put(slots.to(), placeOf(places, slots.to()));
+    var starts = new IntArrayList(runCount() + 2);
+    List<AlertPlace> all = new ArrayList<>(runCount() + 2);
+    for (int slot = 0, run = 0; slot < SlotRange.SLOTS; ) {
+      boolean moves = slot == slots.from();
+      AlertPlace next = moves ? place : places.all[run];
+      if (all.isEmpty() || !all.getLast().equals(next)) {
+        starts.add(slot);
+        all.add(next);
+      }
+      int end = places.endOf(run);
+      slot = moves ? slots.to() : slot < slots.from() ? Math.min(end, slots.from()) : end;
+      while (run + 1 < runCount() && places.endOf(run) <= slot) {
+        run++;
+      }
     }
+    var moved = new Places(starts.toIntArray(), all.toArray(AlertPlace[]::new));
     return new FeedCursor(moved, round, skipsExpired, begunStamp, branch);
   }
 
-  private static AlertPlace placeOf(NavigableMap<Integer, AlertPlace> places, int slot) {
-    return Objects.requireNonNull(places.floorEntry(slot)).getValue();
-  }
-
   int runCount() {
-    return places.size();
+    return places.starts.length;
   }
 
   /// The stamp that the shards are being read up to, or 0 between rounds.
@@ -163,16 +175,18 @@ public final class FeedCursor {
   private static FeedCursor readFrom(ByteReader in) {
     boolean skipsExpired = in.bool();
     long round = in.varint();
-    NavigableMap<Integer, AlertPlace> places = new TreeMap<>();
+    var starts = new IntArrayList();
+    List<AlertPlace> all = new ArrayList<>();
     long stamp = round;
     for (int slot = 0; slot < SlotRange.SLOTS; ) {
       int sizeAndWithin = in.count();
       boolean withinEntry = (sizeAndWithin & 1) != 0;
       stamp += in.signed();
-      places.put(
-          slot, new AlertPlace(stamp, withinEntry ? in.count() : 0, withinEntry ? in.count() : 0));
+      starts.add(slot);
+      all.add(new AlertPlace(stamp, withinEntry ? in.count() : 0, withinEntry ? in.count() : 0));
       slot = new SlotRange(slot, slot + (sizeAndWithin >> 1)).to();
     }
+    var places = new Places(starts.toIntArray(), all.toArray(AlertPlace[]::new));
     long begunStamp = in.hasMore() ? in.varint() : 0;
     return new FeedCursor(places, round, skipsExpired, begunStamp, in.hasMore() ? in.count() : 0);
   }

@@ -37,14 +37,19 @@ final class Pass {
 
   private static final int MAX_PAGE_BYTES = 4 << 20;
 
+  /// A search for rare alerts, in segments that have no index, gives up its page after this long.
+  static final Duration SEARCH = Duration.ofSeconds(2);
+
   /// @param nowStamp this node's clock when the pass began
   /// @param patience how long to wait for a wave
+  /// @param begunNanos when the reader asked
   record Terms(
       Subject subject,
       @Nullable String operator,
       long nowStamp,
       ShardFeeds.Mode mode,
-      Duration patience) {
+      Duration patience,
+      long begunNanos) {
     /// Stamps beyond this come from a wrong clock, and are not waited for.
     long horizonStamp() {
       return FeedCursor.stampOf(Instant.now()) + 2_000_000;
@@ -59,14 +64,17 @@ final class Pass {
     }
   }
 
+  private static final Comparator<Task> BY_PLACE = Comparator.comparing(task -> task.run.place());
+  private static final Comparator<Task> BY_SLOTS = Comparator.comparing(task -> task.run.slots());
+
   private final ShardFeeds shards;
   private final FeedCursor from;
   private final Terms terms;
   private final int limit;
   private final boolean closesRound;
   private final long throughStamp;
-  private final Deque<Task> tasks = new ArrayDeque<>();
-  private final ByteWriter groups = new ByteWriter();
+  private final Deque<Task> tasks;
+  private final ByteWriter groups = new ByteWriter(0);
   private FeedCursor cursor;
   private int alerts;
   private boolean anyAnswer;
@@ -88,16 +96,16 @@ final class Pass {
     this.from = from;
     cursor = from;
     throughStamp = from.round() == 0 ? Long.MAX_VALUE : from.round();
-    ranges.stream()
-        .flatMap(shard -> from.runs(shard).stream().map(run -> new Task(shard.from(), run)))
-        .filter(task -> isDue(task.run().place().stamp()))
-        .sorted(
-            Comparator.comparing(
-                Task::run,
-                from.round() == 0
-                    ? Comparator.comparing(Run::place)
-                    : Comparator.comparing(Run::slots)))
-        .forEach(tasks::add);
+    List<Task> due = new ArrayList<>(ranges.size());
+    for (SlotRange shard : ranges) {
+      for (Run run : from.runs(shard)) {
+        if (isDue(run.place().stamp())) {
+          due.add(new Task(shard.from(), run));
+        }
+      }
+    }
+    due.sort(from.round() == 0 ? BY_PLACE : BY_SLOTS);
+    tasks = new ArrayDeque<>(due);
   }
 
   private boolean isDue(long stamp) {
@@ -105,6 +113,7 @@ final class Pass {
   }
 
   Pass run() throws InterruptedException {
+    long beganNanos = System.nanoTime();
     int mostRuns = Math.max(MAX_RUNS, from.runCount() + WAVE_SHARDS);
     while (!tasks.isEmpty() && alerts < limit && groups.size() < MAX_PAGE_BYTES) {
       if (closesRound && (anyAnswer || failure != null) && cursor.runCount() >= mostRuns) {
@@ -112,6 +121,9 @@ final class Pass {
         break;
       }
       wave();
+      if (terms.subject().isRare() && System.nanoTime() - beganNanos > SEARCH.toNanos()) {
+        break;
+      }
     }
     return this;
   }
@@ -142,11 +154,17 @@ final class Pass {
 
   private CompletableFuture<Reply> ask(Task task, int share) {
     Run run = task.run();
+    int room = limit - alerts;
     var request =
         new ShardFeeds.Request(
-            terms.operator(), run.slots(), run.place(), throughStamp, terms.horizonStamp(), share);
-    Supplier<CompletableFuture<Reply>> read =
-        () -> shards.read(task.shard(), terms.subject(), request, terms.mode(), terms.patience());
+            terms.subject(),
+            terms.operator(),
+            run.slots(),
+            run.place(),
+            throughStamp,
+            terms.horizonStamp(),
+            share);
+    Supplier<CompletableFuture<Reply>> read = () -> shards.read(task.shard(), request, terms, room);
     if (task.tick() == 0) {
       return read.get();
     }
@@ -223,6 +241,9 @@ final class Pass {
     boolean caughtUp = finished && failure == null && current;
     FeedCursor next = cursor.inRound(finished ? 0 : cursor.round());
     return new FeedPage(
-        groups.toByteArray(), alerts, caughtUp ? next.skippingNothing() : next, caughtUp);
+        groups.size() == groups.array().length ? groups.array() : groups.toByteArray(),
+        alerts,
+        caughtUp ? next.skippingNothing() : next,
+        caughtUp);
   }
 }

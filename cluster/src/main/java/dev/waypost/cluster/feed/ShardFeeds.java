@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.ReadTurns;
-import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.route.Shards.Freshness;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -46,29 +45,42 @@ final class ShardFeeds {
   /// @param throughStamp where to stop, unless the shard's stamps are already past `horizonStamp`.
   ///   Such a shard has seen a clock jump, and would otherwise never be read.
   record Request(
+      Subject subject,
       @Nullable String operator,
       SlotRange slots,
       AlertPlace from,
       long throughStamp,
       long horizonStamp,
       int limit) {
+    /// Whether all of a shard's alerts, to its end, would do for an answer.
+    boolean wantsNearlyAll() {
+      return operator == null && throughStamp == Long.MAX_VALUE && subject.isNearlyAll();
+    }
+
     byte[] toBytes() {
       var out = new ByteWriter().text(operator == null ? "" : operator);
       slots.writeTo(out);
       from.writeTo(out);
-      return out.varint(throughStamp).varint(horizonStamp).varint(limit).toByteArray();
+      subject.writeTo(out.varint(throughStamp).varint(horizonStamp).varint(limit));
+      return out.toByteArray();
     }
 
-    static Request fromBytes(byte[] bytes) {
+    static Request fromBytes(Subject.Kind kind, byte[] bytes) {
       var in = new ByteReader(bytes);
       String operator = in.text();
+      SlotRange slots = SlotRange.readFrom(in);
+      AlertPlace from = AlertPlace.readFrom(in);
+      long throughStamp = in.varint();
+      long horizonStamp = in.varint();
+      int limit = in.count();
       return new Request(
+          Subject.readFrom(kind, in),
           operator.isEmpty() ? null : operator,
-          SlotRange.readFrom(in),
-          AlertPlace.readFrom(in),
-          in.varint(),
-          in.varint(),
-          in.count());
+          slots,
+          from,
+          throughStamp,
+          horizonStamp,
+          limit);
     }
   }
 
@@ -86,14 +98,14 @@ final class ShardFeeds {
   ShardFeeds(ShardPort shards, AlertSignals signals, ReadTurns turns) {
     this.shards = shards;
     this.signals = signals;
-    for (Subject subject : Subject.values()) {
+    for (Subject.Kind kind : Subject.Kind.values()) {
       shards.serveVisits(
-          subject.question,
+          kind.question,
           (history, visits, bytes) -> {
-            Request request = Request.fromBytes(bytes);
+            Request request = Request.fromBytes(kind, bytes);
             String reader =
                 Objects.requireNonNullElse(request.operator(), MemoryBudget.NO_OPERATOR);
-            return turns.runBrief(reader, () -> answer(subject, history, visits, request));
+            return turns.runBrief(reader, () -> answer(history, visits, request));
           });
     }
     ShardWatch.serve(shards);
@@ -101,7 +113,7 @@ final class ShardFeeds {
         shards,
         slot -> {
           ShardWatch watch = watch(slot);
-          var _ = watch.use();
+          var _ = watch.use(true);
           return watch.news;
         });
   }
@@ -121,10 +133,13 @@ final class ShardFeeds {
   }
 
   /// `shard` is a slot of the shard that is thought to have the request's slots.
-  CompletableFuture<Reply> read(
-      int shard, Subject subject, Request request, Mode mode, Duration timeout) {
+  ///
+  /// @param room the most alerts that the reply may have, if it costs nothing to have more than the
+  ///   request's limit
+  CompletableFuture<Reply> read(int shard, Request request, Pass.Terms terms, int room) {
+    Mode mode = terms.mode();
     ShardWatch watch = mode == Mode.WATCHED ? watch(shard) : null;
-    String failure = watch == null ? null : watch.use();
+    String failure = watch == null ? null : watch.use(request.operator() != null);
     if (failure != null) {
       return failedFuture(new IOException(failure));
     }
@@ -134,6 +149,9 @@ final class ShardFeeds {
       if (watch == null
           ? quiet >= request.throughStamp() && quiet <= request.horizonStamp()
           : quiet > 0) {
+        if (watch != null) {
+          watch.onLevel(request);
+        }
         AlertPlace end = AlertPlace.after(Math.min(quiet, request.throughStamp()));
         AlertPlace next = request.from().isBefore(end) ? end : request.from();
         return completedFuture(
@@ -141,10 +159,19 @@ final class ShardFeeds {
                 request.slots(), quiet, new AlertLog.Page(new byte[0], 0, next, true, false), 0));
       }
     }
+    Reply pushed = watch == null ? null : watch.pushedFor(request, terms.begunNanos(), room);
+    if (pushed != null) {
+      return completedFuture(pushed);
+    }
     Freshness freshness = mode == Mode.CONFIRMED ? Freshness.CURRENT : Freshness.COMMITTED;
     return shards
-        .ask(request.slots().from(), subject.question, freshness, request.toBytes(), timeout)
-        .thenApply(answer -> reply(request, answer));
+        .ask(
+            request.slots().from(),
+            request.subject().kind().question,
+            freshness,
+            request.toBytes(),
+            terms.patience())
+        .thenApply(answer -> reply(request.slots().endingBy(answer.slots().to()), answer.bytes()));
   }
 
   /// Whether the watches show that a cursor is past all that was logged before `sinceNanos`.
@@ -163,17 +190,22 @@ final class ShardFeeds {
     return shards.tick(slot, timeout);
   }
 
-  private static byte[] answer(
-      Subject subject, ShardHistory history, VisitLog visits, Request request) throws IOException {
+  static byte[] answer(ShardHistory history, VisitLog visits, Request request) throws IOException {
     long last = history.lastStamp();
     long through = last > request.horizonStamp() ? last : Math.min(last, request.throughStamp());
     SlotRange slots = request.slots().endingBy(history.slots().to());
     AlertLog.Page page =
-        switch (subject) {
+        switch (request.subject().kind()) {
           case ALERTS ->
               history
                   .alerts()
-                  .read(request.operator(), slots, request.from(), through, request.limit());
+                  .read(
+                      request.operator(),
+                      request.subject().types(),
+                      slots,
+                      request.from(),
+                      through,
+                      request.limit());
           case VISITS ->
               visits.changes(request.operator(), slots, request.from(), through, request.limit());
         };
@@ -194,10 +226,10 @@ final class ShardFeeds {
     return out.varint(lost ? droppedStamp : 0).toByteArray();
   }
 
-  private static Reply reply(Request request, Shards.Answer answer) {
-    var in = new ByteReader(answer.bytes());
+  static Reply reply(SlotRange slots, byte[] answer) {
+    var in = new ByteReader(answer);
     return new Reply(
-        request.slots().endingBy(answer.slots().to()),
+        slots,
         in.varint(),
         new AlertLog.Page(in.blob(), in.count(), AlertPlace.readFrom(in), in.bool(), in.bool()),
         in.hasMore() ? in.varint() : 0);

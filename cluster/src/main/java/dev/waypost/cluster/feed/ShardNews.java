@@ -1,12 +1,13 @@
 package dev.waypost.cluster.feed;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.AlertSignals;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -15,10 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /// What this node has heard of which operators one shard has raised alerts for. It may be behind,
 /// but what it says is committed. Thread-safe.
-///
-/// ```
-/// report: varint last stamp | u8 whether the names are all since the stamp asked about | text...
-/// ```
 final class ShardNews {
   private final AlertSignals signals;
 
@@ -29,7 +26,10 @@ final class ShardNews {
   private @Nullable SlotRange slots;
   private long knownAfter;
   private long knownThrough;
+
+  /// Nobody is known to have had an alert after this.
   private long latestOfAll;
+
   private long confirmedNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
   private long confirmedThrough;
 
@@ -46,8 +46,13 @@ final class ShardNews {
   /// The stamp through which these slots are known to have no alert of this operator, or of any if
   /// null, from a place on. It is 0 if they may have one.
   synchronized long quietThrough(@Nullable String operator, SlotRange asked, AlertPlace from) {
-    long last = operator == null ? latestOfAll : latest.getOrDefault(operator, 0L);
-    return covers(asked) && from.stamp() > Math.max(knownAfter, last) ? knownThrough() : 0;
+    long last =
+        operator == null ? latestOfAll : Math.max(knownAfter, latest.getOrDefault(operator, 0L));
+    return covers(asked) && from.stamp() > last ? knownThrough() : 0;
+  }
+
+  synchronized boolean isOf(SlotRange asked) {
+    return asked.equals(slots);
   }
 
   synchronized boolean covers(SlotRange asked) {
@@ -76,27 +81,24 @@ final class ShardNews {
     slots = null;
   }
 
-  /// Takes in a report of the shard that now has `reporter`. Returns whether there were alerts.
-  synchronized boolean learn(SlotRange reporter, ByteReader report) {
-    knownThrough = report.varint();
-    boolean unbroken = report.bool() && reporter.equals(slots);
+  /// Takes in a bulletin of the shard that now has `reporter`. Returns whether there were alerts.
+  synchronized boolean learn(SlotRange reporter, Bulletin bulletin) {
+    knownThrough = bulletin.lastStamp();
+    boolean unbroken = bulletin.isUnbroken() && reporter.equals(slots);
     slots = reporter;
-    if (!unbroken) {
+    Set<String> alerted = bulletin.operators();
+    if (!unbroken || alerted == null) {
       knownAfter = knownThrough;
+      latestOfAll = knownThrough;
       latest.clear();
       signals.signalAll();
-      return false;
-    }
-    Set<String> alerted = new HashSet<>();
-    while (report.hasMore()) {
-      alerted.add(report.text());
-    }
-    if (!alerted.isEmpty()) {
+    } else if (!alerted.isEmpty()) {
       latestOfAll = knownThrough;
-      alerted.forEach(operator -> latest.putLast(operator, knownThrough));
+      Long stamp = knownThrough;
+      alerted.forEach(operator -> latest.putLast(operator, stamp));
       signals.signal(alerted);
     }
-    return !alerted.isEmpty();
+    return unbroken && bulletin.hasAlerts();
   }
 
   /// Passes on what has happened after a stamp, for another node to [#hear].
@@ -104,19 +106,20 @@ final class ShardNews {
     out.bool(slots != null);
     if (slots != null) {
       boolean unbroken = after > 0 && after >= knownAfter;
-      var report = new ByteWriter().varint(Math.max(after, knownThrough)).bool(unbroken);
-      latest.reversed().entrySet().stream()
-          .takeWhile(entry -> unbroken && entry.getValue() > after)
-          .map(Map.Entry::getKey)
-          .forEach(report::text);
+      Set<String> alerted =
+          latest.reversed().entrySet().stream()
+              .takeWhile(entry -> unbroken && entry.getValue() > after)
+              .map(Map.Entry::getKey)
+              .collect(toSet());
       slots.writeTo(out);
-      out.blob(report.toByteArray()).varint(System.nanoTime() - confirmedNanos);
+      out.blob(new Bulletin(Math.max(after, knownThrough), unbroken, alerted).toBytes());
+      out.varint(System.nanoTime() - confirmedNanos);
     }
   }
 
   synchronized void hear(ByteReader in, long askedNanos) {
     if (in.bool()) {
-      var _ = learn(SlotRange.readFrom(in), new ByteReader(in.blob()));
+      var _ = learn(SlotRange.readFrom(in), Bulletin.fromBytes(in.blob()));
       confirmed(askedNanos - in.varint());
     } else {
       forget();

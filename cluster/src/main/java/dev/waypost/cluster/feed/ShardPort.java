@@ -10,6 +10,7 @@ import dev.waypost.store.VisitLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /// What the feed needs of [Shards], so that it can be tested over hundreds of bare histories.
 interface ShardPort {
@@ -23,6 +24,13 @@ interface ShardPort {
     byte[] answer(ShardHistory history, VisitLog visits, byte[] question) throws Exception;
   }
 
+  @FunctionalInterface
+  interface WatchHandler {
+    /// `isUnopposed` says whether no other owner can have taken over by now.
+    byte[] answer(ShardHistory history, BooleanSupplier isUnopposed, byte[] question)
+        throws Exception;
+  }
+
   List<SlotRange> ranges();
 
   /// Has this node's owners answer a question, at whichever freshness it is asked.
@@ -32,6 +40,11 @@ interface ShardPort {
   /// or about alerts. No deposed owner answers it, since the next may have erased them.
   default void serveVisits(String name, VisitsHandler handler) {
     serve(name, (history, question) -> handler.answer(history, history.visits(), question));
+  }
+
+  /// As [#serve], for a question that is parked for a while.
+  default void serveWatch(String name, WatchHandler handler) {
+    serve(name, (history, question) -> handler.answer(history, () -> true, question));
   }
 
   CompletableFuture<Shards.Answer> ask(
@@ -57,20 +70,29 @@ interface ShardPort {
 
       @Override
       public void serve(String name, Handler handler) {
+        serveWatch(name, (history, _, question) -> handler.answer(history, question));
+      }
+
+      @Override
+      public void serveWatch(String name, WatchHandler handler) {
         serveAtBoth(
-            name, Freshness.COMMITTED, (history, _, asked) -> handler.answer(history, asked));
+            name,
+            Freshness.COMMITTED,
+            (shard, question) ->
+                handler.answer(shard.history(), () -> shards.isUnopposed(shard), question));
       }
 
       @Override
       public void serveVisits(String name, VisitsHandler handler) {
-        serveAtBoth(name, Freshness.UNOPPOSED, handler);
+        serveAtBoth(
+            name,
+            Freshness.UNOPPOSED,
+            (shard, question) ->
+                handler.answer(shard.history(), KeptAmendments.visitsOf(shard), question));
       }
 
       // A question that asks only for what is committed gets the `least` freshness.
-      private void serveAtBoth(String name, Freshness least, VisitsHandler handler) {
-        Shards.Handler answer =
-            (shard, question) ->
-                handler.answer(shard.history(), KeptAmendments.visitsOf(shard), question);
+      private void serveAtBoth(String name, Freshness least, Shards.Handler answer) {
         shards.serve(name + "." + Freshness.CURRENT, Freshness.CURRENT, answer);
         shards.serve(name + "." + Freshness.COMMITTED, least, answer);
       }

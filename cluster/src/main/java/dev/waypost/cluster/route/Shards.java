@@ -305,6 +305,12 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     return group != null && group.isCaughtUp();
   }
 
+  /// See [RaftGroup#isUnopposed].
+  public boolean isUnopposed(Shard shard) {
+    RaftGroup group = raft.group(shard.group());
+    return group != null && group.isUnopposed();
+  }
+
   /// Asks a majority whether a replica here leads its shard.
   public CompletableFuture<Boolean> confirmOwner(Shard shard) {
     RaftGroup group = raft.group(shard.group());

@@ -8,11 +8,13 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Hindrance;
 import dev.waypost.model.Provision;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /// Adds up how a shard's entries have held up each operator, for the archive. The sums are a note,
 /// which is gone while the shard is calm.
@@ -26,25 +28,38 @@ final class Hindrances {
   private static final String DRIFT_NOTE = "drift";
 
   private final Map<String, byte[]> notes;
-  private final SortedMap<String, Long> stoodMillis = new TreeMap<>();
+
+  /// The operators that have stood, or have had terms. They are thousands once a gateway has been
+  /// held up, so an entry touches only those that it or the last one names.
+  private final Map<String, Standing> standings = new HashMap<>();
+
+  /// Those that the history may have otherwise than they will be at the next entry.
+  private final List<Standing> unsettled = new ArrayList<>();
+
   private long lastMillis;
 
-  // Two more forms of the sums, which name thousands of operators once a gateway has been held up.
-  private Map<String, Hindrance> inCalm = Map.of();
-  private byte[] written = {};
-  private boolean sumsChanged;
+  private static final class Standing {
+    final String operator;
+    long stoodMillis;
+    long leadMillis;
+    boolean refusing;
+    boolean isUnsettled;
+
+    Standing(String operator) {
+      this.operator = operator;
+    }
+  }
 
   Hindrances(Map<String, byte[]> notes) {
     this.notes = notes;
     var in = new ByteReader(notes.getOrDefault(NOTE, new byte[] {0}));
     lastMillis = in.varint();
     while (in.hasMore()) {
-      stoodMillis.put(in.text(), in.varint());
+      stand(in.text(), in.varint());
     }
-    restate();
   }
 
-  /// Takes in an entry, and returns how each operator stands at it.
+  /// Takes in an entry, and returns how those operators stand at it that may differ from the last.
   ///
   /// @param behind the operators whose work the engine had put off, which stops their waits too
   Map<String, Hindrance> follow(
@@ -56,41 +71,54 @@ final class Hindrances {
         entry.rules().has(Provision.WAITS_FOLLOW_STAMPS)
             ? Math.max(0, shortMillis)
             : beyondDrift(shortMillis);
-    if (lostMillis == 0
-        && waits.delays().isEmpty()
-        && waits.backlogPaused().isEmpty()
-        && behind.isEmpty()) {
-      if (lastMillis != 0 && nowMillis - lastMillis > Limits.LONGEST_WAIT_MILLIS) {
-        lastMillis = 0;
-        stoodMillis.clear();
-        notes.remove(NOTE);
-        restate();
-      }
-      return inCalm;
+    boolean isCalm =
+        lostMillis == 0
+            && waits.delays().isEmpty()
+            && waits.backlogPaused().isEmpty()
+            && behind.isEmpty();
+    if (!isCalm) {
+      lastMillis = nowMillis;
+      hinder(waits, lostMillis, behind);
+    } else if (lastMillis != 0 && nowMillis - lastMillis > Limits.LONGEST_WAIT_MILLIS) {
+      lastMillis = 0;
+      standings.keySet().forEach(operator -> unsettle(operator).stoodMillis = 0);
+      Map<String, Hindrance> changes = takeChanges();
+      standings.clear();
+      return changes;
     }
+    return unsettled.isEmpty() ? Map.of() : takeChanges();
+  }
+
+  private void hinder(WaitTime waits, long lostMillis, Collection<String> behind) {
     stand(EVERYONE, lostMillis);
     behind.forEach(operator -> stand(operator, waits.elapsedMillis()));
     waits
         .delays()
         .forEach(
-            (operator, delay) ->
-                stand(operator, behind.contains(operator) ? 0 : delay.stoodMillis()));
-    lastMillis = nowMillis;
-    if (sumsChanged) {
-      restate();
-    }
-    notes.put(NOTE, new ByteWriter().varint(lastMillis).raw(written).toByteArray());
+            (operator, delay) -> {
+              Standing standing = unsettle(operator);
+              standing.stoodMillis +=
+                  behind.contains(operator) ? 0 : Math.max(0, delay.stoodMillis());
+              standing.leadMillis = delay.leadMillis();
+            });
+    waits.backlogPaused().forEach(operator -> unsettle(operator).refusing = true);
+  }
 
-    Map<String, Hindrance> all = new HashMap<>(inCalm);
-    waits
-        .delays()
-        .forEach(
-            (operator, delay) ->
-                all.merge(operator, new Hindrance(0, delay.leadMillis(), false), Hindrance::and));
-    waits
-        .backlogPaused()
-        .forEach(operator -> all.merge(operator, new Hindrance(0, 0, true), Hindrance::and));
-    return all;
+  /// Terms last for one entry, so an operator that has any stays unsettled.
+  private Map<String, Hindrance> takeChanges() {
+    Map<String, Hindrance> changes = new Object2ObjectOpenHashMap<>(unsettled.size());
+    int kept = 0;
+    for (int i = 0; i < unsettled.size(); i++) {
+      Standing each = unsettled.get(i);
+      changes.put(each.operator, new Hindrance(each.stoodMillis, each.leadMillis, each.refusing));
+      each.isUnsettled = each.leadMillis != 0 || each.refusing;
+      each.leadMillis = 0;
+      each.refusing = false;
+      unsettled.set(kept, each);
+      kept += each.isUnsettled ? 1 : 0;
+    }
+    unsettled.subList(kept, unsettled.size()).clear();
+    return changes;
   }
 
   /// For entries whose waits are no [StampedWaits]. Returns what those have lost beyond the drift
@@ -107,21 +135,30 @@ final class Hindrances {
 
   private void stand(String operator, long millis) {
     if (millis > 0) {
-      stoodMillis.merge(operator, millis, Long::sum);
-      sumsChanged = true;
+      unsettle(operator).stoodMillis += millis;
     }
   }
 
-  private void restate() {
-    Map<String, Hindrance> sums = HashMap.newHashMap(stoodMillis.size());
-    var bytes = new ByteWriter();
-    stoodMillis.forEach(
-        (operator, millis) -> {
-          sums.put(operator, new Hindrance(millis, 0, false));
-          bytes.text(operator).varint(millis);
-        });
-    inCalm = sums;
-    written = bytes.toByteArray();
-    sumsChanged = false;
+  private Standing unsettle(String operator) {
+    Standing standing = standings.computeIfAbsent(operator, Standing::new);
+    if (!standing.isUnsettled) {
+      standing.isUnsettled = true;
+      unsettled.add(standing);
+    }
+    return standing;
+  }
+
+  /// Brings the note up to date, before the notes are saved.
+  void note() {
+    if (lastMillis == 0) {
+      notes.remove(NOTE);
+      return;
+    }
+    var bytes = new ByteWriter().varint(lastMillis);
+    standings.values().stream()
+        .filter(each -> each.stoodMillis > 0)
+        .sorted(Comparator.comparing(each -> each.operator))
+        .forEach(each -> bytes.text(each.operator).varint(each.stoodMillis));
+    notes.put(NOTE, bytes.toByteArray());
   }
 }

@@ -369,6 +369,7 @@ public final class ShardState {
   }
 
   Image capture() {
+    hindrances.note();
     return new Image(ledger, new TreeMap<>(notes), history.checkpoint(), engine().capture());
   }
 

@@ -17,9 +17,11 @@ import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Erasure;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
+import dev.waypost.store.Erased;
 import dev.waypost.testing.Seeds;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,6 +119,46 @@ class FeedTest {
       logSome(30);
       assertThat(page.get().alerts()).isPositive();
     }
+  }
+
+  @Test
+  void aReaderOfAllWhoKeepsUpIsSentAlertsWithoutAsking() throws Exception {
+    start(1);
+    var reader = new Reader(null);
+    int sent = 0;
+    for (int round = 0; round < 20; round++) {
+      var page = new FutureTask<>(() -> reader.read(100, LONG_WAIT));
+      Thread thread = Thread.startVirtualThread(page);
+      Thread.sleep(100);
+      await().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+      int reads = shards.reads.get();
+      shards.log("acme", "van", 1, Duration.ZERO);
+      assertThat(page.get().alerts()).isOne();
+      sent += shards.reads.get() == reads ? 1 : 0;
+    }
+
+    assertThat(sent).isGreaterThan(10);
+    reader.assertCatchesUp();
+  }
+
+  @Test
+  void whatWasSentBeforeAnErasureIsNotGivenToALaterReader() throws Exception {
+    start(1);
+    var early = new Reader(null);
+    var late = new Reader(null);
+    for (int round = 0; round < 5; round++) {
+      late.cursor = early.cursor;
+      var page = new FutureTask<>(() -> early.read(100, LONG_WAIT));
+      Thread.startVirtualThread(page);
+      Thread.sleep(50);
+      shards.log("acme", "van", 1, Duration.ZERO);
+      assertThat(page.get().alerts()).isOne();
+    }
+    long stamp = shards.at(0).lastStamp() + 1;
+    var order = new Erasure("1", "acme", "van", Long.MIN_VALUE, Long.MAX_VALUE, stamp / 1000);
+    shards.at(0).setErased(new Erased(List.of(new Erased.Logged(order, stamp, stamp, Set.of()))));
+
+    assertThat(late.read(100, Duration.ofMillis(50)).alerts()).isZero();
   }
 
   @ParameterizedTest

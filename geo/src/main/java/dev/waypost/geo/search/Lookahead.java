@@ -12,6 +12,7 @@ import dev.waypost.geo.tile.TileCache;
 import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /// Looks over a batch of steps at once. It answers for those that come near no zone, and brings
 /// into the CPU's cache what searching the others will read. For one thread.
@@ -22,7 +23,9 @@ import java.lang.foreign.MemorySegment;
 final class Lookahead {
   static final int MOST_STEPS = 512;
 
-  private static final int MOST_CELLS = 2 * MOST_STEPS;
+  /// A review makes an engine for one device, which announces one step at a time.
+  private static final int FEWEST_STEPS = 8;
+
   private static final int LINE_BYTES = 64;
 
   /// A zone's rules and id lie just before its shape.
@@ -30,32 +33,34 @@ final class Lookahead {
 
   private final Revisions revisions;
   private final Grid grid;
-  private final TileLookahead tiles;
+  private final TileCache cache;
+  private TileLookahead tiles;
   private final Cell cell;
   private final StepScan scan = new StepScan();
 
   // By step.
-  private final int[] ends = new int[4 * MOST_STEPS];
-  private final long[] coarse = new long[MOST_STEPS];
-  private final long[] clearances = new long[MOST_STEPS];
-  private final int[] cellsEnd = new int[MOST_STEPS];
+  private int[] ends = {};
+  private long[] coarse = {};
+  private long[] clearances = {};
+  private int[] cellsEnd = {};
   private int steps;
 
   // By cell, in the order of their steps.
-  private final long[] keys = new long[2 * Grid.LEVELS * MOST_STEPS];
-  private final int[] hashes = new int[keys.length];
-  private final int[] blocks = new int[keys.length];
+  private long[] keys = {};
+  private int[] hashes = {};
+  private int[] blocks = {};
   private int cells;
 
-  private final long[] entries = new long[2 * MOST_CELLS];
-  private final long[] lines = new long[8 * MOST_CELLS];
+  private long[] entries = {};
+  private long[] lines = {};
   private int shapes;
 
   /// Keeps the compiler from dropping the reads.
   long sink;
 
   Lookahead(Revisions revisions, Grid grid, TileCache cache) {
-    tiles = new TileLookahead(cache, 2 * keys.length);
+    this.cache = cache;
+    tiles = new TileLookahead(cache, 0);
     this.revisions = revisions;
     this.grid = grid;
     cell = grid.newCell();
@@ -65,6 +70,9 @@ final class Lookahead {
   /// start covers it.
   int add(
       OperatorZones operator, int fromLon, int fromLat, int lon, int lat, long coarseClearance) {
+    if (steps == coarse.length) {
+      makeRoom(Math.max(FEWEST_STEPS, 8 * steps));
+    }
     boolean covered = Clearance.covers(coarseClearance, 1, fromLon, fromLat, lon, lat);
     addCells(operator, 0, fromLon, fromLat, lon, lat);
     if (!covered) {
@@ -79,6 +87,19 @@ final class Lookahead {
     coarse[steps] = covered ? coarseClearance : Clearance.NONE;
     cellsEnd[steps] = cells;
     return steps++;
+  }
+
+  private void makeRoom(int mostSteps) {
+    ends = Arrays.copyOf(ends, 4 * mostSteps);
+    coarse = Arrays.copyOf(coarse, mostSteps);
+    clearances = Arrays.copyOf(clearances, mostSteps);
+    cellsEnd = Arrays.copyOf(cellsEnd, mostSteps);
+    keys = Arrays.copyOf(keys, 2 * Grid.LEVELS * mostSteps);
+    hashes = new int[keys.length];
+    blocks = new int[keys.length];
+    entries = new long[4 * mostSteps];
+    lines = new long[16 * mostSteps];
+    tiles = new TileLookahead(cache, 2 * keys.length);
   }
 
   private void addCells(

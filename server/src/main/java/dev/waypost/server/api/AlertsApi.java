@@ -182,7 +182,13 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones, KnownName
       FeedPage page =
           blocking(
               () ->
-                  feed.read(Subject.ALERTS, wanted.operator(), wanted.slots(), cursor, room, left));
+                  feed.read(
+                      Subject.alerts(wanted.types()),
+                      wanted.operator(),
+                      wanted.slots(),
+                      cursor,
+                      room,
+                      left));
       held.accept(page.groups().length);
       FeedPage kept = wanted.among(page);
       boolean atEnd = page.alerts() == 0 || (page.caughtUp() && !wait.isPositive());

@@ -137,18 +137,30 @@ final class ShardDelivery {
       while (!Thread.currentThread().isInterrupted()) {
         CountDownLatch signal = shard.history().signals().next(null);
         tell();
-        var _ = signal.await(IDLE_LOOK.toNanos(), TimeUnit.NANOSECONDS);
+        if (awaitLanes()) {
+          var _ = signal.await(IDLE_LOOK.toNanos(), TimeUnit.NANOSECONDS);
+        }
       }
     } catch (InterruptedException _) {
       // It was stopped.
     }
   }
 
+  /// Returns whether there are any, after a while at most. A shard with none is not woken by
+  /// alerts.
+  private synchronized boolean awaitLanes() throws InterruptedException {
+    long endNanos = System.nanoTime() + IDLE_LOOK.toNanos();
+    while (bySink.isEmpty() && endNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
+    }
+    return !bySink.isEmpty();
+  }
+
   /// Wakes the lanes for all alerts so far.
   private void tell() {
     synchronized (telling) {
       long through = shard.history().lastStamp();
-      Optional<Set<String>> alerted = alertedAfter(toldStamp);
+      Optional<Set<String>> alerted = hasLanes() ? alertedAfter(toldStamp) : Optional.empty();
       synchronized (this) {
         for (String operator : alerted.orElse(byOperator.keySet())) {
           byOperator.getOrDefault(operator, List.of()).forEach(lane -> wake(lane, toldStamp));
@@ -156,6 +168,10 @@ final class ShardDelivery {
         toldStamp = through;
       }
     }
+  }
+
+  private synchronized boolean hasLanes() {
+    return !bySink.isEmpty();
   }
 
   private Optional<Set<String>> alertedAfter(long stamp) {

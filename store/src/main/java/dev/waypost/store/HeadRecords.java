@@ -1,0 +1,223 @@
+package dev.waypost.store;
+
+import dev.waypost.model.ByteReader;
+import dev.waypost.model.DeviceKey;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/// The records that an [AlertHead] had at one moment. It has no lists, and picks records by running
+/// through their [RecordMarks]. For one thread.
+final class HeadRecords implements AlertRecords {
+  private final long afterStamp;
+  private final boolean isIndexed;
+  private final byte[] bytes;
+  private final int size;
+  private final int[] offsets;
+  private final int count;
+  private final RecordMarks marks;
+  private final ByteReader in;
+  private @Nullable SortedMap<String, AlertLists.Listing> lists;
+
+  HeadRecords(
+      long afterStamp, boolean isIndexed, ByteReader body, IntArrayList starts, RecordMarks marks) {
+    this.afterStamp = afterStamp;
+    this.isIndexed = isIndexed;
+    this.marks = marks;
+    in = body;
+    bytes = body.array();
+    size = body.remaining();
+    offsets = starts.elements();
+    count = starts.size();
+  }
+
+  @Override
+  public long afterStamp() {
+    return afterStamp;
+  }
+
+  @Override
+  public boolean isIndexed() {
+    return isIndexed;
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public byte[] read(int offset, int length) {
+    return Arrays.copyOfRange(bytes, offset, offset + length);
+  }
+
+  @Override
+  public Stored record(int offset) {
+    in.position(offset);
+    return new Stored(afterStamp + in.varint(), in.count(), in.blob(), in.position());
+  }
+
+  /// Moves `in` to the bytes of the record with this number, and returns its group's number.
+  private int open(int number) {
+    in.position(offsets[number]);
+    in.varint();
+    int group = in.count();
+    in.count();
+    return group;
+  }
+
+  /// The number of the first record with this stamp or a later one.
+  private int firstFrom(long stamp) {
+    int low = 0;
+    for (int high = stamp <= afterStamp ? 0 : count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      in.position(offsets[middle]);
+      if (afterStamp + in.varint() < stamp) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /// The operators with groups after a stamp.
+  Set<String> alertedAfter(long stamp) {
+    Set<String> operators = new HashSet<>();
+    LongSet met = new LongOpenHashSet();
+    for (int i = firstFrom(stamp + 1); i < count; i++) {
+      if (open(i) > 0 && met.add(DeviceKey.operatorCode(bytes, in.position()))) {
+        operators.add(DeviceKey.operator(bytes, in.position()));
+      }
+    }
+    return operators;
+  }
+
+  @Override
+  public boolean forEach(AlertPlace from, Visitor visitor) {
+    return forEachPicked(_ -> true, from, visitor);
+  }
+
+  @Override
+  public boolean forEachOf(String operator, AlertPlace from, Visitor visitor) {
+    return forEachPicked(groupsOf(operator, 0, marks()), from, visitor);
+  }
+
+  private boolean forEachPicked(IntPredicate picks, AlertPlace from, Visitor visitor) {
+    for (int i = firstFrom(from.stamp()); i < count; i++) {
+      if (picks.test(i)) {
+        Stored record = record(offsets[i]);
+        if (!record.isBefore(from) && !visitor.visit(record)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public IntList list(String name, @Nullable Selection selection) {
+    if (selection != null && name.equals(selection.operator())) {
+      return picked(selection);
+    }
+    if (selection != null && name.equals(AlertRecords.correctionsOf(selection.operator()))) {
+      return offsetsOf(groupsOf(selection.operator(), RecordMarks.CORRECTION, marks()));
+    }
+    if (selection != null && !marks.hasAmendments(bytes, offsets, count)) {
+      return IntList.of();
+    }
+    AlertLists.Listing list = lists().get(name);
+    return list == null ? IntList.of() : list.offsets;
+  }
+
+  private IntList picked(Selection selection) {
+    long[] all = marks();
+    IntPredicate own = groupsOf(selection.operator(), 0, all);
+    if (selection.device() != null) {
+      int device = RecordMarks.deviceOf(DeviceKey.of(selection.operator(), selection.device()), 0);
+      var found = new IntArrayList();
+      for (int i = 0; i < count; i++) {
+        if ((int) all[i] == device && own.test(i)) {
+          found.add(offsets[i]);
+        }
+      }
+      return found;
+    }
+    int[] keys = AlertKeys.of(selection);
+    return offsetsOf(keys == null ? own : own.and(having(keys, selection.episode() != null)));
+  }
+
+  @Override
+  public IntList notices(@Nullable String operator, int[] keys) {
+    long[] all = marks();
+    IntPredicate notices =
+        operator == null
+            ? i -> (all[i] & RecordMarks.NOTICE) != 0
+            : groupsOf(operator, RecordMarks.NOTICE, all);
+    return offsetsOf(notices);
+  }
+
+  private IntPredicate having(int[] keys, boolean ofEpisodes) {
+    var reader = new AlertKeys();
+    return i -> {
+      open(i);
+      IntList own = reader.of(bytes, in.position(), in.remaining(), ofEpisodes);
+      for (int k = 0; k < own.size(); k++) {
+        if (Arrays.binarySearch(keys, own.getInt(k)) >= 0) {
+          return true;
+        }
+      }
+      return false;
+    };
+  }
+
+  /// An operator's groups that have these flags.
+  private IntPredicate groupsOf(String operator, long flags, long[] all) {
+    long code = DeviceKey.operatorCode(operator);
+    long wanted = RecordMarks.operatorOf(code) | flags;
+    long mask = RecordMarks.OPERATOR | flags;
+    return i ->
+        (all[i] & mask) == wanted
+            && open(i) > 0
+            && DeviceKey.operatorCode(bytes, in.position()) == code;
+  }
+
+  private IntList offsetsOf(IntPredicate picks) {
+    var found = new IntArrayList();
+    for (int i = 0; i < count; i++) {
+      if (picks.test(i)) {
+        found.add(offsets[i]);
+      }
+    }
+    return found;
+  }
+
+  private long[] marks() {
+    return marks.of(bytes, offsets, count);
+  }
+
+  private SortedMap<String, AlertLists.Listing> lists() {
+    if (lists == null) {
+      lists = AlertLists.of(bytes, size);
+    }
+    return lists;
+  }
+
+  @Override
+  public Set<String> names() {
+    return lists().keySet();
+  }
+
+  @Override
+  public long weight(String name) {
+    AlertLists.Listing list = lists().get(name);
+    return list == null ? 0 : list.weight;
+  }
+}
