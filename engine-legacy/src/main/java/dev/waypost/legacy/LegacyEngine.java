@@ -6,6 +6,8 @@ import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.Snapshot;
 import dev.waypost.engine.query.EngineQuestions;
+import dev.waypost.engine.slice.SlicedEngine;
+import dev.waypost.engine.slice.Workers;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
@@ -48,12 +50,22 @@ public final class LegacyEngine implements ShardEngine {
   /// As [Engine#restore], for what the engine of any release has saved.
   public static ShardEngine restoreAny(
       ZoneCatalog catalog, Spill spill, InputStream saved, SlotRange keep) throws IOException {
+    return restoreAny(catalog, spill, saved, keep, Workers.ALONE);
+  }
+
+  /// The same, with threads for one that has slices.
+  public static ShardEngine restoreAny(
+      ZoneCatalog catalog, Spill spill, InputStream saved, SlotRange keep, Workers workers)
+      throws IOException {
     var in = new PushbackInputStream(saved);
     int version = in.read();
     if (version < 0) {
       throw new MalformedException("the engine's state is cut short");
     }
     in.unread(version);
+    if (SlicedEngine.reads(version)) {
+      return SlicedEngine.restore(catalog, spill, in, keep, workers);
+    }
     return Snapshot.beginsWith(version)
         ? Engine.restore(catalog, spill, in, keep)
         : new LegacyEngine(

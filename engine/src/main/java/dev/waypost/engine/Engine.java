@@ -32,14 +32,17 @@ import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// The engine of the rules from version 4 on. [Pipeline] is the way into the code.
-public final class Engine implements ShardEngine {
+/// The engine of the rules from version 4 on, for a file, a shard or a slice of one. [Pipeline] is
+/// the way into the code.
+public final class Engine implements CurrentEngine {
   private final Pipeline pipeline;
   private final World world;
   private final Schedule schedule;
+  private final Schedule.Calendar calendar;
   private final Arrivals arrivals;
   private final CatchUp catchUp;
   private final Queries queries;
@@ -67,6 +70,7 @@ public final class Engine implements ShardEngine {
     this.pipeline = pipeline;
     world = pipeline.world;
     schedule = new Schedule(pipeline);
+    calendar = schedule.ownCalendar();
     arrivals = new Arrivals(pipeline);
     catchUp = new CatchUp(pipeline, arrivals);
     queries = new Queries(pipeline);
@@ -103,10 +107,22 @@ public final class Engine implements ShardEngine {
     return this;
   }
 
-  /// The first half of going over to the catalog's next generation. Its results are taken as those
-  /// of a tick are, and [#moveTo] must follow before any other.
-  ///
-  /// @param survivors of a generation that has ended
+  @Override
+  public List<Engine> slices() {
+    return List.of(this);
+  }
+
+  @Override
+  public Engine sliceOf(String operator, String device) {
+    return this;
+  }
+
+  /// For the shard of which this is a slice.
+  public Pipeline pipeline() {
+    return pipeline;
+  }
+
+  @Override
   public void prepareMove(Survivors survivors, AlertWriter out) {
     if (world.version < survivors.horizon().version()) {
       apply(Tick.of(world.wallMillis, 0, survivors.horizon().version()), new byte[0], 0, 0, out);
@@ -129,7 +145,7 @@ public final class Engine implements ShardEngine {
     return UndecidedPositions.sinceMillis(pipeline);
   }
 
-  /// The engine that goes on in the next generation. This one is of no more use.
+  @Override
   public Engine moveTo(ZoneCatalog next, Survivors survivors) throws IOException {
     new CatalogChange(pipeline, survivors).renumber();
     Engine moved = part(next, SlotRange.ALL);
@@ -154,18 +170,23 @@ public final class Engine implements ShardEngine {
   @Override
   public void apply(Tick tick, PositionBatch batch, AlertWriter out) {
     int size = out.size();
-    applyUndigested(tick, batch, out);
+    applyUndigested(tick, calendar, batch, out);
     pipeline.digest.addAlerts(out.array(), size, out.size() - size);
+    digestSomeRows();
+  }
+
+  /// Takes the next few devices into the digest.
+  public void digestSomeRows() {
     pipeline.digest.addRows(pipeline.table, audited);
   }
 
   @Override
   public void replay(Tick tick, boolean hasTrueClock, PositionBatch batch, AlertWriter out) {
     setTrueClock(hasTrueClock);
-    applyUndigested(tick, batch, out);
+    applyUndigested(tick, calendar, batch, out);
   }
 
-  /// Notes whose positions were refused up to the end of a tick, before that is applied.
+  @Override
   public void noteRefusals(Set<String> operators, Tick next) {
     for (String name : operators) {
       for (Operator operator : world.operators.select(name.equals(Tick.EVERYONE) ? null : name)) {
@@ -187,17 +208,27 @@ public final class Engine implements ShardEngine {
     world.hasTrueClock = trueClock;
   }
 
-  private void applyUndigested(Tick tick, PositionBatch batch, AlertWriter out) {
+  /// As [#apply], but it leaves the digest alone, and is told of edits.
+  public void applyUndigested(
+      Tick tick, Schedule.Calendar edits, PositionBatch batch, AlertWriter out) {
     int alerts = out.alerts();
     world.alerts = out;
 
     pipeline.table.beginTick();
-    schedule.advance(tick);
+    schedule.advance(tick, edits);
     arrivals.take(batch, batch.end() - tick.backlog().rowBytes());
     catchUp.run();
     recalls.settle(batch, catchUp);
     pipeline.table.endTick();
     world.pasts.packIdle();
+    world.count(Counter.ALERTS, out.alerts() - alerts);
+  }
+
+  /// Goes on with the last tick, for the operators that have been given more credit since.
+  public void catchUp(AlertWriter out) {
+    int alerts = out.alerts();
+    catchUp.run();
+    pipeline.table.endTick();
     world.count(Counter.ALERTS, out.alerts() - alerts);
   }
 

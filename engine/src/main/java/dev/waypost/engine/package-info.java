@@ -5,6 +5,7 @@
 ///
 /// | Package | Job |
 /// |---|---|
+/// | `slice` | A shard as several engines, above them all |
 /// | `query` | Questions |
 /// | `pipeline` | Takes rows and ticks through the stages |
 /// | `silence` | Waits, and what is presumed when no position comes |

@@ -121,7 +121,7 @@ final class Replica {
   }
 
   /// Compacts the zones up to a time, and moves the engine over.
-  void compact(long timeMillis, long forgottenMillis) throws IOException {
+  Compaction compact(long timeMillis, long forgottenMillis) throws IOException {
     Revisions old = zones.catalog().revisions();
     for (int revision = 0; revision < old.count(); revision++) {
       lastNumbers.put(List.of(old.operator(revision), old.id(revision)), old.number(revision));
@@ -129,6 +129,7 @@ final class Replica {
     Compaction compaction = Compaction.of(zones, timeMillis, forgottenMillis);
     zones = compaction.next();
     engine = compaction.move(engine, log);
+    return compaction;
   }
 
   List<Alert> finish() {

@@ -174,6 +174,7 @@ public final class CatalogWriter {
       }
     }
     settings.forEach(each -> catalog.operator(each.name()).configure(version, each));
+    catalog.noteConfigured(version);
     list(version, firstRevision, timeMillis);
     return catalog.versions().publishAt(timeMillis, revisions.count());
   }
@@ -283,6 +284,7 @@ public final class CatalogWriter {
 
   public long configure(long timeMillis, OperatorSettings settings) {
     catalog.operator(settings.name()).configure(catalog.version() + 1, settings);
+    catalog.noteConfigured(catalog.version() + 1);
     return catalog.versions().publish(timeMillis, revisions.count());
   }
 
@@ -376,7 +378,9 @@ public final class CatalogWriter {
     if (!Double.isNaN(revisions.exitMarginMeters(revision))) {
       operator.noteOwnMargin();
     }
-    operator.noteLimits(version, revisions, revision);
+    if (operator.noteLimits(version, revisions, revision)) {
+      catalog.noteConfigured(version);
+    }
     owners.add(operator);
     ZoneUsage usage = operator.usage();
     usage.addRevision(shapeBytes(revision) - shapeBytes(revisions.previous(revision)));

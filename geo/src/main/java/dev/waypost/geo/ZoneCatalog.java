@@ -41,6 +41,8 @@ public final class ZoneCatalog {
   private final TileCache tiles;
   private final EditSummaries summaries = new EditSummaries();
 
+  private volatile long lastConfiguredVersion;
+
   ZoneCatalog(Region records, Memory index, IndexOptions options, Horizon horizon) {
     this.horizon = horizon;
     versions = new Versions(index, horizon);
@@ -104,6 +106,17 @@ public final class ZoneCatalog {
         .map(operator -> operator.settings(version))
         .sorted(Comparator.comparing(OperatorSettings::name))
         .toList();
+  }
+
+  /// False if no later version changes any operator's settings, or brings its first limit on
+  /// silence or speed. It varies between replicas.
+  public boolean mayBeConfiguredAfter(long version) {
+    return lastConfiguredVersion > version;
+  }
+
+  /// Before that version is published.
+  void noteConfigured(long version) {
+    lastConfiguredVersion = Math.max(lastConfiguredVersion, version);
   }
 
   /// The operators that a version made revisions for, in the order of their first.
@@ -211,6 +224,7 @@ public final class ZoneCatalog {
       operatorNumbers.accumulateAndGet(operator.number(), Math::max);
     }
     summaries.load(in.fields(), this);
+    noteConfigured(version());
     for (int i = 0; i < count && horizon().traced(); i++) {
       operator(in.fields().text()).noteWholeFrom(in.fields().i64());
     }

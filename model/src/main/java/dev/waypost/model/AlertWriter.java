@@ -270,6 +270,12 @@ public final class AlertWriter {
     alerts += count;
   }
 
+  /// Adds all the groups of another, which has none open.
+  public void append(AlertWriter other) {
+    out.raw(other.array(), 0, other.size());
+    alerts += other.alerts;
+  }
+
   public int alerts() {
     return alerts;
   }

@@ -199,6 +199,9 @@ public enum Provision {
 
   /// A segment of alerts has indexes by device, zone, episode and type of notice.
   ALERT_SEGMENTS_ARE_INDEXED(Rules.V6),
+
+  /// A shard's engine is made of slices, and an entry's alerts come slice by slice.
+  SLICES(Rules.V6),
   ;
 
   final Rules since;

@@ -2,6 +2,7 @@ package dev.waypost.record;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.pipeline.Erasing;
 import dev.waypost.model.Alert;
@@ -274,14 +275,14 @@ public final class Dossiers {
   public record Ended(List<String> visits, List<String> closedInRecord, long judgedMillis) {}
 
   /// Takes what an erasure covers out of the engine and the dossiers. What is to be reviewed stays.
-  public Ended erase(long stamp, Erasure order, Engine engine) {
+  public Ended erase(long stamp, Erasure order, CurrentEngine engine) {
     String operator = order.operator();
     String device = order.device();
     ErasedPeriod period = ErasedPeriod.loggedAt(order, stamp / 1000);
     Unjudged.erase(notes, order);
     new Claims(notes).dropOf(operator);
     if (device == null) {
-      engine.erasing().erase(period, Set.of());
+      engine.slices().forEach(slice -> slice.erasing().erase(period, Set.of()));
       dropAll(operator, name -> !engine.queries().has(operator, name));
       return new Ended(List.of(), List.of(), Position.ABSENT);
     }
@@ -297,7 +298,7 @@ public final class Dossiers {
                         visit.enteredAtMillis(), visit.lastInsideAtMillis(), Long.MAX_VALUE))
             .map(Visit::episode)
             .collect(Collectors.toCollection(TreeSet::new));
-    Erasing.Outcome outcome = engine.erasing().erase(period, ended);
+    Erasing.Outcome outcome = engine.sliceOf(operator, device).erasing().erase(period, ended);
     ended.addAll(outcome.ended());
     if (outcome.isGone()) {
       put(Dossier.empty(operator, device));

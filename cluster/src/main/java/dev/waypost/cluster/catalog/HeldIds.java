@@ -3,13 +3,14 @@ package dev.waypost.cluster.catalog;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
-import dev.waypost.engine.Engine;
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
+import java.util.stream.IntStream;
 
 /// Asks the shards which zones' ids must not start again at revision 1, since an alert could then
 /// get the id of an earlier one.
@@ -44,9 +45,11 @@ final class HeldIds {
             throw new IllegalStateException(shard.group() + " is in another generation of zones");
           }
           var out = new ByteWriter();
-          for (int zone : ((Engine) engine).zonesOfSilentDevices()) {
-            out.varint(zone);
-          }
+          ((CurrentEngine) engine)
+              .slices().stream()
+                  .flatMapToInt(slice -> IntStream.of(slice.zonesOfSilentDevices()))
+                  .distinct()
+                  .forEach(out::varint);
           return out.toByteArray();
         });
   }

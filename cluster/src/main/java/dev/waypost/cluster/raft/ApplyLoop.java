@@ -131,6 +131,11 @@ final class ApplyLoop {
     return isInStep() ? indexOf(state) : committedIndex;
   }
 
+  /// It counts the one that is being applied.
+  long entriesToApply() {
+    return committedIndex - indexOf(state);
+  }
+
   @Nullable Header saved() {
     return saved;
   }

@@ -90,6 +90,11 @@ public final class RaftGroup {
     return read(Replica::appliedIndex, -1L);
   }
 
+  /// How many committed entries this replica has yet to finish applying.
+  public long entriesToApply() {
+    return read(Replica::entriesToApply, 0L);
+  }
+
   /// The last entry on this replica's disk, or -1.
   public long syncedIndex() {
     return read(replica -> replica.synced().index(), -1L);

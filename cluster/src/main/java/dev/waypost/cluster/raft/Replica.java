@@ -455,6 +455,10 @@ final class Replica {
     return loop().appliedIndex();
   }
 
+  long entriesToApply() {
+    return loop().entriesToApply();
+  }
+
   CompletableFuture<Void> awaitApplied(long index) {
     return loop().awaitApplied(index);
   }

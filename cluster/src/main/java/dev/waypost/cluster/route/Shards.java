@@ -113,6 +113,8 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   private final List<Chore> housekeeping = new CopyOnWriteArrayList<>();
   private final ExecutorService notifying =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("shard-watchers").factory());
+  private final ExecutorService helping =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-helper").factory());
   private final ExecutorService opening =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("shard-opener").factory());
 
@@ -143,6 +145,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             owners,
             new ShardMetrics(registry, raft, disk, this::local),
             cores,
+            helping,
             () -> later(notifying, this::onChange),
             group -> later(opening, () -> open(group)));
     missedSplits = new MissedSplits(node);
@@ -470,6 +473,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     relay.close();
     notifying.shutdown();
     opening.close();
+    helping.shutdown();
   }
 
   private void open(String group) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// Lets as many entries be applied at once as the node has cores. More would only take the
 /// processor from heartbeats and, in a cold JVM, from the compiler. They take turns, so a standby
@@ -57,6 +58,15 @@ public final class Cores {
     }
     turns.acquireUninterruptibly();
     return turns::release;
+  }
+
+  /// A turn for one of the [Helpers], if one is free and nobody waits.
+  @Nullable Turn spareTurn() {
+    return !isAwaited() && turns.tryAcquire() ? turns::release : null;
+  }
+
+  boolean isAwaited() {
+    return turns.hasQueuedThreads();
   }
 
   /// Waits for a turn to load an engine, which takes seconds. Followers leave half the cores to the

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.cluster.shard.ErasureBook.Step;
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.pipeline.ErasedCrossings;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /// Carries out a shard's erasures, and keeps them in its [ErasureBook]. Each is logged in two
 /// steps, and either may be repeated. [Command.Erase] takes the period out of the device's state
@@ -38,8 +38,8 @@ public final class ErasureNotes {
   private volatile ErasedArrivals arrivals;
   private boolean isBetweenSteps;
 
-  /// Set from [#follow] to [#sift], if a device of this shard has an erasure.
-  private @Nullable ErasedCrossings crossings;
+  /// Each slice's from [#follow] to [#sift], if a device of this shard has an erasure.
+  private final List<ErasedCrossings> crossings = new ArrayList<>();
 
   ErasureNotes(NavigableMap<String, byte[]> notes, ShardHistory history) {
     book = new ErasureBook(notes);
@@ -84,7 +84,7 @@ public final class ErasureNotes {
     for (Command command : entry.commands()) {
       switch (command) {
         case Command.Erase(Erasure order) when book.get(order.id()) == null ->
-            begin(Step.first(order, stamp), (Engine) engine, dossiers);
+            begin(Step.first(order, stamp), (CurrentEngine) engine, dossiers);
         case Command.EraseVisits visits -> announce(stamp, visits, alerts);
         case Command.RemoveVisits(String id, ErasedVisits.Page page) ->
             announce(stamp, id, page, dossiers, alerts);
@@ -94,7 +94,9 @@ public final class ErasureNotes {
     }
     publishChanges();
     if (arrivals.endMillis() > Long.MIN_VALUE && engine.rules().has(Provision.EXACT_ERASURE)) {
-      crossings = ((Engine) engine).erasing().watch(arrivals.endMillis(), this::ordersOf);
+      for (Engine slice : ((CurrentEngine) engine).slices()) {
+        crossings.add(slice.erasing().watch(arrivals.endMillis(), this::ordersOf));
+      }
     }
     var all = new ErasedArrivals.Rows(entry, rows);
     return isBetweenSteps ? arrivals.sift(all) : all;
@@ -110,18 +112,18 @@ public final class ErasureNotes {
       return;
     }
     var decided = new ErasedDecisions(history.erased(), stamp, alerts);
-    if (crossings != null) {
-      for (ErasedCrossings.Crossing each : crossings.stop()) {
+    for (ErasedCrossings watch : crossings) {
+      for (ErasedCrossings.Crossing each : watch.stop()) {
         decided.end(each.order().id(), each.ended());
         dossiers.putErased(stamp, each.order(), Set.copyOf(each.ended()));
         book.put(requireNonNull(book.get(each.order().id())).judgedUpTo(each.judgedMillis()));
       }
-      crossings = null;
     }
+    crossings.clear();
     decided.approached().forEach(id -> book.setAhead(id, true));
     for (String id : book.ahead()) {
       Step step = requireNonNull(book.get(id));
-      Erasing erasing = ((Engine) engine).erasing();
+      Erasing erasing = erasingFor(step.order(), (CurrentEngine) engine);
       Erasing.Outcome outcome = dossiers.endErasedStays(stamp, step.order(), erasing);
       if (!outcome.ended().isEmpty()) {
         decided.end(id, outcome.ended());
@@ -133,11 +135,15 @@ public final class ErasureNotes {
     publishChanges();
   }
 
-  private void begin(Step step, Engine engine, Dossiers dossiers) {
+  private static Erasing erasingFor(Erasure order, CurrentEngine engine) {
+    return engine.sliceOf(order.operator(), requireNonNull(order.device())).erasing();
+  }
+
+  private void begin(Step step, CurrentEngine engine, Dossiers dossiers) {
     Erasure order = step.order();
     history.cut();
     if (!engine.rules().has(Provision.EXACT_ERASURE)) {
-      book.addVisits(order.id(), "open", dossiers.forget(step.stamp(), order, engine));
+      book.addVisits(order.id(), "open", dossiers.forget(step.stamp(), order, (Engine) engine));
       book.put(step);
       return;
     }
@@ -145,7 +151,7 @@ public final class ErasureNotes {
     book.addVisits(order.id(), "open", ended.visits());
     book.addStays(order.id(), step.stamp(), ended.closedInRecord());
     if (order.device() != null) {
-      book.setAhead(order.id(), engine.erasing().hasStayBeforeEndOf(order));
+      book.setAhead(order.id(), erasingFor(order, engine).hasStayBeforeEndOf(order));
     }
     book.put(step.judgedUpTo(ended.judgedMillis()));
   }

@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 /// here is synced.
 final class FileSpill implements Spill {
   private static final Logger LOG = LoggerFactory.getLogger(FileSpill.class);
+  // Each slice has a few of these, so their files begin small.
+  private static final int FIRST_FILE_BYTES = 256 << 10;
   private static final int FILE_BYTES = 4 << 20;
 
   /// The engines on a node keep their large episodes in one part of the heap in this many.
@@ -31,6 +33,7 @@ final class FileSpill implements Spill {
   private final Path folder;
   private final DiskSpace disk;
   private final IntSupplier groupsHere;
+  private int nextFileBytes = FIRST_FILE_BYTES;
   private MemorySegment free = MemorySegment.NULL;
 
   FileSpill(Path folder, DiskSpace disk, IntSupplier groupsHere) {
@@ -42,7 +45,8 @@ final class FileSpill implements Spill {
   @Override
   public MemorySegment keep(byte[] block) {
     if (block.length > free.byteSize()) {
-      free = newFile(Math.max(block.length, FILE_BYTES));
+      free = newFile(Math.max(block.length, nextFileBytes));
+      nextFileBytes = Math.min(FILE_BYTES, 2 * nextFileBytes);
     }
     MemorySegment kept = free.asSlice(0, block.length);
     MemorySegment.copy(block, 0, kept, ValueLayout.JAVA_BYTE, 0, block.length);

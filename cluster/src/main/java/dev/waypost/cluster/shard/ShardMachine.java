@@ -44,6 +44,10 @@ public final class ShardMachine implements Machine {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
   private static final byte[] PASSED_OVER = {0};
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(1);
+
+  /// An owner has so many on their way even when calm.
+  private static final int BEHIND_ENTRIES = 2;
+
   private static final Counter[] COUNTERS = Counter.values();
 
   /// The state after the entry with this stamp, as far as the owner and the reports need it.
@@ -72,6 +76,7 @@ public final class ShardMachine implements Machine {
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private final Checkpoints checkpoints = new Checkpoints();
   private final OwnEnding ending;
+  private final Helpers helpers;
   private final long[] counted = new long[COUNTERS.length];
   private volatile @Nullable Shard shard;
   private volatile Progress progress = Progress.NONE;
@@ -85,6 +90,7 @@ public final class ShardMachine implements Machine {
     this.name = name;
     this.node = node;
     ending = new OwnEnding(node.metrics().matched);
+    helpers = new Helpers(node.cores(), node.helping(), System::nanoTime, this::isBehind);
   }
 
   /// Whether the reply to an entry says that it was applied.
@@ -187,6 +193,7 @@ public final class ShardMachine implements Machine {
               history,
               node.catalog(),
               new FileSpill(folder(), node.disk(), () -> node.raft().groups().size()));
+      state.workOn(helpers);
       show(state, preamble);
     } catch (DamagedSegmentException e) {
       throw new DamageException(String.valueOf(e.getMessage()), e);
@@ -332,20 +339,22 @@ public final class ShardMachine implements Machine {
     synchronized (state) {
       try (var _ = node.cores().turnFor(role(current))) {
         startNanos = System.nanoTime();
+        helpers.takeLentNanos();
         needsCheckpoint = state.apply(entry, rows);
       }
       count(state, current.isOwner());
       long tookNanos = System.nanoTime() - startNanos;
+      long workNanos = tookNanos + helpers.takeLentNanos();
       if (!entry.commands().isEmpty()
           && entry.commands().getLast() instanceof Command.Split split) {
         split(state, split);
       }
-      progress = progressOf(state, cost(tookNanos, length), progress.workNanos() + tookNanos);
-      node.cores().speed().onApplied(tookNanos, length);
+      progress = progressOf(state, cost(tookNanos, length), progress.workNanos() + workNanos);
+      node.cores().speed().onApplied(workNanos, length);
       checkpoints.onApplied(
           state,
           needsCheckpoint,
-          tookNanos,
+          workNanos,
           Checkpoints.roomForPositions(
               Runtime.getRuntime().maxMemory(), node.raft().groups().size()));
       node.metrics().apply.record(tookNanos, NANOSECONDS);
@@ -491,6 +500,10 @@ public final class ShardMachine implements Machine {
 
   private Path splitFolder() {
     return folder().resolve("split");
+  }
+
+  private boolean isBehind() {
+    return group.isDone() && group().entriesToApply() > BEHIND_ENTRIES;
   }
 
   private boolean standsBy(Shard current) {

@@ -1,9 +1,13 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
-import dev.waypost.engine.pipeline.Recalls;
+import dev.waypost.engine.recall.PossibleExits;
+import dev.waypost.engine.recall.Recall;
+import dev.waypost.engine.slice.SlicedEngine;
+import dev.waypost.engine.slice.Workers;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
@@ -90,6 +94,7 @@ public final class ShardState {
   private final ErasureNotes erasures;
   private final Claims claims;
   private final AlertWriter alerts = new AlertWriter();
+  private Workers workers = Workers.ALONE;
   private volatile @Nullable ShardEngine engine;
   private volatile ZoneCatalog zones;
   private volatile LogTally ledger;
@@ -124,13 +129,25 @@ public final class ShardState {
 
   /// The state at a checkpoint, whose segments are here. It has no engine until [#loadEngine].
   ShardState skipTo(Preamble later) throws IOException {
-    return new ShardState(
-        later, history.skipTo(later.ledger().slots(), later.manifest()), generations, spill);
+    var state =
+        new ShardState(
+            later, history.skipTo(later.ledger().slots(), later.manifest()), generations, spill);
+    state.workOn(workers);
+    return state;
+  }
+
+  /// For before it has an engine.
+  void workOn(Workers lent) {
+    workers = lent;
   }
 
   /// `engineState` is what follows the preamble in the checkpoint.
   void loadEngine(InputStream engineState) throws IOException {
-    engine = LegacyEngine.restoreAny(zones, spill, engineState, ledger.slots());
+    engine = restore(engineState, ledger.slots());
+  }
+
+  private ShardEngine restore(InputStream saved, SlotRange keep) throws IOException {
+    return LegacyEngine.restoreAny(zones, spill, saved, keep, workers);
   }
 
   static SegmentFolder segments(Path replicaFolder) throws IOException {
@@ -178,7 +195,7 @@ public final class ShardState {
             ? generations.zonesAt(entry.catalogVersion())
             : zones;
     while (zones.horizon().generation() < wanted.horizon().generation()) {
-      moveOn(stamp++, (Engine) engineUnder(entry.rules()));
+      moveOn(stamp++, (CurrentEngine) engineUnder(entry.rules()));
     }
     ShardEngine engine = engineUnder(entry.rules());
     alerts.clear();
@@ -191,7 +208,7 @@ public final class ShardState {
       if (command instanceof Command.Correct correct) {
         verdicts.addAll(correct.verdicts());
       }
-      if (command instanceof Command.Refused refused && engine instanceof Engine current) {
+      if (command instanceof Command.Refused refused && engine instanceof CurrentEngine current) {
         current.noteRefusals(refused.operators(), tick);
       }
       tick = command instanceof Command.Meter meter ? tick.within(meter.allowance()) : tick;
@@ -200,7 +217,7 @@ public final class ShardState {
         entry.rules().isBeforeV4()
             ? null
             : hindrances.follow(ledger.stamp(), stamp, entry, engine.operatorsBehind());
-    if (engine instanceof Engine current) {
+    if (engine instanceof CurrentEngine current) {
       giveAnswers(entry, current);
     }
     engine.apply(tick, positions, alerts);
@@ -280,7 +297,7 @@ public final class ShardState {
 
   /// Takes the engine from a generation of the catalog that has ended to the next. In the history
   /// that is an entry with no rows.
-  private void moveOn(long stamp, Engine old) throws IOException {
+  private void moveOn(long stamp, CurrentEngine old) throws IOException {
     long startNanos = System.nanoTime();
     ZoneCatalog next = generations.zonesAt(zones.version() + 1);
     if (!next.horizon().follows(zones.horizon())) {
@@ -323,14 +340,15 @@ public final class ShardState {
     }
   }
 
-  private static void giveAnswers(Entry entry, Engine engine) {
-    Recalls recalls = engine.recalls();
-    recalls.expect();
+  private static void giveAnswers(Entry entry, CurrentEngine engine) {
+    engine.slices().forEach(slice -> slice.recalls().expect());
     for (Command command : entry.commands()) {
       if (command instanceof Command.Answer answer) {
-        recalls.give(answer.recalls());
-      } else if (command instanceof Command.RuleOut ruleOut) {
-        engine.exitRecalls().give(ruleOut.answer());
+        for (Recall recall : answer.recalls()) {
+          engine.sliceOf(recall.operator(), recall.device()).recalls().give(List.of(recall));
+        }
+      } else if (command instanceof Command.RuleOut(PossibleExits answer)) {
+        engine.sliceOf(answer.operator(), answer.device()).exitRecalls().give(answer);
       }
     }
   }
@@ -338,6 +356,9 @@ public final class ShardState {
   /// At the first entry under newer rules, their engine takes over the state.
   private ShardEngine engineUnder(Rules rules) {
     ShardEngine next = engine().under(rules);
+    if (rules.has(Provision.SLICES) && next instanceof Engine whole) {
+      next = SlicedEngine.of(whole, ledger.slots(), workers);
+    }
     engine = next;
     return next;
   }
@@ -360,7 +381,7 @@ public final class ShardState {
 
   /// Keeps only these slots. `engineState` is the present engine's.
   void narrow(SlotRange part, InputStream engineState) throws IOException {
-    ShardEngine narrowed = LegacyEngine.restoreAny(zones, spill, engineState, part);
+    ShardEngine narrowed = restore(engineState, part);
     history.narrow(part);
     dossiers = new Dossiers(notes, part);
     devices = narrowed.count(Counter.DEVICES);

@@ -3,10 +3,12 @@ package dev.waypost.cluster.shard;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.store.ArchiveReads;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /// What all the shard replicas on a node share.
 ///
+/// @param helping has the threads of the [Helpers]
 /// @param onChange a replica has opened, closed, split, or gained or lost its ownership
 /// @param onFounded a split has written the files of the group with this name
 public record Surroundings(
@@ -20,5 +22,6 @@ public record Surroundings(
     Ownership.Factory owners,
     ShardMetrics metrics,
     Cores cores,
+    Executor helping,
     Runnable onChange,
     Consumer<String> onFounded) {}

@@ -4,6 +4,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.pipeline.UndecidedPositions;
 import dev.waypost.model.ByteReader;
@@ -44,7 +45,13 @@ public final class NeededZones {
         (shard, _) ->
             shard.withEngine(
                 engine ->
-                    new ByteWriter().i64(((Engine) engine).undecidedSinceMillis()).toByteArray()));
+                    new ByteWriter()
+                        .i64(undecidedSinceMillis((CurrentEngine) engine))
+                        .toByteArray()));
+  }
+
+  private static long undecidedSinceMillis(CurrentEngine engine) {
+    return engine.slices().stream().mapToLong(Engine::undecidedSinceMillis).min().orElseThrow();
   }
 
   private static byte[] answer(Shard shard) {

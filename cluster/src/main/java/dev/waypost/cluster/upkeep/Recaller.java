@@ -5,6 +5,7 @@ import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.recall.Askers.Asker;
 import dev.waypost.engine.recall.LookUp;
@@ -82,9 +83,9 @@ public final class Recaller implements Chore.Task {
     List<Job> jobs = new ArrayList<>();
     for (Shard shard : local.get()) {
       if (shard.isOwner() && !logging.containsKey(shard) && hasAskers(shard)) {
-        ask(shard, engine -> engine.recalls().askers(MOST_IN_ROUND))
+        askers(shard, slice -> slice.recalls().askers(MOST_IN_ROUND))
             .forEach(asker -> jobs.add(new Job(shard, asker, false)));
-        ask(shard, engine -> engine.exitRecalls().askers().first(MOST_IN_ROUND))
+        askers(shard, slice -> slice.exitRecalls().askers().first(MOST_IN_ROUND))
             .forEach(asker -> jobs.add(new Job(shard, asker, true)));
       }
     }
@@ -97,12 +98,33 @@ public final class Recaller implements Chore.Task {
   }
 
   private static boolean hasAskers(Shard shard) {
-    return shard.engine() instanceof Engine engine
-        && (engine.recalls().areAwaited() || !engine.exitRecalls().askers().isEmpty());
+    return shard.engine() instanceof CurrentEngine engine
+        && engine.slices().stream()
+            .anyMatch(
+                slice -> slice.recalls().areAwaited() || !slice.exitRecalls().askers().isEmpty());
   }
 
-  private static <T> T ask(Shard shard, Function<Engine, T> question) {
-    return shard.withEngine(engine -> question.apply((Engine) engine));
+  /// The slices take turns in the list, so that those who have waited longest come first.
+  private static List<Asker> askers(Shard shard, Function<Engine, List<Asker>> listed) {
+    List<List<Asker>> bySlice =
+        shard.withEngine(engine -> ((CurrentEngine) engine).slices().stream().map(listed).toList());
+    List<Asker> all = new ArrayList<>();
+    for (int place = 0, before = -1; all.size() > before; place++) {
+      before = all.size();
+      for (List<Asker> own : bySlice) {
+        if (place < own.size()) {
+          all.add(own.get(place));
+        }
+      }
+    }
+    return all;
+  }
+
+  private static <T> T ask(Job job, Function<Engine, T> question) {
+    return job.shard.withEngine(
+        engine ->
+            question.apply(
+                ((CurrentEngine) engine).sliceOf(job.asker.operator(), job.asker.device())));
   }
 
   private Map<Shard, Found> answerSome() {
@@ -125,12 +147,12 @@ public final class Recaller implements Chore.Task {
     try {
       if (job.ofExits) {
         Optional<PossibleExits> question =
-            ask(job.shard, engine -> engine.exitRecalls().questionOf(job.asker));
+            ask(job, engine -> engine.exitRecalls().questionOf(job.asker));
         if (question.isPresent()) {
           found.exits.add(ExitLookUp.answer(question.get(), job.shard.history()));
         }
       } else {
-        Optional<LookUp> lookUp = ask(job.shard, engine -> engine.recalls().lookUpOf(job.asker));
+        Optional<LookUp> lookUp = ask(job, engine -> engine.recalls().lookUpOf(job.asker));
         if (lookUp.isPresent()) {
           found.recalls.add(ArchiveLookUp.answer(lookUp.get(), job.shard.history().positions()));
         }

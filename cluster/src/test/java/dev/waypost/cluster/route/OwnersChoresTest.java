@@ -17,7 +17,7 @@ import dev.waypost.cluster.upkeep.Corrector;
 import dev.waypost.cluster.upkeep.Recaller;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.usage.UsageWatch;
-import dev.waypost.engine.Engine;
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
@@ -90,7 +90,13 @@ class OwnersChoresTest {
   }
 
   private int askers() {
-    return owned().withEngine(engine -> ((Engine) engine).recalls().askers(2_000).size());
+    return owned()
+        .withEngine(
+            engine ->
+                ((CurrentEngine) engine)
+                    .slices().stream()
+                        .mapToInt(slice -> slice.recalls().askers(2_000).size())
+                        .sum());
   }
 
   @Test

@@ -4,7 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import dev.waypost.engine.Engine;
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Replay;
 import dev.waypost.engine.pipeline.ExitRecalls;
 import dev.waypost.engine.pipeline.Recalls;
@@ -286,7 +286,7 @@ class ReplayedWaitsTest {
   }
 
   private void answerLookUp() throws IOException {
-    Recalls recalls = ((Engine) shard.engine()).recalls();
+    Recalls recalls = ((CurrentEngine) shard.engine()).slices().getFirst().recalls();
     var lookUp = recalls.lookUpOf(recalls.askers(1).getFirst()).orElseThrow();
     var answer = ArchiveLookUp.answer(lookUp, shard.history().positions());
     commands = List.of(new Command.Answer(List.of(answer)));
@@ -317,7 +317,7 @@ class ReplayedWaitsTest {
     shard.history().cut();
     open(shard.capture());
 
-    ExitRecalls recalls = ((Engine) shard.engine()).exitRecalls();
+    ExitRecalls recalls = ((CurrentEngine) shard.engine()).slices().getFirst().exitRecalls();
     var question = recalls.questionOf(recalls.askers().first(1).getFirst()).orElseThrow();
     var answer = new Command.RuleOut(ExitLookUp.answer(question, shard.history()));
     live(track.subList(11, 13));

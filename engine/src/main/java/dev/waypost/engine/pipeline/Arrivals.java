@@ -130,7 +130,7 @@ public final class Arrivals {
     if (!untaken.isEmpty()) {
       ByteWriter left = new ByteWriter();
       for (int i = 0; i < untaken.size(); i += 2) {
-        left.raw(batch.array(), batch.offset(untaken.getInt(i)), length(batch, untaken.getInt(i)));
+        batch.copyRow(untaken.getInt(i), left);
       }
       operator.arrears.addFirst(job, left.toByteArray(), untaken.size() / 2);
       untaken.clear();
@@ -170,13 +170,7 @@ public final class Arrivals {
   }
 
   private void queue(Operator operator, PositionBatch batch, int row, int backlogOffset) {
-    int offset = batch.offset(row);
-    operator.arrears.addRow(
-        batch.array(), offset, length(batch, row), world, offset >= backlogOffset);
-  }
-
-  private static int length(PositionBatch batch, int row) {
-    return (row + 1 < batch.size() ? batch.offset(row + 1) : batch.end()) - batch.offset(row);
+    operator.arrears.addRow(batch, row, world, batch.offset(row) >= backlogOffset);
   }
 
   private void takeGroup(PositionBatch batch, int count, int backlogOffset) {

@@ -23,6 +23,21 @@ import java.util.function.Consumer;
 /// The work in a tick is bounded by counted steps, in proportion to its length. What does not fit
 /// is done late, at the next.
 public final class Schedule {
+  /// Where a tick's edits come from. As a rule an engine reads them in the catalog, but a shard
+  /// does so once for all its slices.
+  public interface Calendar {
+    /// Among how many engines the steps of a tick are shared.
+    default int slices() {
+      return 1;
+    }
+
+    /// For the dated revisions that come into force in a tick, which ends at `clock`.
+    void noteDates(long wallMillis, long clock);
+
+    /// For the edits after `oldVersion`, which come into force at the end of the tick.
+    void noteEdits(long oldVersion);
+  }
+
   /// A step is a device woken, or a held position judged.
   private static final long TIMER_STEPS_PER_TICK = 10_000;
 
@@ -59,18 +74,35 @@ public final class Schedule {
     visit = sweep::visit;
   }
 
-  public void advance(Tick tick) {
+  /// That of an engine which is no slice.
+  public Calendar ownCalendar() {
+    return new Calendar() {
+      @Override
+      public void noteDates(long wallMillis, long clock) {
+        sweep.noteDates(wallMillis, clock);
+        jobSweep.noteDates(wallMillis, clock);
+      }
+
+      @Override
+      public void noteEdits(long oldVersion) {
+        sweep.noteEdits(oldVersion, _ -> {});
+        jobSweep.noteEdits(oldVersion);
+      }
+    };
+  }
+
+  public void advance(Tick tick, Calendar calendar) {
     long elapsed = Math.max(0, tick.elapsedMillis());
     long end = world.clock + elapsed;
     world.meter.begin(tick.allowance(), elapsed);
     pause(tick, elapsed);
     world.releasable = tick.backlog().heldPositions();
     timers.compact(table);
-    sweep.noteDates(tick.wallMillis(), end);
-    jobSweep.noteDates(tick.wallMillis(), end);
+    calendar.noteDates(tick.wallMillis(), end);
     long bounded = Math.min(elapsed, Limits.DAY);
-    long timerSteps = TIMER_STEPS_PER_TICK + TIMER_STEPS_PER_MILLI * bounded;
-    long sweepRows = SWEEP_ROWS_PER_TICK + table.size() * bounded / SWEEP_PASS_MILLIS;
+    long timerSteps = (TIMER_STEPS_PER_TICK + TIMER_STEPS_PER_MILLI * bounded) / calendar.slices();
+    long sweepRows =
+        SWEEP_ROWS_PER_TICK / calendar.slices() + table.size() * bounded / SWEEP_PASS_MILLIS;
     pipeline.rollCall.advance(sweepRows);
     while (true) {
       long timerAt = timerSteps > 0 ? nextTimer(end) : NEVER;
@@ -99,8 +131,7 @@ public final class Schedule {
       if (world.operators.configure(world.version)) {
         pipeline.rollCall.start();
       }
-      sweep.noteEdits(oldVersion);
-      jobSweep.noteEdits(oldVersion);
+      calendar.noteEdits(oldVersion);
     }
   }
 
@@ -112,7 +143,8 @@ public final class Schedule {
               if (delay.stoodMillis() > 0) {
                 for (Operator operator : select(name)) {
                   // The meter has stopped the clock of one whose rows are queued.
-                  operator.pausedMillis += operator.arrears.hasQueue() ? 0 : delay.stoodMillis();
+                  operator.pausedMillis +=
+                      world.meter.stopsClockOf(operator) ? 0 : delay.stoodMillis();
                 }
               }
             });

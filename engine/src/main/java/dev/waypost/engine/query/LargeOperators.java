@@ -7,13 +7,15 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
-/// The few operators of an engine that have much. All the others are looked at only when the engine
+/// The few operators of a shard that have much. All the others are looked at only when the shard
 /// has grown, and now and then.
-final class LargeOperators {
+public final class LargeOperators {
   /// Bytes, pairs and held positions together. Even in thousands of shards, that is far from any
   /// limit.
   private static final int SMALL = 64 << 10;
@@ -23,47 +25,59 @@ final class LargeOperators {
 
   private static final int CALLS_BETWEEN_LOOKS = 30;
 
-  private final World world;
-  private final List<Operator> large = new ArrayList<>();
+  private final Supplier<List<World>> slices;
+  private final Supplier<Set<String>> behind;
+  private final List<String> large = new ArrayList<>();
   private long smallBytes;
   private long sizeAtLook;
   private int callsUntilLook;
 
-  LargeOperators(World world) {
-    this.world = world;
+  public LargeOperators(Supplier<List<World>> slices, Supplier<Set<String>> behind) {
+    this.slices = slices;
+    this.behind = behind;
   }
 
   /// What the operators have that are named, have much, or are behind. The memory of the rest is
   /// summed under [Tick#EVERYONE].
-  Map<String, Usage> usage(Set<String> named) {
-    long size =
-        world.counts[Counter.DEVICES.ordinal()]
-            + world.counts[Counter.HELD.ordinal()]
-            + world.jobs.fetched;
+  public Map<String, Usage> usage(Set<String> named) {
+    List<World> worlds = slices.get();
+    long size = worlds.stream().mapToLong(LargeOperators::sizeOf).sum();
     if (--callsUntilLook < 0 || size > sizeAtLook + GROWTH) {
-      lookAtAll();
+      lookAtAll(worlds);
       sizeAtLook = size;
       callsUntilLook = CALLS_BETWEEN_LOOKS;
     }
-    List<Operator> shown = new ArrayList<>(large);
-    shown.addAll(world.meter.queueing());
-    named.forEach(name -> shown.addAll(world.operators.select(name)));
+    Set<String> shown = new HashSet<>(large);
+    shown.addAll(behind.get());
+    shown.addAll(named);
     Map<String, Usage> usage = new HashMap<>();
-    shown.forEach(each -> usage.put(each.name, each.tally.usage(each)));
+    worlds.forEach(world -> shown.forEach(name -> add(world.operators.select(name), usage)));
     usage.put(Tick.EVERYONE, new Usage(0, 0, 0, 0, 0, smallBytes));
     return usage;
   }
 
-  private void lookAtAll() {
+  private static long sizeOf(World world) {
+    return world.counts[Counter.DEVICES.ordinal()]
+        + world.counts[Counter.HELD.ordinal()]
+        + world.jobs.fetched;
+  }
+
+  private static void add(List<Operator> operators, Map<String, Usage> sums) {
+    operators.forEach(each -> sums.merge(each.name, each.tally.usage(each), Usage::plus));
+  }
+
+  private void lookAtAll(List<World> worlds) {
+    Map<String, Usage> all = new HashMap<>();
+    worlds.forEach(world -> add(world.operators.select(null), all));
     large.clear();
     smallBytes = 0;
-    for (Operator each : world.operators.select(null)) {
-      Usage own = each.tally.usage(each);
-      if (own.heapBytes() + own.openPairs() + own.heldPositions() < SMALL) {
-        smallBytes += own.heapBytes();
-      } else {
-        large.add(each);
-      }
-    }
+    all.forEach(
+        (name, own) -> {
+          if (own.heapBytes() + own.openPairs() + own.heldPositions() < SMALL) {
+            smallBytes += own.heapBytes();
+          } else {
+            large.add(name);
+          }
+        });
   }
 }

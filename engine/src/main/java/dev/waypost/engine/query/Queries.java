@@ -43,7 +43,7 @@ public final class Queries implements EngineQuestions {
     world = pipeline.world;
     revisions = world.revisions;
     device = new Device(world);
-    large = new LargeOperators(world);
+    large = new LargeOperators(() -> List.of(world), world.meter::behind);
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.waypost.engine.silence;
 import static dev.waypost.engine.tick.Limits.SECOND;
 import static dev.waypost.geo.zone.Revisions.NONE;
 
-import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DeviceTable;
 import dev.waypost.engine.state.World;
 import dev.waypost.geo.zone.Revisions;
@@ -21,9 +20,7 @@ import java.util.function.IntConsumer;
 final class JobEdits {
   private final World world;
   private final Revisions revisions;
-  private final DeviceTable table;
-  private final JobDates dates;
-  private final Device found;
+  private final JobSweep.Roster roster;
   private final IntSet concerned = new IntOpenHashSet();
 
   /// For the revisions of one version, the earlier one that each takes over from. Those between the
@@ -33,18 +30,16 @@ final class JobEdits {
   /// See [#devicesOfAllPending]. It has only the latest revision of a zone.
   private final Int2ObjectMap<IntSet> devicesUpTo = new Int2ObjectOpenHashMap<>();
 
-  JobEdits(World world, DeviceTable table, JobDates dates) {
+  JobEdits(World world, JobSweep.Roster roster) {
     this.world = world;
-    this.table = table;
-    this.dates = dates;
+    this.roster = roster;
     revisions = world.revisions;
-    found = new Device(world);
   }
 
   /// Notes the dates of a device that has just been heard of, from the revisions that name it.
-  void noteEarlier(byte[] key, int[] named) {
+  void noteEarlier(int device, byte[] key, int[] named) {
     if (!world.has(Provision.JOB_DATES_BY_DEVICE)) {
-      world.catalog.jobs().concerning(key, world.version).forEach(each -> noteDate(key, each));
+      world.catalog.jobs().concerning(key, world.version).forEach(each -> noteDate(device, each));
       return;
     }
     int end = revisions.endOf(world.version);
@@ -58,9 +53,9 @@ final class JobEdits {
         ending = sooner(firstFrom.getOrDefault(each, each), ending);
       }
       firstFrom.put(named[i], sooner(named[i], ending));
-      noteDate(key, named[i]);
+      noteDate(device, named[i]);
       if (ending != NONE) {
-        noteDate(key, ending);
+        noteDate(device, ending);
       }
     }
   }
@@ -109,7 +104,7 @@ final class JobEdits {
     concerned.addAll(changed);
     if (revisions.effectiveMillis(revision) > world.wallMillis) {
       IntSet dated = narrow ? changed : devicesOfAllPending(revision, end, editMillis);
-      dated.forEach(index -> noteDate(JobSweep.keyOf(found.moveTo(index)), revision));
+      dated.forEach(index -> noteDate(index, revision));
     }
   }
 
@@ -136,17 +131,18 @@ final class JobEdits {
   private void addDevices(int revision, IntSet devices) {
     if (revision != NONE) {
       for (byte[] key : revisions.deviceKeys(revision)) {
-        if (table.find(key, found)) {
-          devices.add(found.index());
+        int device = roster.find(key);
+        if (device != DeviceTable.NONE) {
+          devices.add(device);
         }
       }
     }
   }
 
-  private void noteDate(byte[] key, int revision) {
+  private void noteDate(int device, int revision) {
     long millis = revisions.effectiveMillis(revision);
     if (millis > world.wallMillis) {
-      dates.add(key, Math.ceilDiv(millis, SECOND) * SECOND);
+      roster.addDate(device, Math.ceilDiv(millis, SECOND) * SECOND);
     }
   }
 }

@@ -9,9 +9,10 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.geo.EditedOperator;
-import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.TreeSet;
@@ -31,17 +32,75 @@ public final class JobSweep {
             .thenComparingLong(Call::wallMillis);
   }
 
+  /// The devices that edits are read for, each with a number.
+  public interface Roster {
+    /// [DeviceTable#NONE] if it has no such device.
+    int find(byte[] key);
+
+    /// One of the device's zones is to change by that second.
+    void addDate(int device, long wallMillis);
+
+    /// The device's zones have changed.
+    void concern(int device);
+  }
+
+  /// What edits mean for the devices of one engine, by their rows.
+  public static final class News {
+    private final IntArrayList dated = new IntArrayList(0);
+    private final LongArrayList dates = new LongArrayList(0);
+    private final IntArrayList concerned = new IntArrayList(0);
+
+    public void addDate(int device, long wallMillis) {
+      dated.add(device);
+      dates.add(wallMillis);
+    }
+
+    public void concern(int device) {
+      concerned.add(device);
+    }
+
+    private void clear() {
+      dated.size(0);
+      dates.size(0);
+      concerned.size(0);
+      dated.trim(KEPT_NEWS);
+      dates.trim(KEPT_NEWS);
+      concerned.trim(KEPT_NEWS);
+    }
+  }
+
+  private static final int KEPT_NEWS = 256;
+
   private final World world;
-  private final Revisions revisions;
   private final DeviceTable table;
   private final Sweep sweep;
   private final Device found;
   private final JobDates dates;
+
+  /// This engine's devices, for which what is read takes effect at once.
+  private final Roster own =
+      new Roster() {
+        @Override
+        public int find(byte[] key) {
+          return table.find(key, found) ? found.index() : DeviceTable.NONE;
+        }
+
+        @Override
+        public void addDate(int device, long wallMillis) {
+          dates.add(keyOf(found.moveTo(device)), wallMillis);
+        }
+
+        @Override
+        public void concern(int device) {
+          world.jobs.noteNamed(found.moveTo(device));
+          call(found, keyOf(found), world.clock, world.wallMillis);
+        }
+      };
+
   private final TreeSet<Call> calls = new TreeSet<>(Call.ORDER);
 
   public JobSweep(World world, DeviceTable table, Sweep sweep) {
     this.world = world;
-    this.revisions = world.revisions;
     this.table = table;
     this.sweep = sweep;
     found = new Device(world);
@@ -55,7 +114,7 @@ public final class JobSweep {
       if (named.length > 0) {
         world.jobs.fetched += named.length;
         world.jobs.noteNamed(device);
-        new JobEdits(world, table, dates).noteEarlier(keyOf(device), named);
+        new JobEdits(world, own).noteEarlier(device.index(), keyOf(device), named);
       }
     }
   }
@@ -69,20 +128,30 @@ public final class JobSweep {
 
   /// Notes the edits after `oldVersion`, which come into force now.
   public void noteEdits(long oldVersion) {
-    var edits = new JobEdits(world, table, dates);
+    read(world, oldVersion, own);
+  }
+
+  /// For a slice, whose shard has [#read] them. It empties `news`.
+  public void follow(News news) {
+    for (int i = 0; i < news.dated.size(); i++) {
+      own.addDate(news.dated.getInt(i), news.dates.getLong(i));
+    }
+    news.concerned.forEach(own::concern);
+    news.clear();
+  }
+
+  /// Tells a roster what the edits after `oldVersion` mean for its devices.
+  public static void read(World world, long oldVersion, Roster roster) {
+    var edits = new JobEdits(world, roster);
     for (long version = world.edits.after(oldVersion);
         version <= world.version;
         version = world.edits.after(version)) {
-      if (revisions.isSmallAndPrivate(version)
+      if (world.revisions.isSmallAndPrivate(version)
           || world.edits.at(version).stream().anyMatch(EditedOperator::jobs)) {
         edits.note(version);
       }
     }
-    edits.forEachConcerned(
-        index -> {
-          world.jobs.noteNamed(found.moveTo(index));
-          call(found, keyOf(found), world.clock, world.wallMillis);
-        });
+    edits.forEachConcerned(roster::concern);
   }
 
   /// Notes the dated revisions that come into force in a tick, which ends at `clock`.

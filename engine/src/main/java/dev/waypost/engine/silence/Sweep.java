@@ -5,6 +5,7 @@ import static dev.waypost.engine.tick.Limits.RECENTLY_HEARD_MILLIS;
 import static dev.waypost.engine.tick.Limits.SECOND;
 import static dev.waypost.engine.tick.Limits.SWEEP_GRACE_MILLIS;
 import static java.util.Collections.emptySortedMap;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Meter;
@@ -25,10 +26,13 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the devices that an edit has not reached because they are silent. Ten seconds after edits
 /// come into force it goes once through the rows, a slice at each tick. Devices that report need
@@ -84,6 +88,11 @@ public final class Sweep {
       return new Order(operator, newDueAt, firstAt, lastAt, version, wallMillis, newReach);
     }
 
+    /// For the same operator in another engine.
+    Order of(Operator own) {
+      return new Order(own.index, dueAt, firstAt, lastAt, version, wallMillis, reach);
+    }
+
     /// By a clock that is so far ahead of its operator's.
     Order ahead(long millis) {
       long first = isRemainder() ? NEVER : firstAt + millis;
@@ -130,6 +139,23 @@ public final class Sweep {
     }
   }
 
+  /// Edits of one operator that have come into force, as a shard's sweep tells its slices' of them.
+  public static final class News {
+    private final String operator;
+    private final Order order;
+    private final long lastUndatedVersion;
+    private final long lastDatedVersion;
+    private final long latestEffectiveMillis;
+
+    private News(Operator edited, Order order) {
+      operator = edited.name;
+      this.order = order;
+      lastUndatedVersion = edited.lastUndatedVersion;
+      lastDatedVersion = edited.lastDatedVersion;
+      latestEffectiveMillis = edited.latestEffectiveMillis;
+    }
+  }
+
   /// The second by which a dated revision will have come into force.
   private record Date(long wallMillis, int operator) {
     static final Comparator<Date> ORDER =
@@ -154,6 +180,9 @@ public final class Sweep {
   /// By operator, the forced orders that have met a device which was held up.
   private final SortedMap<Integer, Order> unfinished = new TreeMap<>();
 
+  /// [#orders] by operator, once a slice has asked for them in this tick.
+  private @Nullable Map<Integer, List<Order>> ordersByOperator;
+
   /// The next device of that pass.
   public int cursor;
 
@@ -165,17 +194,23 @@ public final class Sweep {
 
   /// Notes the dated revisions that come into force in a tick, which ends at `clock`.
   public void noteDates(long wallMillis, long clock) {
+    noteDates(wallMillis, clock, _ -> {});
+  }
+
+  /// The same, and tells of them.
+  public void noteDates(long wallMillis, long clock, Consumer<News> told) {
+    ordersByOperator = null;
     while (!dates.isEmpty() && dates.first().wallMillis <= wallMillis) {
       Date date = dates.removeFirst();
       Operator operator = world.operators.get(date.operator);
       operator.latestEffectiveMillis = Math.max(operator.latestEffectiveMillis, date.wallMillis);
-      order(
-          operator, Math.max(world.clock, clock - (wallMillis - date.wallMillis)), date.wallMillis);
+      long at = Math.max(world.clock, clock - (wallMillis - date.wallMillis));
+      told.accept(order(operator, at, date.wallMillis));
     }
   }
 
-  /// Notes the edits after `oldVersion`, which come into force now.
-  public void noteEdits(long oldVersion) {
+  /// Notes the edits after `oldVersion`, which come into force now, and tells of them.
+  public void noteEdits(long oldVersion, Consumer<News> told) {
     Map<Operator, Long> edited = new LinkedHashMap<>();
     for (long version = world.edits.after(oldVersion);
         version <= world.version;
@@ -198,7 +233,52 @@ public final class Sweep {
         }
       }
     }
-    edited.forEach((operator, millis) -> order(operator, world.clock - millis, world.wallMillis));
+    edited.forEach(
+        (operator, millis) -> told.accept(order(operator, world.clock - millis, world.wallMillis)));
+  }
+
+  /// For a slice, in place of noting dates or edits itself.
+  public void follow(List<News> all) {
+    for (News news : all) {
+      Operator operator = world.operators.find(news.operator);
+      if (operator != null) {
+        operator.lastUndatedVersion = news.lastUndatedVersion;
+        operator.lastDatedVersion = news.lastDatedVersion;
+        operator.latestEffectiveMillis = news.latestEffectiveMillis;
+        enqueue(news.order.of(operator));
+      }
+    }
+  }
+
+  /// For a slice that has just met an operator, whose edits its shard's sweep has yet to pass for.
+  public void takeOrders(Sweep shards, Operator shared, Operator own) {
+    shards.ordersOf(shared).forEach(order -> enqueue(order.of(own)));
+  }
+
+  private synchronized List<Order> ordersOf(Operator operator) {
+    if (ordersByOperator == null) {
+      ordersByOperator = orders.stream().collect(groupingBy(Order::operator));
+    }
+    return ordersByOperator.getOrDefault(operator.index, List.of());
+  }
+
+  /// Becomes the sweep of a shard, of which `whole` is to be a slice. Their operators have the same
+  /// numbers.
+  public void takeOver(Sweep whole) {
+    dates.addAll(whole.dates);
+    whole.dates.clear();
+    orders.addAll(whole.orders);
+  }
+
+  /// Drops the orders of the operators that a slice has let go.
+  public void forgetLostOperators() {
+    orders.removeIf(order -> !world.operators.has(order.operator));
+    for (var byOperator : List.of(pass, putOff, unfinished)) {
+      byOperator.keySet().removeIf(operator -> !world.operators.has(operator));
+    }
+    if (pass.isEmpty()) {
+      retryUnfinished();
+    }
   }
 
   /// How much of an edit's grace passed before it got here. A longer delay is ours, and does not
@@ -223,10 +303,10 @@ public final class Sweep {
     }
   }
 
-  private void order(Operator operator, long clock, long wallMillis) {
+  private News order(Operator operator, long clock, long wallMillis) {
     long lagMillis = world.lagMillis(operator);
     long at = clock - operator.pausedMillis + lagMillis;
-    enqueue(
+    var order =
         new Order(
             operator.index,
             clock + lagMillis + SWEEP_GRACE_MILLIS,
@@ -234,10 +314,16 @@ public final class Sweep {
             at,
             world.undatedBy(world.version),
             wallMillis,
-            Reach.DEEP));
+            Reach.DEEP);
+    enqueue(order);
+    return new News(operator, order);
   }
 
   private void enqueue(Order order) {
+    if (orders.isEmpty() || orders.getLast().dueAt <= order.dueAt) {
+      orders.add(order);
+      return;
+    }
     ArrayDeque<Order> later = new ArrayDeque<>();
     while (!orders.isEmpty() && orders.getLast().dueAt > order.dueAt) {
       later.addFirst(orders.removeLast());

@@ -5,6 +5,7 @@ import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayDeque;
@@ -55,6 +56,9 @@ public final class Arrears {
 
   long tick = -1;
 
+  /// What [#credit] was when a [SharedMeter] last gave or counted it.
+  long granted;
+
   /// This tick's terms. See `Allowance`.
   int price;
 
@@ -76,7 +80,16 @@ public final class Arrears {
   }
 
   boolean isClear() {
-    return credit >= 0 && queue.isEmpty() && overdue.isEmpty();
+    return credit >= 0 && !hasWork();
+  }
+
+  boolean hasWork() {
+    return !queue.isEmpty() || !overdue.isEmpty();
+  }
+
+  void grant(long work) {
+    credit = work;
+    granted = work;
   }
 
   public long positions() {
@@ -92,14 +105,14 @@ public final class Arrears {
   }
 
   /// Adds a row of the present tick. [#seal] must follow before the tick ends.
-  public void addRow(byte[] rows, int offset, int length, World world, boolean backlog) {
+  public void addRow(PositionBatch batch, int row, World world, boolean backlog) {
     if (open != null && (open.backlog != backlog || openRows.size() >= PIECE_BYTES)) {
       seal();
     }
     if (open == null) {
       open = new Queued(Rows.NO_KEY, 0, world.wallMillis, world.version, backlog, price);
     }
-    openRows.raw(rows, offset, length);
+    batch.copyRow(row, openRows);
     openCount++;
   }
 

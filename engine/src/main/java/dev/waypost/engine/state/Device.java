@@ -312,7 +312,7 @@ public final class Device extends DeviceRow {
   /// The latest date up to this of a revision that it knows of.
   public long lastDateBy(long millis) {
     return Math.max(
-        world.lastDates.of(operator(), viewVersion(), millis),
+        world.lastDates().of(operator(), viewVersion(), millis),
         world.jobs.lastDate(this, viewVersion(), millis));
   }
 

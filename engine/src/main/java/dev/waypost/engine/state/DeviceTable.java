@@ -324,6 +324,15 @@ public final class DeviceTable {
     return false;
   }
 
+  /// The numbers of the operators that have a row, vacant or not.
+  public BitSet operatorsWithRows() {
+    var numbers = new BitSet();
+    for (int index = 0; index < size; index++) {
+      numbers.set(found.moveTo(index).operatorIndex());
+    }
+    return numbers;
+  }
+
   /// Makes room for this many devices in all.
   public void reserve(int devices) {
     rows.reserve(devices);

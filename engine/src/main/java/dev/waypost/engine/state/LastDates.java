@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /// The `effective_at` dates of each operator as of any catalog version. They follow from the
 /// catalog alone, so they are no part of the engine's state, and are read only as far as they are
-/// asked for.
+/// asked for. The slices of a shard share them, so any thread may ask.
 public final class LastDates {
   private final Supplier<EditLog> edits;
 
@@ -22,7 +22,7 @@ public final class LastDates {
   }
 
   /// The latest up to `millis`, or `Long.MIN_VALUE` if the operator had none by that version.
-  long of(Operator operator, long version, long millis) {
+  synchronized long of(Operator operator, long version, long millis) {
     while (operator.lastDatedVersion > 0 && edits.get().after(readVersion) <= version) {
       readVersion = edits.get().after(readVersion);
       edits.get().at(readVersion).forEach(this::note);

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /// Counts the work that a tick does for each operator, against the tick's [Allowance].
 ///
@@ -47,8 +48,16 @@ public final class Meter {
   /// Episodes opened less those closed, since the last charge.
   public int pairsOpened;
 
+  /// Null unless this is the meter of a slice.
+  private @Nullable SharedMeter shared;
+
   Meter(World world) {
     this.world = world;
+  }
+
+  /// Has credit come from a shard's meter, which also keeps the debts and says who is behind.
+  public void share(SharedMeter shards) {
+    shared = shards;
   }
 
   /// Starts a tick whose alerts go to [World#alerts].
@@ -56,6 +65,15 @@ public final class Meter {
     allowance = given;
     tick++;
     chargedAlerts = world.alerts.alerts();
+    if (shared != null) {
+      for (String name : shared.queueing()) {
+        for (Operator operator : world.operators.select(name)) {
+          meet(operator);
+          operator.pausedMillis += stopsClockOf(operator) ? elapsedMillis : 0;
+        }
+      }
+      return;
+    }
     for (Operator operator : queueing) {
       Arrears arrears = operator.arrears;
       long debt = Math.min(0, arrears.credit);
@@ -69,26 +87,59 @@ public final class Meter {
     }
   }
 
+  /// Has a slice queue an operator's rows in this tick if its shard does.
+  public void meet(Operator operator) {
+    if (shared != null && shared.queueing().contains(operator.name)) {
+      open(operator);
+      queue(operator);
+    }
+  }
+
+  /// Whether [#begin] has stopped an operator's clock, since rows of it are queued.
+  public boolean stopsClockOf(Operator operator) {
+    return shared == null ? operator.arrears.hasQueue() : shared.stopsClockOf(operator);
+  }
+
+  /// An operator's arrears, if it has been given credit in this tick.
+  @Nullable Arrears opened(String name) {
+    Operator operator = world.operators.find(name);
+    return operator == null || operator.arrears.tick != tick ? null : operator.arrears;
+  }
+
+  /// Ends a slice's tick, once its alerts are on their way and its debts have been counted. It is
+  /// then as it would be after a restore.
+  public void rest() {
+    queueing.forEach(operator -> operator.arrears.credit = 0);
+    dropClear();
+    allowance = Allowance.UNMETERED;
+    tick++;
+    chargedAlerts = 0;
+    world.releasable = 0;
+  }
+
   /// A number that differs from each tick to the next.
   public long tick() {
     return tick;
   }
 
   public void end() {
-    for (Operator operator : queueing) {
-      operator.queueing = !operator.arrears.isClear();
-    }
-    queueing.removeIf(operator -> !operator.queueing);
-    if (!queueing.isEmpty() || !behind.isEmpty()) {
+    dropClear();
+    if (shared == null && (!queueing.isEmpty() || !behind.isEmpty())) {
       behind = queueing.stream().map(operator -> operator.name).collect(toUnmodifiableSet());
-      debt = queueing.stream().mapToLong(this::workToRepay).min().orElse(0);
+      debt =
+          queueing.stream()
+              .mapToLong(
+                  each -> allowance.workToRepay(each.name, each.arrears.credit, queueing.size()))
+              .min()
+              .orElse(0);
     }
   }
 
-  /// The [Allowance#work] of which the operator's part would pay its debt.
-  private long workToRepay(Operator operator) {
-    long owed = Math.max(0, -operator.arrears.credit) * queueing.size();
-    return owed * 100 / Math.max(1, allowance.percentFor(operator.name));
+  private void dropClear() {
+    if (!queueing.isEmpty()) {
+      queueing.forEach(operator -> operator.queueing = !operator.arrears.isClear());
+      queueing.removeIf(operator -> !operator.queueing);
+    }
   }
 
   /// The operator's arrears, with this tick's credit and terms.
@@ -96,7 +147,10 @@ public final class Meter {
     Arrears arrears = operator.arrears;
     if (arrears.tick != tick) {
       arrears.tick = tick;
-      arrears.credit = Math.max(1, allowance.workFor(operator.name));
+      arrears.grant(
+          shared == null
+              ? Math.max(1, allowance.workFor(operator.name))
+              : shared.firstShare(operator));
       arrears.price = allowance.priceFor(operator.name);
       arrears.overfull = isOverfull(operator);
     }
@@ -201,7 +255,7 @@ public final class Meter {
 
   /// Whether some operator has work left over and no debt.
   public boolean canAnyGoOn() {
-    return isAnyQueueing() && debt == 0;
+    return shared == null ? isAnyQueueing() && debt == 0 : shared.canAnyGoOn();
   }
 
   /// See `Engine.debt`.

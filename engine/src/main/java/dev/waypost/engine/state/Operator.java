@@ -12,7 +12,7 @@ import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import java.util.TreeMap;
 
-/// What one shard keeps about an operator.
+/// What one engine keeps about an operator.
 public final class Operator {
   private static final int EDITS_REMEMBERED = 10_000;
 
@@ -109,6 +109,25 @@ public final class Operator {
     watched |= changed;
     awaitsRollCall |= changed;
     return changed;
+  }
+
+  /// Takes up its clock, and all else that does not depend on its devices, from another engine.
+  public void takeAfter(Operator other) {
+    watched = other.watched;
+    pausedMillis = other.pausedMillis;
+    backlogRefusedAt = other.backlogRefusedAt;
+    refusedAt = other.refusedAt;
+    sweptDeepAt = other.sweptDeepAt;
+    lastUndatedVersion = other.lastUndatedVersion;
+    lastDatedVersion = other.lastDatedVersion;
+    latestEffectiveMillis = other.latestEffectiveMillis;
+    gracedVersion = other.gracedVersion;
+    gracedMillis = other.gracedMillis;
+  }
+
+  /// Whether it has anything that [#takeAfter] would not bring back, besides rows.
+  boolean hasStateOfItsOwn() {
+    return arrears.hasWork() || !retired.isEmpty() || !reclassified.isEmpty();
   }
 
   /// As [Device#isBehindEdits], but for the zones of all its devices alone.

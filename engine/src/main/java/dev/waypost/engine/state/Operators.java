@@ -6,24 +6,38 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.Rules;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/// The operators that a shard has met, numbered in that order.
+/// The operators that an engine has met, numbered in that order. One that it has let go leaves its
+/// number unused.
 public final class Operators {
   private final ZoneCatalog catalog;
   private final List<Operator> all = new ArrayList<>();
   private final Map<String, Operator> byName = new HashMap<>();
+  private Consumer<Operator> onAdded = _ -> {};
+  private int numbered;
   private long version;
   private boolean anyWatched;
 
-  /// The same as [#all]. A position asks for its operator several times.
+  /// Those of [#all]. A position asks for its operator several times.
   private Operator[] byIndex = new Operator[8];
 
   Operators(ZoneCatalog catalog) {
     this.catalog = catalog;
+  }
+
+  /// Has each operator that [#named] adds passed on first.
+  public void onAdded(Consumer<Operator> listener) {
+    onAdded = listener;
+  }
+
+  public boolean has(int index) {
+    return index < byIndex.length && byIndex[index] != null;
   }
 
   public Operator get(int index) {
@@ -47,19 +61,25 @@ public final class Operators {
   public Operator named(String name) {
     Operator operator = byName.get(name);
     if (operator == null) {
-      operator = new Operator(all.size(), name, catalog.operator(name));
-      anyWatched |= operator.configure(version);
-      byIndex = all.size() < byIndex.length ? byIndex : Arrays.copyOf(byIndex, 2 * all.size());
-      byIndex[all.size()] = operator;
+      operator = new Operator(numbered++, name, catalog.operator(name));
+      operator.configure(version);
+      byIndex = numbered <= byIndex.length ? byIndex : Arrays.copyOf(byIndex, 2 * numbered);
+      byIndex[operator.index] = operator;
       all.add(operator);
       byName.put(name, operator);
+      onAdded.accept(operator);
+      anyWatched |= operator.watched;
     }
     return operator;
   }
 
   /// Takes up the settings of a catalog version, and returns whether they call for a `RollCall`.
   public boolean configure(long newVersion) {
+    boolean isSame = newVersion >= version && !catalog.mayBeConfiguredAfter(version);
     version = newVersion;
+    if (isSame) {
+      return false;
+    }
     boolean changed = false;
     for (Operator operator : all) {
       changed |= operator.configure(newVersion);
@@ -68,22 +88,43 @@ public final class Operators {
     return changed;
   }
 
+  /// Lets go of those that have neither one of these numbers nor any state of their own.
+  public void keepOnly(BitSet numbers) {
+    all.removeIf(operator -> !numbers.get(operator.index) && !operator.hasStateOfItsOwn());
+    byName.clear();
+    byIndex = new Operator[byIndex.length];
+    for (Operator operator : all) {
+      byName.put(operator.name, operator);
+      byIndex[operator.index] = operator;
+    }
+    anyWatched = all.stream().anyMatch(operator -> operator.watched);
+  }
+
   /// See [Operator#watched].
   public boolean isAnyWatched() {
     return anyWatched;
   }
 
   public void writeTo(StateWriter out, Rules rules) {
-    out.each(
-        all,
-        operator -> {
-          out.bytes.text(operator.name);
-          operator.writeTo(out, rules);
-        });
+    out.bytes.varint(numbered);
+    for (int index = 0; index < numbered; index++) {
+      out.bytes.text(has(index) ? get(index).name : "");
+      if (has(index)) {
+        get(index).writeTo(out, rules);
+      }
+    }
   }
 
   public void readFrom(StateReader in, Rules rules) {
-    in.each(() -> named(in.bytes().text()).readFrom(in, rules));
+    in.each(
+        () -> {
+          String name = in.bytes().text();
+          if (name.isEmpty()) {
+            numbered++;
+          } else {
+            named(name).readFrom(in, rules);
+          }
+        });
     anyWatched = all.stream().anyMatch(operator -> operator.watched);
   }
 }

@@ -54,6 +54,10 @@ public final class Retired {
   /// What the extras of the [#ends] take.
   private long extraBytes;
 
+  boolean isEmpty() {
+    return ends.isEmpty();
+  }
+
   /// An estimate.
   long heapBytes() {
     return (long) ends.size() * END_BYTES + extraBytes;

@@ -32,7 +32,7 @@ public final class World {
   public final Rows rows;
   public final PastCache pasts;
   public final Meter meter;
-  public final LastDates lastDates;
+  private LastDates lastDates;
   public final JobZones jobs;
   public final Watches watches;
   public final OwnClocks ownClocks = new OwnClocks();
@@ -116,6 +116,15 @@ public final class World {
   /// A world with the same zones and operators and room for one device, whose alerts go nowhere.
   public World aside() {
     return new World(catalog, operators, Spill.HEAP, this);
+  }
+
+  LastDates lastDates() {
+    return real.lastDates;
+  }
+
+  /// For a slice, which need not read the catalog's dates for itself.
+  public void shareDatesOf(World other) {
+    lastDates = other.lastDates;
   }
 
   Rules rulesInForce() {

@@ -28,6 +28,11 @@ public record Allowance(
     return work * percentFor(operator) / 100;
   }
 
+  /// The `work` of which an operator's part would pay its debt, while so many operators share it.
+  public long workToRepay(String operator, long credit, int sharing) {
+    return Math.max(0, -credit) * sharing * 100 / Math.max(1, percentFor(operator));
+  }
+
   // As a rule no operator is listed. These then do not read the name, which is seldom in the cache.
 
   public int percentFor(String operator) {

@@ -59,6 +59,17 @@ public record Tick(
         wallMillis, elapsedMillis, catalogVersion, delays, backlogPausedOperators, backlog, other);
   }
 
+  public Tick with(Portion other) {
+    return new Tick(
+        wallMillis,
+        elapsedMillis,
+        catalogVersion,
+        delays,
+        backlogPausedOperators,
+        other,
+        allowance);
+  }
+
   /// A tick in which every wait runs.
   public static Tick of(long wallMillis, long elapsedMillis, long catalogVersion) {
     return new Tick(

@@ -33,7 +33,7 @@ class PipelineTest {
 
   /// Its second position, which is in the zone, waits on a gap.
   private Device waitingTruck() {
-    schedule.advance(Tick.of(MILLIS, 0, version));
+    schedule.advance(Tick.of(MILLIS, 0, version), schedule.ownCalendar());
     PositionWriter rows = new PositionWriter();
     rows.add(Position.of("acme", "truck", 1, MILLIS - 60_000, 50.01, 10));
     rows.add(Position.of("acme", "truck", 13, MILLIS, 50, 10));
@@ -46,7 +46,7 @@ class PipelineTest {
     Device truck = waitingTruck();
     pipeline.onFault(truck, new IllegalStateException());
     pipeline.onFault(truck, new IllegalStateException());
-    schedule.advance(Tick.of(MILLIS + 100_000, 100_000, version));
+    schedule.advance(Tick.of(MILLIS + 100_000, 100_000, version), schedule.ownCalendar());
     new CatchUp(pipeline, arrivals).run();
 
     assertThat(pipeline.world.alerts.cursor().drain()).extracting(Alert::seq).containsExactly(13L);

@@ -103,14 +103,16 @@ public final class OperatorZones {
     return firstSpeedVersion <= version;
   }
 
-  /// Notes which of those two a new revision has.
-  public void noteLimits(long version, Revisions revisions, int revision) {
+  /// Notes which of those two a new revision has, and returns whether its version is the first with
+  /// either.
+  public boolean noteLimits(long version, Revisions revisions, int revision) {
     if (version < firstSilenceVersion && revisions.silentAfterMillis(revision) >= 0) {
       firstSilenceVersion = version;
     }
     if (version < firstSpeedVersion && revisions.speedingAboveMps(revision) >= 0) {
       firstSpeedVersion = version;
     }
+    return firstSilenceVersion == version || firstSpeedVersion == version;
   }
 
   /// Whether every revision applies to the view, so that any later view meets the same zones.
