@@ -9,6 +9,7 @@ import dev.waypost.engine.storage.Chunk;
 import dev.waypost.engine.storage.Sealed;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.storage.Tape;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Rules;
@@ -18,8 +19,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
-import java.util.List;
 
 /// A [Snapshot] that is packed in one pass as it is taken. Replicas with equal state pack equal
 /// bytes, so a hash of them is a digest that leaves nothing out. Long episodes, long pasts and held
@@ -41,18 +40,19 @@ final class FlatSnapshot implements Snapshot {
   }
 
   private final Rules rules;
-  private final List<Chunk> pages = new ArrayList<>();
+  private final Tape pages;
   private final Chunk shared;
 
   /// @param audits whether all the state goes into the digest, which the snapshot then has too
   FlatSnapshot(Pipeline pipeline, boolean audits) {
     rules = pipeline.world.rules;
+    pages = new Tape(pipeline.world.spill);
     var writer = new PageWriter(pipeline);
     long hash = pipeline.digest.value;
     while (writer.hasNext()) {
       StateWriter page = writer.next();
       hash = audits ? mix(hash, page) : hash;
-      pages.add(Chunk.of(page));
+      pages.add(page);
     }
     if (audits) {
       pipeline.digest.value = mix(hash, writer.shared());
@@ -74,10 +74,13 @@ final class FlatSnapshot implements Snapshot {
     out.writeByte(FORMAT_MARK + FORMAT);
     out.writeByte(rules.number());
     shared.writeTo(out);
-    for (Chunk page : pages) {
-      page.writeTo(out);
-    }
+    pages.writeTo(out);
     out.flush();
+  }
+
+  @Override
+  public void release() {
+    pages.release();
   }
 
   /// See [Snapshot#copy].

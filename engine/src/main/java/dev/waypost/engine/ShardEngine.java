@@ -23,6 +23,9 @@ public interface ShardEngine {
   interface Saved {
     /// Writes one byte that tells the form of the state, and then that. It flushes.
     void writeTo(OutputStream stream) throws IOException;
+
+    /// Lets later captures use its memory. It can then no longer be written. Nobody has to call it.
+    default void release() {}
   }
 
   /// The engine for an entry that was logged for these rules: this one, or a newer one that has

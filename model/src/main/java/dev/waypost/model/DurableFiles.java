@@ -8,6 +8,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,12 +29,15 @@ public final class DurableFiles {
     void writeTo(OutputStream out) throws IOException;
   }
 
+  private static final int SCRATCH_BYTES = 1 << 20;
+  private static final int SCRATCH_ALIGNMENT = 4_096;
+
   private DurableFiles() {}
 
   /// Creates or replaces `file` all at once, by way of `<file>.tmp`.
   public static void write(Path file, Content content, FileAttribute<?>... attributes)
       throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".tmp");
+    Path draft = draftOf(file);
     Files.deleteIfExists(draft);
     try {
       try (FileChannel channel = FileChannel.open(draft, Set.of(CREATE_NEW, WRITE), attributes)) {
@@ -45,6 +50,31 @@ public final class DurableFiles {
     } finally {
       Files.deleteIfExists(draft);
     }
+  }
+
+  /// The same through an [UncachedOutput], for a large file that may never be read.
+  public static void writeUncached(Path file, Content content) throws IOException {
+    Path draft = draftOf(file);
+    Files.deleteIfExists(draft);
+    try {
+      try (Arena arena = Arena.ofConfined();
+          var out = new UncachedOutput(Files.createFile(draft), newScratch(arena))) {
+        content.writeTo(out);
+      }
+      move(draft, file);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  /// What an [UncachedOutput] needs to keep a disk busy.
+  public static ByteBuffer newScratch(Arena arena) {
+    return arena.allocate(SCRATCH_BYTES, SCRATCH_ALIGNMENT).asByteBuffer();
+  }
+
+  /// What a crash may leave of a file that was being written.
+  public static Path draftOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".tmp");
   }
 
   /// Renames a file or folder within one file system, replacing a file that is there.

@@ -172,8 +172,8 @@ public enum Provision {
   /// silent meanwhile.
   REFUSAL_IS_NO_SILENCE(Rules.V5),
 
-  /// Equal state is saved as equal bytes, in a format with a number of its own, and an audit takes
-  /// all of them into the digest.
+  /// Equal state is saved as equal bytes, in a format with a number of its own, and every
+  /// checkpoint takes all of them into the digest.
   STATE_HAS_ONE_FORM(Rules.V6),
 
   /// Waits run by the entries' stamps, less the time that saved rows say they stood.

@@ -46,6 +46,7 @@ public final class ShardHistory {
   private volatile SlotRange slots;
   private volatile long lastStamp;
   private volatile long savedStamp;
+  private volatile long sharedStamp = Long.MAX_VALUE;
   private volatile long alertsDroppedStamp;
   private volatile long newestPositionStamp;
   private volatile long newestAlertStamp;
@@ -206,6 +207,11 @@ public final class ShardHistory {
     this.packing = packing;
   }
 
+  /// Has [#repack] merge no segment that was made after this, since some replica lacks those.
+  public void setSharedStamp(long stamp) {
+    sharedStamp = stamp;
+  }
+
   /// Merges the small files of a checkpoint that is being written, and takes apart any pack that is
   /// too long for retention. [Archiving] and a [Purge] go first. [#adopt] the result once it is
   /// saved.
@@ -219,7 +225,9 @@ public final class ShardHistory {
       return rest.get();
     }
     Packing limits = packing;
-    return limits == null ? manifest : new Repacker(reads, limits, manifest, savedStamp).run();
+    return limits == null
+        ? manifest
+        : new Repacker(reads, limits, manifest, Math.min(savedStamp, sharedStamp)).run();
   }
 
   public Spools spools() {

@@ -125,12 +125,21 @@ final class Applier extends BaseStateMachine {
   @Override
   public void notifyLeaderReady() {
     TermIndex first = getLastAppliedTermIndex();
+    if (!handsOver(first)) {
+      loop.lead(first.getTerm());
+    }
+  }
+
+  /// Returns whether it has begun to hand over. A leader that is still replaying asks again, since
+  /// the follower that is furthest may have been the last to start.
+  ///
+  /// @param first the leader's first entry
+  synchronized boolean handsOver(TermIndex first) {
     List<Follower> current =
         replica.followers().stream().filter(each -> each.matchIndex() >= first.getIndex()).toList();
     Voter successor = replica.machine().successor(current).orElse(null);
     if (successor == null || System.nanoTime() - handedOverNanos < BETWEEN_HAND_OVERS.toNanos()) {
-      loop.lead(first.getTerm());
-      return;
+      return false;
     }
     handedOverNanos = System.nanoTime();
     var _ =
@@ -147,6 +156,7 @@ final class Applier extends BaseStateMachine {
                   loop.lead(first.getTerm());
                   return null;
                 });
+    return true;
   }
 
   @Override

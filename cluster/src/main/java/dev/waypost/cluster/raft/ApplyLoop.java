@@ -39,11 +39,15 @@ final class ApplyLoop {
   /// lead.
   private static final Duration WAKEFUL = Duration.ofSeconds(10);
 
+  /// So often, a leader that is still replaying asks whether a follower would serve sooner.
+  private static final Duration BETWEEN_SECOND_THOUGHTS = Duration.ofSeconds(1);
+
   /// A leader serves once it has applied the entry at `index`.
   private record Takeover(long term, long index, long startNanos) {}
 
   private final Replica replica;
   private final Machine machine;
+  private final SaveFile save;
   private final Thread thread;
 
   /// By index: the machine's reply to an entry, or nothing if only the moment matters.
@@ -65,6 +69,7 @@ final class ApplyLoop {
   private volatile boolean loaded;
   private volatile CompletableFuture<Void> writing = completedFuture(null);
   private @Nullable Takeover served;
+  private long reconsideredNanos = System.nanoTime();
   private long entriesSince;
   private long bytesSince;
 
@@ -74,6 +79,7 @@ final class ApplyLoop {
     this.replica = replica;
     machine = replica.machine();
     saved = checkpoint;
+    save = new SaveFile(replica.folder(), machine, checkpoint);
     state = checkpoint != null ? checkpoint : new Header(TermIndex.valueOf(0, -1), membership);
     committedIndex = indexOf(checkpoint);
     savedBytes = checkpoint == null ? 0 : Files.size(replica.folder().checkpoint());
@@ -225,6 +231,7 @@ final class ApplyLoop {
       if (!wants(indexOf(header)) || !isPreparedForIncoming()) {
         return;
       }
+      save.delete();
       DurableFiles.move(replica.folder().incomingCheckpoint(), replica.folder().checkpoint());
       if (!(indexOf(state) >= indexOf(header) && adopt())) {
         skipTo(header);
@@ -283,7 +290,7 @@ final class ApplyLoop {
 
   private boolean hasWork() {
     return stopping
-        || (isInStep() && (!loaded || indexOf(state) < committedIndex))
+        || (isInStep() && !awaitsSave() && (!loaded || indexOf(state) < committedIndex))
         || waiting.floorKey(indexOf(state)) != null
         || (leads() && !Objects.equals(takeover, served));
   }
@@ -296,6 +303,9 @@ final class ApplyLoop {
         CheckpointFile.verify(replica.folder().checkpoint());
         skipTo(checkpoint);
       }
+      return false;
+    }
+    if (awaitsSave()) {
       return false;
     }
     if (!loaded) {
@@ -316,19 +326,74 @@ final class ApplyLoop {
         && writing.isDone()
         && machine.wantsCheckpoint(entriesSince, bytesSince, savedBytes)) {
       var _ = startCheckpoint();
+    } else if (behind && writing.isDone() && !writing.isCompletedExceptionally()) {
+      Header header = state;
+      machine.save().ifPresent(capture -> startWriting(() -> save.write(header, capture)));
     }
     return behind;
   }
 
   private void load() throws IOException {
-    if (saved != null) {
+    Header checkpoint = saved;
+    if (checkpoint != null && !resumeFromSave(checkpoint)) {
       // It may have lain on disk for weeks since it was last checked.
       CheckpointFile.verify(replica.folder().checkpoint());
-      try (InputStream checkpoint = openCheckpoint()) {
-        machine.resume(checkpoint);
+      try (InputStream in = openCheckpoint()) {
+        machine.resume(in);
       }
     }
     loaded = true;
+  }
+
+  /// A replica that has just started has yet to hear that the entry of its save is committed. It
+  /// loads nothing until then, unless somebody waits for an earlier entry.
+  private boolean awaitsSave() {
+    Header later = loaded ? null : save.header();
+    return later != null
+        && committedIndex < indexOf(later)
+        && waiting.floorKey(committedIndex) == null
+        && (committedIndex == indexOf(saved) || isInLog(later));
+  }
+
+  private boolean isInLog(Header header) {
+    return replica.division().getRaftLog().contains(header.last());
+  }
+
+  /// Returns false if the machine is still to be resumed from its checkpoint.
+  private boolean resumeFromSave(Header checkpoint) throws IOException {
+    Header later = save.header();
+    if (later == null || indexOf(later) > committedIndex || !isInLog(later)) {
+      return false;
+    }
+    try (InputStream in = CheckpointFile.openState(save.path())) {
+      CheckpointFile.verify(save.path());
+      machine.resumeFrom(
+          in,
+          reader -> {
+            for (long index = indexOf(checkpoint) + 1; index <= indexOf(later); index++) {
+              LogEntryProto entry = readEntry(index);
+              if (entry.hasStateMachineLogEntry()) {
+                reader.read(counted(entry));
+              }
+            }
+          });
+      state = later;
+      return true;
+    } catch (IOException | RuntimeException e) {
+      if (stopping) {
+        throw e;
+      }
+      LOG.warn("{} goes on from its checkpoint, not its save: {}", replica.name(), e.toString());
+      save.delete();
+      skipTo(checkpoint);
+      return false;
+    }
+  }
+
+  private ByteBuffer counted(LogEntryProto entry) {
+    entriesSince++;
+    bytesSince += dataOf(entry).remaining();
+    return dataOf(entry);
   }
 
   private LogEntryProto readEntry(long index) throws IOException {
@@ -341,11 +406,9 @@ final class ApplyLoop {
 
   private byte[] apply(LogEntryProto entry) throws IOException {
     byte[] reply =
-        entry.hasStateMachineLogEntry() ? machine.apply(entry.getIndex(), dataOf(entry)) : NO_REPLY;
-    if (entry.hasStateMachineLogEntry()) {
-      entriesSince++;
-      bytesSince += dataOf(entry).remaining();
-    }
+        entry.hasStateMachineLogEntry()
+            ? machine.apply(entry.getIndex(), counted(entry))
+            : NO_REPLY;
     state =
         new Header(
             TermIndex.valueOf(entry), entry.hasConfigurationEntry() ? entry : state.membership());
@@ -354,7 +417,15 @@ final class ApplyLoop {
 
   private void serveIfReady() {
     Takeover pending = takeover;
-    if (pending == null || pending.equals(served) || indexOf(state) < pending.index() || !leads()) {
+    if (pending == null || pending.equals(served) || !leads()) {
+      return;
+    }
+    if (indexOf(state) < pending.index()) {
+      if (System.nanoTime() - Math.max(pending.startNanos(), reconsideredNanos)
+          > BETWEEN_SECOND_THOUGHTS.toNanos()) {
+        reconsideredNanos = System.nanoTime();
+        var _ = replica.applier().handsOver(TermIndex.valueOf(pending.term(), pending.index()));
+      }
       return;
     }
     served = pending;
@@ -400,16 +471,26 @@ final class ApplyLoop {
     }
     entriesSince = 0;
     bytesSince = 0;
+    startWriting(() -> write(header, capture));
+    return writing;
+  }
+
+  private void startWriting(Runnable write) {
     writing =
         CompletableFuture.runAsync(
-            () -> write(header, capture),
+            write,
             task -> Thread.ofPlatform().daemon().name(replica.name() + "-checkpoint").start(task));
-    return writing;
   }
 
   private void write(Header header, Machine.Capture capture) {
     try {
-      CheckpointFile.write(replica.folder().checkpoint(), header, capture);
+      CheckpointFile.write(
+          replica.folder().checkpoint(),
+          header,
+          out -> {
+            capture.writeTo(out);
+            save.delete();
+          });
       onSaved(header);
       capture.saved();
     } catch (IOException | RuntimeException e) {

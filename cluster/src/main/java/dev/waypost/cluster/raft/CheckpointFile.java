@@ -1,8 +1,5 @@
 package dev.waypost.cluster.raft;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.UnknownFormatException;
@@ -42,7 +39,7 @@ final class CheckpointFile {
   private CheckpointFile() {}
 
   static void write(Path file, Header header, Machine.Capture state) throws IOException {
-    DurableFiles.write(
+    DurableFiles.writeUncached(
         file,
         raw -> {
           CRC32C crc = new CRC32C();
@@ -100,26 +97,13 @@ final class CheckpointFile {
     return new SequenceInputStream(ByteStreams.limit(in, head.getCount()), checksum);
   }
 
-  /// Puts an ending into a file that has none. It is then neither verified nor synced.
-  static void complete(Path file, Machine.Capture ending) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      long end = channel.size() - Integer.BYTES;
-      byte[] checksum = Channels.newInputStream(channel.position(end)).readNBytes(Integer.BYTES);
-      var out =
-          new BufferedOutputStream(Channels.newOutputStream(channel.position(end)), BUFFER_BYTES);
-      ending.writeTo(out);
-      out.write(checksum);
-      out.flush();
-    }
-  }
-
   private static InputStream content(Path file) throws IOException {
     return new BufferedInputStream(
         ByteStreams.limit(new FileInputStream(file.toFile()), Files.size(file) - Integer.BYTES),
         BUFFER_BYTES);
   }
 
-  private static Header readHeader(InputStream stream) throws IOException {
+  static Header readHeader(InputStream stream) throws IOException {
     DataInputStream in = new DataInputStream(stream);
     UnknownFormatException.unlessEqual("a checkpoint", in.readInt() - MAGIC, FORMAT);
     TermIndex last = TermIndex.valueOf(in.readLong(), in.readLong());

@@ -91,14 +91,13 @@ final class CheckpointSender {
     }
   }
 
-  /// Returns false if the follower's ending differs from the one here, as it may where the two keep
-  /// the same state in different forms.
+  /// Returns false if the follower's ending differs from the one here.
   private boolean sendHead() throws IOException, InterruptedException {
-    return send(Wire.Kind.CHECKPOINT_HEAD, SKIP_TIMEOUT, Wire::await) != Inbox.CHECKPOINT_DAMAGED;
+    return send(Wire.Kind.CHECKPOINT_HEAD, SKIP_TIMEOUT, Wire::await) != CheckpointReceiver.DAMAGED;
   }
 
   private long checked(long index) throws IOException {
-    if (index == Inbox.CHECKPOINT_DAMAGED) {
+    if (index == CheckpointReceiver.DAMAGED) {
       replica.verifyFiles();
       throw new IOException(voter + " received a damaged checkpoint");
     }

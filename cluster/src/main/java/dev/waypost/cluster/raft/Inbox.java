@@ -2,17 +2,11 @@ package dev.waypost.cluster.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.Wire.Kind;
 import dev.waypost.cluster.raft.Wire.Status;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import dev.waypost.model.DurableFiles;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -37,12 +31,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 /// Answers the messages of [Wire] for one group. Those that may wait for the disk are handled on
 /// threads of the group's own: one for entries and votes, and one for checkpoints.
 final class Inbox implements AutoCloseable {
-  static final long CHECKPOINT_DAMAGED = -1;
-
   private static final int QUEUE_LENGTH = 32;
-
-  /// A checkpoint of which no part has come for so long is not on its way any more.
-  private static final long ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   @FunctionalInterface
   private interface Step {
@@ -57,12 +46,11 @@ final class Inbox implements AutoCloseable {
   /// next leader's entries must not come between.
   private final ReentrantLock turn = new ReentrantLock();
 
-  private long transfer;
-  private long lastPartNanos = System.nanoTime();
-  private CompletableFuture<byte[]> installing = completedFuture(new byte[0]);
+  private final CheckpointReceiver receiver;
 
   Inbox(RaftGroup group) {
     this.group = group;
+    receiver = new CheckpointReceiver(group);
     thread = serial(group.name() + "-inbox");
     checkpointThread = serial(group.name() + "-receiver");
   }
@@ -104,20 +92,21 @@ final class Inbox implements AutoCloseable {
         replica.fail(new DamageException(in.text()));
         yield status(Status.OK);
       }
-      case OFFER -> completedFuture(considerOffer(replica, in));
+      case OFFER -> completedFuture(CheckpointReceiver.considerOffer(replica, in));
       case CATCH_UP -> catchUp(replica);
       case APPEND -> append(replica, in);
       case HEARTBEAT -> completedFuture(heartbeat(replica, in));
       case VOTE -> inOrder(replica, () -> vote(replica, in));
       case START_ELECTION -> inOrder(replica, () -> startElection(replica, in));
       case CHECKPOINT, CHECKPOINT_HEAD ->
-          on(checkpointThread, () -> receiveCheckpoint(replica, kind, in));
+          on(checkpointThread, () -> receiver.receive(replica, kind, in));
     };
   }
 
   @Override
   public void close() {
     thread.shutdown();
+    var _ = completedFuture(null).thenRunAsync(receiver::forget, checkpointThread);
     checkpointThread.shutdown();
   }
 
@@ -135,10 +124,6 @@ final class Inbox implements AutoCloseable {
 
   private boolean isServing(Replica replica) {
     return replica.equals(group.running()) && replica.isOpen();
-  }
-
-  private Executor ownThread(String suffix) {
-    return task -> Thread.ofPlatform().daemon().name(group.name() + suffix).start(task);
   }
 
   private CompletableFuture<byte[]> inOrder(Replica replica, Step step) {
@@ -165,20 +150,6 @@ final class Inbox implements AutoCloseable {
               }
             },
             executor);
-  }
-
-  private static byte[] considerOffer(Replica replica, ByteReader offer) {
-    long index = offer.varint();
-    Machine machine = replica.machine();
-    boolean wanted =
-        replica.loop().wants(index)
-            || (!machine.hasRoom()
-                && index > replica.synced().index()
-                && offer.varint() < machine.listedBytes());
-    return Wire.reply(Status.OK)
-        .bool(wanted)
-        .bool(machine.endingAt(index).isPresent())
-        .toByteArray();
   }
 
   /// Answers once all that it knows to be committed is applied, whether deferred or only queued.
@@ -323,79 +294,9 @@ final class Inbox implements AutoCloseable {
         on(
             checkpointThread,
             () -> {
-              if (installing.isDone() && System.nanoTime() - lastPartNanos > ABANDONED_NANOS) {
-                Files.deleteIfExists(incoming);
-              }
+              receiver.dropIfAbandoned(incoming);
               return status(Status.OK);
             });
-  }
-
-  private CompletableFuture<byte[]> receiveCheckpoint(Replica replica, Kind kind, ByteReader in)
-      throws IOException {
-    NodeId sender = replica.standing().leader();
-    if (sender == null || in.varint() != replica.term()) {
-      throw new IOException("the checkpoint comes from a leader of another term");
-    }
-    if (!installing.isDone()) {
-      throw new IOException("an earlier checkpoint is still being installed");
-    }
-    lastPartNanos = System.nanoTime();
-    Path file = replica.folder().incomingCheckpoint();
-    long id = in.i64();
-    long offset = in.varint();
-    boolean last = in.bool();
-    if (offset == 0) {
-      transfer = id;
-    } else if (transfer != id || Files.size(file) != offset) {
-      throw new IOException("part of the checkpoint is missing");
-    }
-    try (OutputStream out = new FileOutputStream(file.toFile(), offset > 0)) {
-      out.write(in.array(), in.position(), in.remaining());
-    }
-    if (!last) {
-      return status(Status.OK);
-    }
-    installing =
-        on(
-            ownThread("-install"),
-            () -> {
-              long index =
-                  kind == Kind.CHECKPOINT
-                      ? install(replica, file, sender)
-                      : completeAndInstall(replica, file, sender);
-              return completedFuture(Wire.reply(Status.OK).signed(index).toByteArray());
-            });
-    return installing;
-  }
-
-  private long completeAndInstall(Replica replica, Path file, NodeId sender) throws IOException {
-    Machine.Capture ending =
-        replica.machine().endingAt(CheckpointFile.headerOf(file).last().getIndex()).orElse(null);
-    if (ending == null) {
-      return CHECKPOINT_DAMAGED;
-    }
-    CheckpointFile.complete(file, ending);
-    long index = install(replica, file, sender);
-    if (index != CHECKPOINT_DAMAGED) {
-      ending.saved();
-    }
-    return index;
-  }
-
-  private long install(Replica replica, Path file, NodeId sender) throws IOException {
-    CheckpointFile.Header header;
-    try {
-      header = CheckpointFile.verify(file);
-    } catch (DamageException e) {
-      return CHECKPOINT_DAMAGED;
-    }
-    DurableFiles.sync(file);
-    Overruled.beforeInstall(replica, header.last(), file);
-    try (InputStream state = CheckpointFile.openState(file)) {
-      replica.machine().prepareFor(state, sender);
-    }
-    group.install(replica, header);
-    return header.last().getIndex();
   }
 
   private static CompletableFuture<byte[]> ok(MessageLite reply) {

@@ -99,6 +99,9 @@ public interface Machine {
     return Optional.empty();
   }
 
+  /// What [#endingAt] gave has failed the leader's checksum.
+  default void onEndingDiffers() {}
+
   /// Reads the head of a checkpoint, which is all that [#endingAt] leaves out, and no further.
   default void skipHead(InputStream checkpoint) throws IOException {}
 
@@ -125,6 +128,26 @@ public interface Machine {
   /// Asked after each entry and now and then, unless a checkpoint is being written.
   default boolean wantsCheckpoint(long entriesSince, long bytesSince, long lastCheckpointBytes) {
     return entriesSince >= 10_000 || bytesSince >= Math.max(16 << 20, lastCheckpointBytes);
+  }
+
+  /// Asked after each entry, unless a checkpoint is due or something is being written. Gives what
+  /// [#resumeFrom] would need to get here from the checkpoint, if it is time to save that.
+  default Optional<Capture> save() {
+    return Optional.empty();
+  }
+
+  /// Follows [#restore] if an earlier run has left a save, which is not verified yet. Returns
+  /// whether it is of any use.
+  default boolean onSaveFound(InputStream save) throws IOException {
+    return false;
+  }
+
+  default void onSaveGone() {}
+
+  /// In place of [#resume], and of applying the `entries` from the checkpoint up to the save. If it
+  /// throws, [#skipTo] follows with the checkpoint.
+  default void resumeFrom(InputStream save, Entries entries) throws IOException {
+    throw new IOException("it takes no saves");
   }
 
   /// This replica became the leader in that term and has applied all earlier entries. With no term,

@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
 /// ```
 /// identity      its incarnation, and the founding voters if it is one of them
 /// checkpoint    see CheckpointFile
+/// save          see SaveFile
 /// flushed       see FlushMark
 /// UUID/current  Ratis's log
 /// suspect       only while the replica is being set aside: the reason
@@ -78,6 +79,10 @@ final class ReplicaFolder {
 
   Path incomingCheckpoint() {
     return root.resolve("checkpoint.incoming");
+  }
+
+  Path save() {
+    return root.resolve("save");
   }
 
   Path flushMark() {

@@ -17,7 +17,7 @@ final class CheckpointWrite implements Machine.Capture {
     this.shard = shard;
     this.checkpoints = checkpoints;
     this.metrics = metrics;
-    checkpoints.onCaptured();
+    checkpoints.onCaptured(shard.state().ledger().stamp());
     synchronized (shard.state()) {
       captured = shard.state().capture();
     }
@@ -31,6 +31,7 @@ final class CheckpointWrite implements Machine.Capture {
       written = shard.isOwner() ? captured.repacked(shard.history()) : captured;
       written.writeTo(out);
     } finally {
+      captured.engine().release();
       long tookNanos = System.nanoTime() - startNanos;
       checkpoints.onWritten(tookNanos);
       metrics.checkpoint.record(tookNanos, TimeUnit.NANOSECONDS);

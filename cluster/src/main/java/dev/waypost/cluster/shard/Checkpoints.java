@@ -33,8 +33,11 @@ public final class Checkpoints {
   /// Shorter segments would cost more in checkpoints than any heap gains.
   private static final long FEWEST_POSITIONS = 50_000;
 
+  private static final double NEARLY = 0.85;
+
   private volatile long splitStamp;
   private volatile long markedStamp;
+  private volatile long neededStamp;
   private volatile long savedStamp;
   private volatile long savedCatalogVersion;
   private volatile long listedBytes;
@@ -49,7 +52,9 @@ public final class Checkpoints {
   /// Positions up to here have left the page cache, once followers had had time to copy them.
   private volatile long forgottenStamp;
 
+  private boolean isRoutine;
   private boolean ripe;
+  private boolean nearlyRipe;
   private long workNanos;
 
   /// Shards fill at the same rate, and would otherwise all write their checkpoints together.
@@ -67,12 +72,27 @@ public final class Checkpoints {
     workNanos += tookNanos;
     long wantedPositions = state.engine().count(Counter.DEVICES) * POSITIONS_PER_DEVICE;
     long open = state.history().openPositions();
-    ripe =
-        open
-            >= stretch
-                * Math.min(room, Math.clamp(wantedPositions, LEAST_POSITIONS, MOST_POSITIONS));
+    double round =
+        stretch * Math.min(room, Math.clamp(wantedPositions, LEAST_POSITIONS, MOST_POSITIONS));
+    ripe = open >= round;
+    nearlyRipe = open >= NEARLY * round;
     cuts = ripe || open >= LEAST_POSITIONS;
     overfull = open > room + room / 4;
+  }
+
+  /// Follows [#onApplied]. An entry is routine if all that it orders is the end of a round.
+  void onOrdered(Entry entry, long stamp) {
+    isRoutine =
+        entry.commands().stream().noneMatch(Command.Retain.class::isInstance)
+            && entry.commands().stream()
+                .allMatch(each -> !(each instanceof Command.Checkpoint order) || order.audit())
+            && entry.commands().stream().anyMatch(Command.Checkpoint.class::isInstance);
+    neededStamp = !isRoutine && markedStamp == stamp ? stamp : neededStamp;
+  }
+
+  /// Every replica needs a checkpoint of this entry or a later one, for more than trimming its log.
+  long neededStamp() {
+    return neededStamp;
   }
 
   /// Whether the open segment cannot wait for a checkpoint, which a large state makes rare or slow.
@@ -104,7 +124,8 @@ public final class Checkpoints {
     wanted = false;
   }
 
-  void onCaptured() {
+  void onCaptured(long stamp) {
+    neededStamp = isRoutine ? neededStamp : stamp;
     startOver();
     stretch = ThreadLocalRandom.current().nextDouble(0.9, 1.1);
   }
@@ -142,6 +163,11 @@ public final class Checkpoints {
   /// Whether the owner should order one.
   boolean isWanted() {
     return wanted;
+  }
+
+  /// Whether one will be written so soon that a save is no use.
+  boolean isNear() {
+    return wanted || isOwed() || (nearlyRipe && !ripe);
   }
 
   /// Whether it should finish a segment. One left unfinished is decoded by every follower, and

@@ -73,7 +73,8 @@ public sealed interface Command {
   /// The owner writes a checkpoint after this entry.
   ///
   /// @param cut whether the history's open segments are finished first
-  /// @param audit whether the digest takes in every device, for a standby to confirm
+  /// @param audit whether it ends a round that a standby is to confirm. Before rules 6, only then
+  ///   does the digest take in every device
   record Checkpoint(boolean cut, boolean audit) implements Command {}
 
   /// The history's open segments are finished, with no checkpoint.

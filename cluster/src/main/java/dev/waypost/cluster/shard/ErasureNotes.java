@@ -67,6 +67,11 @@ public final class ErasureNotes {
         .collect(toSet());
   }
 
+  /// Whether [#follow] may take rows out of the next entry.
+  boolean isBetweenSteps() {
+    return isBetweenSteps;
+  }
+
   /// For any thread.
   ErasedArrivals arrivals() {
     return arrivals;

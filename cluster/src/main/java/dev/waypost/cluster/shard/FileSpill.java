@@ -70,6 +70,16 @@ final class FileSpill implements Spill {
   }
 
   @Override
+  public byte[] lendSheet() {
+    return SheetPool.SHARED.take();
+  }
+
+  @Override
+  public void takeBack(byte[] sheet) {
+    SheetPool.SHARED.giveBack(sheet);
+  }
+
+  @Override
   public Spill apart() {
     return new FileSpill(folder, disk, groupsHere);
   }

@@ -47,6 +47,7 @@ public final class Followers {
   /// When each follower last had no more to do than a takeover has time for.
   private final Map<Voter, Long> readyNanos = new HashMap<>();
 
+  private final Shipping shipping = new Shipping();
   private final Set<Voter> spared = new HashSet<>();
   private Progress progress;
   private CompletableFuture<Void> ordering = CompletableFuture.completedFuture(null);
@@ -55,8 +56,6 @@ public final class Followers {
   private long couldFailOverNanos;
   private long lookedNanos;
   private long repeatedNanos;
-  private long savedStamp = -1;
-  private long savedNanos;
 
   /// A vote failed here. Followers judge again once they have a later checkpoint of the owner's.
   private long restartStamp = -1;
@@ -98,10 +97,9 @@ public final class Followers {
     lookedNanos = now;
     RaftGroup group = machine.group();
     List<Follower> present = present(group, crew.voters());
-    if (savedStamp != machine.checkpoints().savedStamp()) {
-      savedStamp = machine.checkpoints().savedStamp();
-      savedNanos = now;
-    }
+    Checkpoints checkpoints = machine.checkpoints();
+    shipping.follow(
+        checkpoints.savedStamp(), checkpoints.neededStamp(), progress.checkpointBytes(), now);
     List<Seen> seen = present.stream().map(follower -> see(follower, now)).toList();
     boolean canFailOver = Roles.canFailOver(seen.size(), crew.voters().size());
     couldFailOverNanos = canFailOver ? now : couldFailOverNanos;
@@ -112,7 +110,7 @@ public final class Followers {
       repeatedNanos = now;
       compareDigests(group, crew.voters());
       assignRoles(present, seen, canFailOver, now);
-      shipCheckpoint(group, present, now);
+      shipCheckpoint(group, present, seen, now);
     }
   }
 
@@ -155,7 +153,11 @@ public final class Followers {
     boolean precedes =
         node.roles().preference(shard.group()).compare(follower.voter().node(), self.node()) < 0;
     return new Seen(
-        follower.voter(), precedes, report.judges(), warm, report.savedStamp() >= savedStamp);
+        follower.voter(),
+        precedes,
+        report.judges(),
+        warm,
+        report.savedStamp() >= shipping.savedStamp());
   }
 
   /// Whether a standby has only lately got more to do than it may.
@@ -171,7 +173,7 @@ public final class Followers {
     Checkpoints checkpoints = machine.checkpoints();
     if (ordering.isDone()
         && !checkpoints.isOwed()
-        && (checkpoints.isWanted() || savedStamp <= restartStamp)) {
+        && (checkpoints.isWanted() || shipping.savedStamp() <= restartStamp)) {
       boolean audit = seen.stream().anyMatch(Seen::judges);
       ordering = shard.log(new Command.Checkpoint(checkpoints.cuts(), audit));
     }
@@ -235,17 +237,25 @@ public final class Followers {
   }
 
   /// A keeper that took a wrong checkpoint would side with the owner that wrote it.
-  private void shipCheckpoint(RaftGroup group, List<Follower> present, long now) {
-    List<Follower> lacking =
-        present.stream().filter(each -> Report.of(each).savedStamp() < savedStamp).toList();
+  private void shipCheckpoint(RaftGroup group, List<Follower> present, List<Seen> seen, long now) {
+    long savedStamp = shipping.savedStamp();
+    List<Report> reports = present.stream().map(Report::of).toList();
+    shard.history().setSharedStamp(shipping.sharedStamp());
     boolean doubted =
         verdict instanceof DigestCheck.Undecided
             || (verdict instanceof DigestCheck.OddOneOut(Voter odd, long _) && odd.equals(self));
     boolean confirmed =
         digests.agreedStamp() >= savedStamp
-            || lacking.stream().noneMatch(each -> Report.of(each).judges());
-    if (!doubted && (confirmed || now - savedNanos > LEFT_BEHIND.toNanos())) {
-      lacking.forEach(follower -> group.offerCheckpoint(follower.voter()));
+            || reports.stream().noneMatch(each -> each.judges() && each.savedStamp() < savedStamp);
+    if (doubted || (!confirmed && now - shipping.savedNanos() <= LEFT_BEHIND.toNanos())) {
+      return;
+    }
+    for (int i = 0; i < present.size(); i++) {
+      boolean stays =
+          i > 0 && !seen.get(i).precedes() && reports.get(i).savedStamp() > restartStamp;
+      if (shipping.isFor(reports.get(i), stays, reports, now)) {
+        group.offerCheckpoint(present.get(i).voter());
+      }
     }
   }
 }

@@ -148,6 +148,11 @@ final class Hindrances {
     return standing;
   }
 
+  /// For when it has been made afresh from its note, but the history has not.
+  void goOnFrom(Hindrances before) {
+    before.unsettled.forEach(each -> unsettle(each.operator));
+  }
+
   /// Brings the note up to date, before the notes are saved.
   void note() {
     if (lastMillis == 0) {

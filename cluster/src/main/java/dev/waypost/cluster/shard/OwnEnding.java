@@ -2,6 +2,8 @@ package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.Machine.Capture;
 import dev.waypost.engine.ShardEngine;
+import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,14 +19,21 @@ final class OwnEnding {
   private SoftReference<ShardEngine.Saved> engine = new SoftReference<>(null);
 
   private long index;
+  private boolean hasOneForm;
 
   OwnEnding(Counter matched) {
     this.matched = matched;
   }
 
-  synchronized void keep(long index, ShardEngine.Saved engine) {
+  synchronized void keep(long index, ShardEngine.Saved engine, Rules rules) {
     this.index = index;
+    hasOneForm = rules.has(Provision.STATE_HAS_ONE_FORM);
     this.engine = new SoftReference<>(engine);
+  }
+
+  /// Whether the last that was kept has the owner's bytes unless one of the two is wrong.
+  synchronized boolean hasOneForm() {
+    return hasOneForm;
   }
 
   synchronized void drop() {
@@ -45,6 +54,7 @@ final class OwnEnding {
       @Override
       public void saved() {
         matched.increment();
+        saved.release();
       }
     };
   }

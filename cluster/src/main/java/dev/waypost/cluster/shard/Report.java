@@ -12,6 +12,7 @@ import dev.waypost.model.ByteWriter;
 /// @param judges as it was last told by [RoleOrders]
 /// @param savedStamp that of its checkpoint
 /// @param digest of its state and alerts at `stamp`, which is -1 if it holds no engine
+/// @param saveStamp that of its [Save], or 0
 public record Report(
     long catalogVersion,
     long wallMillis,
@@ -22,11 +23,12 @@ public record Report(
     boolean judges,
     long savedStamp,
     long stamp,
-    long digest) {
+    long digest,
+    long saveStamp) {
 
-  /// Where it would go on from, with its engine or its checkpoint.
+  /// Where it would go on from, with its engine, its save or its checkpoint.
   long reachedStamp() {
-    return Math.max(savedStamp, stamp);
+    return Math.max(savedStamp, stamp >= 0 ? stamp : saveStamp);
   }
 
   /// The same, but -1 for a replica that would have to read its engine from the disk.
@@ -47,6 +49,7 @@ public record Report(
         .varint(savedStamp)
         .signed(stamp)
         .i64(digest)
+        .varint(saveStamp)
         .toByteArray();
   }
 
@@ -62,6 +65,7 @@ public record Report(
         RoleOrders.readRole(in),
         in.varint(),
         in.signed(),
-        in.i64());
+        in.i64(),
+        in.hasMore() ? in.varint() : 0); // Release 0.5.0 has no saves.
   }
 }

@@ -29,10 +29,19 @@ final class Roles {
   /// A replica just after an election.
   ///
   /// @param stamp see [Report#readyStamp]
-  record Candidate(Voter voter, long stamp, long catalogVersion) {}
+  /// @param reachedStamp see [Report#reachedStamp]
+  record Candidate(Voter voter, long stamp, long reachedStamp, long catalogVersion) {
+    static Candidate of(Voter voter, Report report) {
+      return new Candidate(
+          voter, report.readyStamp(), report.reachedStamp(), report.catalogVersion());
+    }
+  }
 
   /// A replica that is less far behind than this catches up sooner than it could hand over.
   private static final long WORTH_A_HAND_OVER_MICROS = 2_000_000;
+
+  /// The same if the other has yet to load its engine.
+  private static final long WORTH_A_LOAD_MICROS = 8_000_000;
 
   /// How many times slower than another follower one must be to be spared, and to stay so.
   private static final double MUCH_SLOWER = 1.8;
@@ -72,24 +81,26 @@ final class Roles {
     return keepsRole || (need == Need.STANDBY && standsBy) ? Role.STANDBY : Role.KEEPER;
   }
 
-  /// The follower that would serve sooner than the elected replica or, if none holds an engine, the
-  /// one that the placement prefers. `all` are in its order.
+  /// The follower that would serve sooner than the elected replica. Of those that have about the
+  /// least to replay, it is the first that holds an engine or, if none does, the first of all.
+  /// `all` are in the order of the placement.
   static Optional<Voter> successor(Candidate elected, List<Candidate> all) {
-    Optional<Candidate> warmer =
+    List<Candidate> able =
         all.stream()
-            .filter(each -> each.stamp() >= 0)
-            .filter(
-                each ->
-                    elected.stamp() < 0
-                        || each.stamp() - elected.stamp() > WORTH_A_HAND_OVER_MICROS)
-            .findFirst();
-    return warmer
-        .or(
-            () ->
-                all.stream()
-                    .takeWhile(each -> elected.stamp() < 0 && !each.equals(elected))
-                    .filter(each -> each.catalogVersion() >= elected.catalogVersion())
-                    .findFirst())
+            .filter(each -> each.stamp() >= 0 || each.catalogVersion() >= elected.catalogVersion())
+            .toList();
+    long furthest = able.stream().mapToLong(Candidate::reachedStamp).max().orElse(0);
+    List<Candidate> near =
+        able.stream()
+            .filter(each -> furthest - each.reachedStamp() <= WORTH_A_LOAD_MICROS)
+            .toList();
+    boolean mayLead = elected.stamp() >= 0 && near.contains(elected);
+    return near.stream()
+        .filter(each -> each.stamp() >= 0)
+        .filter(each -> !mayLead || each.stamp() - elected.stamp() > WORTH_A_HAND_OVER_MICROS)
+        .findFirst()
+        .or(() -> mayLead ? Optional.empty() : near.stream().findFirst())
+        .filter(each -> !each.equals(elected))
         .map(Candidate::voter);
   }
 }

@@ -75,6 +75,7 @@ public final class ShardMachine implements Machine {
   private final EntryPacking packing = new EntryPacking();
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private final Checkpoints checkpoints = new Checkpoints();
+  private final Saves saves;
   private final OwnEnding ending;
   private final Helpers helpers;
   private final long[] counted = new long[COUNTERS.length];
@@ -89,6 +90,7 @@ public final class ShardMachine implements Machine {
   public ShardMachine(String name, Surroundings node) {
     this.name = name;
     this.node = node;
+    saves = new Saves(System::nanoTime, node.metrics().save);
     ending = new OwnEnding(node.metrics().matched);
     helpers = new Helpers(node.cores(), node.helping(), System::nanoTime, this::isBehind);
   }
@@ -165,6 +167,7 @@ public final class ShardMachine implements Machine {
     stopping = new CompletableFuture<>();
     progress = Progress.NONE;
     judges = false;
+    saves.setStamp(0);
     // A replica that crashed in a split may catch up by a checkpoint, and never split again.
     DurableFiles.deleteTree(splitFolder());
     if (checkpoint == null) {
@@ -233,6 +236,8 @@ public final class ShardMachine implements Machine {
       return false;
     }
     ending.drop();
+    running().state().findings().dropThrough(preamble.ledger().stamp());
+    saves.startOver();
     checkpoints.startOver();
     checkpoints.onSaved(history, preamble);
     return true;
@@ -243,6 +248,15 @@ public final class ShardMachine implements Machine {
     return ending.at(index);
   }
 
+  /// Earlier rules let replicas keep the same state in different forms.
+  @Override
+  public void onEndingDiffers() {
+    node.metrics().unmatched.increment();
+    if (ending.hasOneForm()) {
+      LOG.error("The owner's checkpoint of {} differs from the state of this standby", name);
+    }
+  }
+
   @Override
   public void skipHead(InputStream checkpoint) throws IOException {
     Preamble.skip(checkpoint);
@@ -250,26 +264,64 @@ public final class ShardMachine implements Machine {
 
   @Override
   public void resume(InputStream checkpoint) throws IOException {
-    Preamble.readFrom(checkpoint);
-    Shard current = running();
-    ShardState state = current.state();
-    try (var _ = node.cores().turnToLoad(() -> role(current))) {
-      state.loadEngine(checkpoint);
+    Preamble.skip(checkpoint);
+    checkpoints.startOver();
+    loadEngine(running().state(), checkpoint);
+  }
+
+  @Override
+  public void resumeFrom(InputStream in, Entries entries) throws IOException {
+    Save save = Save.readFrom(in);
+    awaitCatalog(save.ledger().catalogVersion());
+    ShardState state = running().state();
+    checkpoints.startOver();
+    synchronized (state) {
+      state = save.bringUp(state, entries, checkpoints::onUnpacked);
+    }
+    loadEngine(state, in);
+    shard = new Shard(name, state);
+    node.onChange().run();
+    node.metrics().resumed.increment();
+  }
+
+  private void loadEngine(ShardState state, InputStream in) throws IOException {
+    try (var _ = node.cores().turnToLoad(() -> role(running()))) {
+      state.loadEngine(in);
     }
     count(state, false);
-    checkpoints.startOver();
+    saves.startOver();
     progress = progressOf(state, progress.nanosPerByte(), progress.workNanos());
   }
 
   @Override
+  public Optional<Capture> save() {
+    Shard current = running();
+    return current.isOwner()
+            && saves.isDue(current.state().devices())
+            && !checkpoints.isNear()
+            && hasRoom()
+        ? saves.capture(current.state(), checkpoints.savedStamp())
+        : Optional.empty();
+  }
+
+  @Override
+  public boolean onSaveFound(InputStream save) throws IOException {
+    Save.Span span = Save.Span.readFrom(save);
+    saves.setStamp(span.ledger().stamp());
+    return span.fromStamp() == checkpoints.savedStamp();
+  }
+
+  @Override
+  public void onSaveGone() {
+    saves.setStamp(0);
+  }
+
+  @Override
   public Optional<Voter> successor(List<Follower> followers) {
-    Candidate elected =
-        new Candidate(
-            new Voter(node.self(), 0), ownReport().readyStamp(), node.catalog().version());
+    Candidate elected = Candidate.of(new Voter(node.self(), 0), ownReport());
     List<Candidate> all = new ArrayList<>(List.of(elected));
     for (Follower follower : followers) {
-      Report report = Report.of(follower);
-      all.add(new Candidate(follower.voter(), report.readyStamp(), report.catalogVersion()));
+      all.add(Candidate.of(follower.voter(), Report.of(follower)));
     }
     all.sort(Comparator.comparing(each -> each.voter().node(), node.roles().preference(name)));
     return Roles.successor(elected, all);
@@ -357,9 +409,11 @@ public final class ShardMachine implements Machine {
           workNanos,
           Checkpoints.roomForPositions(
               Runtime.getRuntime().maxMemory(), node.raft().groups().size()));
+      checkpoints.onOrdered(entry, state.ledger().stamp());
+      saves.onApplied(rows.size(), workNanos);
       node.metrics().apply.record(tookNanos, NANOSECONDS);
       if (needsCheckpoint && !entry.rules().isBeforeV4() && standsBy(current)) {
-        ending.keep(index, state.engine().capture());
+        ending.keep(index, state.captureEngine(), entry.rules());
       }
     }
     Ownership owner = current.owner();
@@ -384,6 +438,7 @@ public final class ShardMachine implements Machine {
       throw new IOException(name + " is blank");
     }
     ending.drop();
+    saves.startOver();
     return new CheckpointWrite(current, checkpoints, node.metrics());
   }
 
@@ -428,7 +483,8 @@ public final class ShardMachine implements Machine {
         judges,
         checkpoints.savedStamp(),
         now.stamp(),
-        now.digest());
+        now.digest(),
+        saves.stamp());
   }
 
   @Override

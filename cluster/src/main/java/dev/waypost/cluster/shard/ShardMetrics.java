@@ -17,10 +17,13 @@ public final class ShardMetrics {
   public final Counter loggedBytes;
   final Counter divergences;
   final Counter skipped;
+  final Counter resumed;
   final Counter matched;
+  final Counter unmatched;
   public final Timer commit;
   final Timer apply;
   final Timer checkpoint;
+  final Timer save;
 
   private final Map<dev.waypost.engine.tick.Counter, Counter> engine =
       new EnumMap<>(dev.waypost.engine.tick.Counter.class);
@@ -35,14 +38,22 @@ public final class ShardMetrics {
             registry,
             "waypost.shard.rounds.skipped",
             "Checkpoints that followers took in place of judging");
+    resumed =
+        counter(registry, "waypost.shard.saves.loaded", "Times that a replica went on from a save");
     matched =
         counter(
             registry,
             "waypost.shard.checkpoints.matched",
             "Checkpoints whose devices a standby wrote from its own memory");
+    unmatched =
+        counter(
+            registry,
+            "waypost.shard.checkpoints.unmatched",
+            "Checkpoints whose devices differed from those in a standby's memory");
     commit = timer(registry, "waypost.shard.commit", "From logging an entry to acknowledging it");
     apply = timer(registry, "waypost.shard.apply", "Judging and storing an entry, on any replica");
     checkpoint = timer(registry, "waypost.shard.checkpoint", "Writing a checkpoint");
+    save = timer(registry, "waypost.shard.save", "Writing a save between two checkpoints");
     Supplier<List<Shard>> owned = () -> replicas.get().stream().filter(Shard::isOwner).toList();
     gauge(registry, "waypost.shard.replicas", "Shards held here", () -> replicas.get().size());
     gauge(registry, "waypost.shard.owned", "Shards owned here", () -> owned.get().size());

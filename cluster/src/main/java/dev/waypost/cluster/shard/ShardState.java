@@ -37,9 +37,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -94,8 +96,13 @@ public final class ShardState {
   private final ErasureNotes erasures;
   private final Claims claims;
   private final AlertWriter alerts = new AlertWriter();
+  private final Findings findings = new Findings();
   private Workers workers = Workers.ALONE;
   private volatile @Nullable ShardEngine engine;
+
+  /// What the last entry's audit has captured, while the engine is still so.
+  private ShardEngine.@Nullable Saved audited;
+
   private volatile ZoneCatalog zones;
   private volatile LogTally ledger;
   private volatile long devices;
@@ -180,8 +187,12 @@ public final class ShardState {
   /// Judges and stores the rows, then carries out every command but a split. Returns whether the
   /// entry needs a checkpoint.
   boolean apply(Entry logged, PositionBatch rows) throws IOException {
+    if (audited != null) {
+      captureEngine().release();
+    }
     long stamp = stampOf(logged);
     Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
+    boolean canBeStored = canBeStored(entry);
     int generation = ledger.isEmpty() ? 0 : zones.horizon().generation();
     if (ledger.isEmpty()) {
       zones = generations.zonesAt(entry.catalogVersion());
@@ -213,10 +224,9 @@ public final class ShardState {
       }
       tick = command instanceof Command.Meter meter ? tick.within(meter.allowance()) : tick;
     }
+    Set<String> behind = engine.operatorsBehind();
     Map<String, Hindrance> hindered =
-        entry.rules().isBeforeV4()
-            ? null
-            : hindrances.follow(ledger.stamp(), stamp, entry, engine.operatorsBehind());
+        entry.rules().isBeforeV4() ? null : hindrances.follow(ledger.stamp(), stamp, entry, behind);
     if (engine instanceof CurrentEngine current) {
       giveAnswers(entry, current);
     }
@@ -225,16 +235,58 @@ public final class ShardState {
     Outcome outcome = engine.takeOutcome();
     var context = contextOf(entry, hindered, outcome.reclassifications());
     keepResults(stamp, positions, outcome, verdicts, context);
+    boolean auditsAll = entry.rules().has(Provision.STATE_HAS_ONE_FORM);
     for (Command command : entry.commands()) {
       if (command instanceof Command.Reclassify edit) {
         engine.reclassify(edit.operator(), edit.editVersion());
       } else if (command instanceof Command.Retire retire) {
         engine.retire(retire.operator(), retire.device());
-      } else if (command instanceof Command.Checkpoint checkpoint && checkpoint.audit()) {
-        engine.audit();
+      } else if (command instanceof Command.Checkpoint order && order.audit() && !auditsAll) {
+        var _ = engine.audit();
       }
     }
-    return finish(stamp, entry) || zones.horizon().generation() != generation;
+    if (canBeStored && zones.horizon().generation() == generation) {
+      byte[] found = Arrays.copyOf(alerts.array(), alerts.size());
+      findings.add(new Finding(ledger.stamp(), behind, found, outcome.reclassifications()));
+    } else {
+      findings.breakOff();
+    }
+    boolean needsCheckpoint = finish(stamp, entry) || zones.horizon().generation() != generation;
+    audited = needsCheckpoint && auditsAll ? engine.audit() : null;
+    return needsCheckpoint;
+  }
+
+  /// Whether [#store] could do for the history all that [#apply] is about to.
+  private boolean canBeStored(Entry next) {
+    return !ledger.isEmpty()
+        && next.rules().has(Provision.STATE_HAS_ONE_FORM)
+        && !erasures.isBetweenSteps()
+        && next.commands().stream()
+            .noneMatch(each -> each instanceof Command.Erase || each instanceof Command.Split);
+  }
+
+  /// Adds an entry to the history with what an engine once found. That leaves some notes behind, so
+  /// after the last such entry comes [#withNotes].
+  void store(Entry logged, PositionBatch rows, Finding found) throws IOException {
+    if (found.afterStamp() != ledger.stamp()) {
+      throw new IOException("a save has no entry after " + ledger);
+    }
+    long stamp = stampOf(logged);
+    Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
+    importRows(stamp, entry);
+    var hindered = hindrances.follow(ledger.stamp(), stamp, entry, found.behind());
+    var context = contextOf(entry, hindered, found.reclassified());
+    history.append(stamp, rows, found.alerts(), found.alerts().length, context);
+    var _ = finish(stamp, entry);
+  }
+
+  /// The state that takes this one's place. It has no engine until [#loadEngine].
+  ShardState withNotes(Map<String, byte[]> saved, List<Finding> found) throws IOException {
+    var next = new ShardState(ledger, saved, history, generations, spill);
+    next.workOn(workers);
+    next.hindrances.goOnFrom(hindrances);
+    found.forEach(next.findings::add);
+    return next;
   }
 
   private Entry stamped(Entry entry, long stamp) {
@@ -328,11 +380,18 @@ public final class ShardState {
         (System.nanoTime() - startNanos) / 1_000_000);
   }
 
-  private void takeRecomputing(long stamp, Entry entry) {
+  private void importRows(long stamp, Entry entry) {
     for (Command command : entry.commands()) {
       if (command instanceof Command.Import(byte[] rows)) {
         var _ = history.addImported(stamp, entry.catalogVersion(), rows);
-      } else if (command instanceof Command.Recompute(Claims.Offer offer)) {
+      }
+    }
+  }
+
+  private void takeRecomputing(long stamp, Entry entry) {
+    importRows(stamp, entry);
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.Recompute(Claims.Offer offer)) {
         claims.offer(offer);
       } else if (command instanceof Command.Apply apply) {
         dossiers.recomputing(stamp, apply.note());
@@ -382,6 +441,7 @@ public final class ShardState {
   /// Keeps only these slots. `engineState` is the present engine's.
   void narrow(SlotRange part, InputStream engineState) throws IOException {
     ShardEngine narrowed = restore(engineState, part);
+    audited = null;
     history.narrow(part);
     dossiers = new Dossiers(notes, part);
     devices = narrowed.count(Counter.DEVICES);
@@ -390,8 +450,22 @@ public final class ShardState {
   }
 
   Image capture() {
+    return new Image(ledger, captureNotes(), history.checkpoint(), captureEngine());
+  }
+
+  Map<String, byte[]> captureNotes() {
     hindrances.note();
-    return new Image(ledger, new TreeMap<>(notes), history.checkpoint(), engine().capture());
+    return new TreeMap<>(notes);
+  }
+
+  ShardEngine.Saved captureEngine() {
+    ShardEngine.Saved saved = audited;
+    audited = null;
+    return saved == null ? engine().capture() : saved;
+  }
+
+  Findings findings() {
+    return findings;
   }
 
   long devices() {

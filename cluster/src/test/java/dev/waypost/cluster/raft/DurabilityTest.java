@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class DurabilityTest {
@@ -68,6 +70,26 @@ class DurabilityTest {
     first.start();
     third.start();
     group.assertSound();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSaveOutlastsAPowerCutAmidTheNext(Loss loss) throws IOException {
+    group.write(first, 0).join();
+    group.nodes().forEach(node -> node.group().orElseThrow().checkpoint().join());
+    Path save = first.disk.folder().resolve("groups").resolve(TestGroup.NAME).resolve("save");
+    await().until(() -> group.write(first, 0).join() == null && Files.exists(save));
+    Path draft = DurableFiles.draftOf(save);
+    first.stallSyncs(50);
+    await()
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> group.write(first, 0).join() == null && Files.exists(draft));
+
+    group.cutPower(List.of(first), loss, new Random(1));
+    group.heal();
+
+    group.assertSound();
+    assertThat(group.savesLoaded).hasValue(1);
   }
 
   @Test

@@ -44,11 +44,14 @@ import net.bytebuddy.agent.ByteBuddyAgent;
 ///
 /// - at each acknowledgement, a majority of the disks would keep the entry through a power cut;
 /// - a term has one leader at most, and a majority of the disks would remember that term;
-/// - all replicas apply the same entry at each index, and none finds its files damaged.
+/// - all replicas apply the same entry at each index, and none finds its files damaged;
+/// - a replica goes on from a save only if that holds what its checkpoint and log do.
 final class FaultyGroup implements AutoCloseable {
   private static final Pattern HOLDS_ENTRIES = Pattern.compile("log_.*|checkpoint");
+  private static final Duration BETWEEN_SAVES = Duration.ofMillis(200);
 
   final FaultyNetwork network = new FaultyNetwork();
+  final AtomicInteger savesLoaded = new AtomicInteger();
 
   private final TestPeers peers = new TestPeers();
   private final List<Node> nodes = new ArrayList<>();
@@ -121,6 +124,7 @@ final class FaultyGroup implements AutoCloseable {
 
   private final class Entries implements Machine {
     final List<String> lines = new CopyOnWriteArrayList<>();
+    private long savedNanos = System.nanoTime();
 
     @Override
     public void restore(InputStream checkpoint) throws IOException {
@@ -145,6 +149,31 @@ final class FaultyGroup implements AutoCloseable {
     public Capture capture() {
       byte[] text = String.join("\n", lines).getBytes(ISO_8859_1);
       return out -> out.write(text);
+    }
+
+    /// So often that faults strike amid them.
+    @Override
+    public Optional<Capture> save() {
+      if (System.nanoTime() - savedNanos < BETWEEN_SAVES.toNanos()) {
+        return Optional.empty();
+      }
+      savedNanos = System.nanoTime();
+      return Optional.of(capture());
+    }
+
+    @Override
+    public boolean onSaveFound(InputStream save) {
+      return true;
+    }
+
+    @Override
+    public void resumeFrom(InputStream save, Machine.Entries entries) throws IOException {
+      List<String> saved = new String(save.readAllBytes(), ISO_8859_1).lines().toList();
+      entries.forEach(entry -> lines.add(ISO_8859_1.decode(entry).toString().strip()));
+      if (!lines.equals(saved)) {
+        violations.add("a save has %s, and its log %s".formatted(saved, lines));
+      }
+      savesLoaded.incrementAndGet();
     }
   }
 

@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardWatchEventKinds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Every truck crosses the edge of one zone with each position, so each position is one alert.
@@ -142,6 +144,76 @@ class ShardsTest {
     checkpointOn(standby);
 
     await().until(() -> matched(standby) == 1);
+  }
+
+  /// What becomes of a save before its node starts again.
+  enum Fate {
+    NOTHING,
+    DAMAGED,
+    CUT_SHORT,
+    OF_AN_EARLIER_CHECKPOINT
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void afterARestartOfEveryNodeTheOwnerGoesOnFromItsSaveIfThatIsSound(Fate fate)
+      throws IOException {
+    NodeId owner = cluster.owner(FIRST);
+    Path save = awaitSave(owner);
+    byte[] saved = Files.readAllBytes(save);
+    if (fate == Fate.OF_AN_EARLIER_CHECKPOINT) {
+      group(owner).checkpoint().join();
+      assertThat(save).doesNotExist();
+    }
+    drive(2);
+    IDS.forEach(cluster::stop);
+    saved[saved.length / 2] ^= (byte) (fate == Fate.DAMAGED ? 1 : 0);
+    Files.write(save, Arrays.copyOf(saved, fate == Fate.CUT_SHORT ? 20 : saved.length));
+
+    for (NodeId id : IDS) {
+      cluster.start(id);
+    }
+    drive(2);
+    group(cluster.owner(FIRST)).transferLeadership(owner).join();
+    checkpointOn(judgingStandby());
+
+    assertThat(count(owner, "saves.loaded")).isEqualTo(fate == Fate.NOTHING ? 1 : 0);
+    for (NodeId id : IDS) {
+      assertComplete(id);
+      assertThat(group(id).rebuilds()).isZero();
+      assertThat(count(id, "divergences") + count(id, "checkpoints.unmatched")).isZero();
+    }
+  }
+
+  @Test
+  void aSaveGoesWhenItsReplicaTakesAnotherOwnersCheckpoint() {
+    NodeId owner = cluster.owner(FIRST);
+    NodeId standby = judgingStandby();
+    Path save = awaitSave(owner);
+
+    group(owner).transferLeadership(standby).join();
+    await().until(() -> cluster.owner(FIRST).equals(standby));
+    checkpointOn(owner);
+
+    assertThat(save).doesNotExist();
+  }
+
+  private Path awaitSave(NodeId owner) {
+    Path save = cluster.nodes.get(owner).raft().folder(FIRST).resolve("save");
+    cluster.replica(owner, FIRST).checkpoint().join();
+    drive(130);
+    await()
+        .pollInterval(Duration.ofMillis(500))
+        .until(
+            () -> {
+              drive(1);
+              return Files.exists(save);
+            });
+    return save;
+  }
+
+  private double count(NodeId id, String name) {
+    return cluster.nodes.get(id).metrics().counter("waypost.shard." + name).count();
   }
 
   private NodeId judgingStandby() {

@@ -60,6 +60,16 @@ final class SliceSpill implements Spill {
   }
 
   @Override
+  public byte[] lendSheet() {
+    return first.shards.lendSheet();
+  }
+
+  @Override
+  public void takeBack(byte[] sheet) {
+    first.shards.takeBack(sheet);
+  }
+
+  @Override
   public Spill apart() {
     return new SliceSpill(first);
   }

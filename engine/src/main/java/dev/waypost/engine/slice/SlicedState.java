@@ -67,6 +67,11 @@ final class SlicedState implements ShardEngine.Saved {
     out.flush();
   }
 
+  @Override
+  public void release() {
+    parts.forEach(ShardEngine.Saved::release);
+  }
+
   /// Keeps the devices in a range of slots. If that is wider than the state, its outer slices grow.
   static Loaded read(
       ZoneCatalog zones, Spill spill, InputStream stream, SlotRange keep, Workers workers)

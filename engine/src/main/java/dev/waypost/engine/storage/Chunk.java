@@ -26,6 +26,10 @@ public record Chunk(byte[] bytes, List<Sealed> blocks) {
   public void writeTo(DataOutputStream out) throws IOException {
     out.writeInt(bytes.length);
     out.write(bytes);
+    writeBlocks(blocks, out);
+  }
+
+  static void writeBlocks(List<Sealed> blocks, DataOutputStream out) throws IOException {
     out.writeInt(blocks.size());
     for (Sealed block : blocks) {
       out.writeInt(block.size());

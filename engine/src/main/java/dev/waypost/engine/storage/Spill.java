@@ -9,6 +9,8 @@ public interface Spill {
   /// Keeps everything on the heap.
   Spill HEAP = MemorySegment::ofArray;
 
+  int SHEET_BYTES = 32 << 10;
+
   /// Returns the same bytes, readable from any thread for as long as the result is reachable. Never
   /// refuses: the positions are acknowledged.
   MemorySegment keep(byte[] block);
@@ -32,6 +34,14 @@ public interface Spill {
   default long heapBytesForPasts() {
     return Long.MAX_VALUE;
   }
+
+  /// [#SHEET_BYTES] of any content, for a [Tape].
+  default byte[] lendSheet() {
+    return new byte[SHEET_BYTES];
+  }
+
+  /// Any thread may call this, or none.
+  default void takeBack(byte[] sheet) {}
 
   /// One whose blocks share no file with those of this.
   default Spill apart() {
