@@ -107,3 +107,17 @@ This was added afterwards, by the authors.
 | The false exits, the stay that was named needlessly, the seconds of `unobserved_s`, stories 103,018 and 103,066, and the resent place | Fixed |
 | The lost exit, wrong clocks at an upgrade, the unnoticed snapshot, and the wrong stays of `TogetherIT` | Open, and listed as known issues. None has a test yet |
 | `ReferenceModel`, `NamingTest`, and the rates of `JourneyTest` and `WorkdayTest` | Not yet tightened |
+
+## A third reading
+
+Another model read what followed, from 9edf65fb to 1c6b65fe, and then closed what was left of the wrong alerts and the stored data.
+
+**No test got weaker.** Of the twelve files, nine only gain cases. `TwinsTest` and `ReviewsWithoutThePastTest` lose marks of known bugs and gain seeds. `WrongClockTest` stopped requiring a loss.
+
+| The case | What this reader looked for | Verdict |
+|---|---|---|
+| A jump just after a stop's first position is believed (`ParkedTest`) | The contract's glitch leaves a track of five positions that stands or moves steadily, and this one has just braked. The van is back at its very coordinates, which a real call would seldom give. But the contract has a return to such a place believed, for trackers that give fixed coordinates. Each excursion of the test can be driven, though 150 m in 20 s only just | Accepted. The input is sound, so by law 1 it is taken at its word and not named. It counts in the rates of accuracy |
+| A query about an unknown device gives 200 | The contract's 404 is for operators and zones. It lets a group have members that have not reported, and an erased device must read as empty | Accepted. A recomputation, where an empty answer would mislead, gives 404 |
+| Upgrade steps and costs | Each wait and refusal in the changelog and in [the journal](waiting-for-an-administrator.md) | `history` and the lone node's damaged journal lacked both, and have them now |
+
+The snapshot, the clocks at an upgrade, the equal rows, the bursts, the polled feed and the tests of naming are closed. Each has its entry in `bugs/`, or in [naming guesses](naming-guesses.md).

@@ -30,7 +30,7 @@ While a glitch was held, each return to a held place counted as an old fix, so n
 | At once if it was already repeated, else the second time in a row | 2.69, 1.98. One lost position puts two old fixes in a row, and from then on the place looked held |
 | **At once if a repeat of it is itself held, else the second time in a row, or the fourth for a receiver that wanders** | 2.15, 1.62 |
 
-One case stays as it was. A glitch right after a stop's first position is believed, at one position a minute or if it has two at one in 20 s. That track is not yet steady, and a call nearby sends the same positions, as `ParkedTest` shows.
+One case stays as it was, and [a second reader](second-reading-of-the-fixes.md#a-third-reading) agreed. A glitch right after a stop's first position is believed, at one position a minute or if it has two at one in 20 s. That track is not yet steady, and a call nearby sends the same positions, as `ParkedTest` shows.
 A resent place that was itself still held as a surprise needed [a fix of its own](bugs/held-place-that-is-resent-hides-a-departure.md).
 
 ## A bad first fix
@@ -74,4 +74,12 @@ The brief passes and dock stops found, the flaps, and all the yard figures of `r
 A run of `all` at scale 1 missed 115 exits of 10.9M visits. `bench all --engine --scale 0.05 --duration 220s --seed 933144` shows 8 with no cluster and no kill, and 7 of them are from that zone.
 All 7 are parked devices that fall silent just before the redraw, and whose very last position is a glitch of 63 to 469 m. So it is GPS noise. The device then counts as moving, and may hold a backlog, so the edit waits its hour, which the run does not last. Replaying one with a later clock gives the exit, dated to the edit.
 
-Sweeping such a device after 10 s would judge a new zone at the glitch's place, or before the backlog of a vehicle that did drive off. Late beats wrong, so it stays, and `SleeperTest` pins it. I did not trace the 60 false lingers of the large run. The small one has 1, in the port.
+Sweeping such a device after 10 s would judge a new zone at the glitch's place, or before the backlog of a vehicle that did drive off. Late beats wrong, so it stays, and `SleeperTest` pins it.
+
+## The 60 false lingers of that run
+
+Smaller runs of `all` have one, which says little. But that one was in the port, so [a script](experiments/FalseLingers.java) drove only the port's trucks at scale 1. It gives exactly 60 of 2,278,757 lingers, with no cluster and no kill.
+
+They are of 40 trucks with 8 to 12 m of noise that state no speed, and most are driving off at 3 to 5 m/s. Their steps are then no longer than a poor receiver's at rest. So the filter widens the exit margin, to between 29 and 88 m, and averages the positions, which trails. The linger falls due just before the exit: 53 come within 10 s of the last moment that the scorer allows, and the latest 35 s after it.
+
+So it is the price of not flapping under GPS noise, at 0.06 wrong visits in 10,000 against a target of 2. Asking that a linger's own position lie within the margin was not built. It would mend those whose average trails, but not those whose margin is too wide, and it would put off the lingers of trucks that stand on an edge.
