@@ -2,11 +2,11 @@ package dev.waypost.store;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.waypost.model.ChunkArrays;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.UncachedOutput;
 import dev.waypost.store.PageReader.Use;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /// Any thread may call.
 public final class SegmentFolder {
   /// The most that [#chunk] returns.
-  public static final int CHUNK_BYTES = 2 << 20;
+  public static final int CHUNK_BYTES = ChunkArrays.BYTES;
 
   private static final String UNFINISHED = ".tmp";
 
@@ -47,7 +47,7 @@ public final class SegmentFolder {
   /// Another folder's [#chunk], wherever that folder is.
   @FunctionalInterface
   public interface Source {
-    byte[] chunk(String fileName, long offset) throws IOException;
+    int chunk(String fileName, long offset, byte[] into) throws IOException;
   }
 
   /// The other replicas' copies of this folder's files.
@@ -156,25 +156,24 @@ public final class SegmentFolder {
     return manifest.local().stream().filter(segment -> !Files.exists(file(segment))).toList();
   }
 
-  /// The bytes of a segment file from `offset`: [#CHUNK_BYTES] of them, or fewer at its end.
-  public byte[] chunk(String fileName, long offset) throws IOException {
+  /// Reads a segment file from `offset`, and returns how many bytes: [#CHUNK_BYTES], or fewer at
+  /// its end.
+  public int chunk(String fileName, long offset, byte[] into) throws IOException {
     if (SegmentId.madeStampOf(fileName) < 0) {
       throw new MalformedException("not the name of a segment: " + fileName);
     }
-    return chunkOf(path.resolve(fileName), offset);
+    return chunkOf(path.resolve(fileName), offset, into);
   }
 
   /// As [#chunk], of any file.
-  public static byte[] chunkOf(Path file, long offset) throws IOException {
-    return DiskThreads.run(() -> readChunk(file, offset));
-  }
-
-  private static byte[] readChunk(Path file, long offset) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      byte[] chunk = new byte[Math.clamp(channel.size() - offset, 0, CHUNK_BYTES)];
-      new DataInputStream(Channels.newInputStream(channel.position(offset))).readFully(chunk);
-      return chunk;
-    }
+  public static int chunkOf(Path file, long offset, byte[] into) throws IOException {
+    return DiskThreads.run(
+        () -> {
+          try (FileChannel channel = FileChannel.open(file)) {
+            return Channels.newInputStream(channel.position(offset))
+                .readNBytes(into, 0, CHUNK_BYTES);
+          }
+        });
   }
 
   /// Copies a segment here, over any file of that name, if every page of the copy passes its check.
@@ -189,12 +188,13 @@ public final class SegmentFolder {
 
   private static void copyChunks(Source source, SegmentId segment, OutputStream out)
       throws IOException {
+    byte[] chunk = ChunkArrays.take();
     long offset = 0;
     for (int last = CHUNK_BYTES; last == CHUNK_BYTES; offset += last) {
-      byte[] chunk = source.chunk(segment.fileName(), offset);
-      out.write(chunk);
-      last = chunk.length;
+      last = source.chunk(segment.fileName(), offset, chunk);
+      out.write(chunk, 0, last);
     }
+    ChunkArrays.giveBack(chunk);
   }
 
   private interface Drafting {

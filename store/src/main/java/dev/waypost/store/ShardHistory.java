@@ -589,11 +589,11 @@ public final class ShardHistory {
   }
 
   /// As [SegmentFolder#chunk], but checks the whole file before its first bytes leave.
-  public byte[] chunk(String fileName, long offset) throws IOException {
+  public int chunk(String fileName, long offset, byte[] into) throws IOException {
     if (offset == 0) {
       var _ = requireSound(fileName);
     }
-    return folder.chunk(fileName, offset);
+    return folder.chunk(fileName, offset, into);
   }
 
   /// The segments that a read or a scrub found damaged, and that still await [#repair].

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.AlertCursor;
+import dev.waypost.model.ChunkArrays;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
@@ -100,7 +101,7 @@ class UnfinishedSegmentsTest {
     history.cut();
     SegmentId segment = damageLast(history);
 
-    assertThatThrownBy(() -> history.chunk(segment.fileName(), 0))
+    assertThatThrownBy(() -> history.chunk(segment.fileName(), 0, ChunkArrays.take()))
         .isInstanceOf(DamagedSegmentException.class);
     assertThat(history.damaged()).containsExactly(segment);
   }

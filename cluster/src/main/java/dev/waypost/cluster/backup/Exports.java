@@ -12,6 +12,7 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardCopy;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.ChunkArrays;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.SlotRange;
@@ -25,6 +26,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -208,7 +210,10 @@ public final class Exports implements AutoCloseable {
       if (offset == 0 && !name.equals(STATE)) {
         mend(copy.shard(), ShardCopy.read(folder.resolve(id)).manifest(), file);
       }
-      return SegmentFolder.chunkOf(file, offset);
+      byte[] chunk = ChunkArrays.take();
+      byte[] read = Arrays.copyOf(chunk, SegmentFolder.chunkOf(file, offset, chunk));
+      ChunkArrays.giveBack(chunk);
+      return read;
     } catch (Exception e) {
       throw new CompletionException(e);
     }

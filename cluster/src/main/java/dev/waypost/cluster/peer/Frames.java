@@ -44,8 +44,7 @@ final class Frames {
     return finish(frame, body);
   }
 
-  static ByteBuf reply(ByteBufAllocator allocator, long call, int status, byte[] bytes) {
-    Body body = Body.of(bytes);
+  static ByteBuf reply(ByteBufAllocator allocator, long call, int status, Body body) {
     return finish(start(allocator, call, status, body), body);
   }
 

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// This node's calls to one address in one lane. It connects when there is something to send and
@@ -48,7 +49,16 @@ final class PeerLink {
 
   private static final long MAX_PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
 
-  private record Call(CompletableFuture<byte[]> reply, Future<?> deadline) {}
+  private record Call<T>(
+      CompletableFuture<T> reply, Function<ByteBuf, T> reader, Future<?> deadline) {
+    void complete(ByteBuf body) {
+      try {
+        reply.complete(reader.apply(body));
+      } catch (RuntimeException e) {
+        reply.completeExceptionally(new PeerException(Reason.FAILED, Peers.messageOf(e)));
+      }
+    }
+  }
 
   private final Address address;
   private final Lane lane;
@@ -70,7 +80,8 @@ final class PeerLink {
     this.tls = tls;
   }
 
-  CompletableFuture<byte[]> call(String node, String method, Body body, Duration timeout) {
+  <T> CompletableFuture<T> call(
+      String node, String method, Body body, Duration timeout, Function<ByteBuf, T> reader) {
     long cost = (long) body.size() + CALL_OVERHEAD_BYTES;
     long bytesToCarry = waitingBytes.addAndGet(cost);
     if (bytesToCarry > MAX_WAITING_BYTES) {
@@ -80,14 +91,14 @@ final class PeerLink {
     }
     // Or entries would be sent again for ever. Heartbeats show whether that node still answers.
     Duration allowed = lane == Lane.LOG ? timeout.plus(Peers.timeToCarry(bytesToCarry)) : timeout;
-    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    CompletableFuture<T> reply = new CompletableFuture<>();
     reply.whenComplete((_, _) -> waitingBytes.addAndGet(-cost));
     loop.execute(
         () -> {
           if (connection == null || connection.closed) {
             connection = new Connection();
           }
-          connection.send(node, method, body, allowed, reply);
+          connection.send(node, method, body, allowed, reader, reply);
         });
     return reply;
   }
@@ -103,7 +114,7 @@ final class PeerLink {
   }
 
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-    private final Map<Long, Call> calls = new HashMap<>();
+    private final Map<Long, Call<?>> calls = new HashMap<>();
     private final ChannelFuture connected;
     private long lastCall;
     private long unansweredSinceNanos;
@@ -147,12 +158,20 @@ final class PeerLink {
           });
     }
 
-    void send(
-        String node, String method, Body body, Duration timeout, CompletableFuture<byte[]> reply) {
+    <T> void send(
+        String node,
+        String method,
+        Body body,
+        Duration timeout,
+        Function<ByteBuf, T> reader,
+        CompletableFuture<T> reply) {
       long id = ++lastCall;
       calls.put(
           id,
-          new Call(reply, loop.schedule(() -> expire(id, method), timeout.toNanos(), NANOSECONDS)));
+          new Call<>(
+              reply,
+              reader,
+              loop.schedule(() -> expire(id, method), timeout.toNanos(), NANOSECONDS)));
       if (!unanswered) {
         unanswered = true;
         unansweredSinceNanos = System.nanoTime();
@@ -175,14 +194,14 @@ final class PeerLink {
         patienceNanos = MIN_PATIENCE_NANOS;
       }
       unanswered = false;
-      Call call = calls.remove(frame.readLong());
+      Call<?> call = calls.remove(frame.readLong());
       if (call == null) {
         return;
       }
       call.deadline().cancel(false);
       int status = frame.readByte();
       if (status == Frames.OK) {
-        call.reply().complete(Frames.readBody(frame));
+        call.complete(frame);
       } else {
         Reason reason = status == Frames.WRONG_NODE ? Reason.UNREACHABLE : Reason.FAILED;
         call.reply().completeExceptionally(new PeerException(reason, frame.toString(UTF_8)));
@@ -207,7 +226,7 @@ final class PeerLink {
     }
 
     private void expire(long id, String method) {
-      Call call = calls.remove(id);
+      Call<?> call = calls.remove(id);
       // A stalled peer must not let expired requests pile up in the channel's buffer either.
       long carryingNanos = Peers.timeToCarry(waitingBytes.get()).toNanos();
       if (unanswered && System.nanoTime() - unansweredSinceNanos > patienceNanos + carryingNanos) {
@@ -225,11 +244,11 @@ final class PeerLink {
 
     private void fail(String cause) {
       closed = true;
-      List<Call> failed = List.copyOf(calls.values());
+      List<Call<?>> failed = List.copyOf(calls.values());
       calls.clear();
       connected.channel().close();
       var failure = new PeerException(Reason.UNREACHABLE, "cannot reach " + address + ": " + cause);
-      for (Call call : failed) {
+      for (Call<?> call : failed) {
         call.deadline().cancel(false);
         call.reply().completeExceptionally(failure);
       }

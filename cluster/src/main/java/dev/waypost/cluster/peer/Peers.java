@@ -7,8 +7,10 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -77,6 +79,13 @@ public final class Peers implements AutoCloseable {
     CompletableFuture<byte[]> handle(byte[] request);
   }
 
+  /// The same for one that would rather not have an array made for each request or reply. The
+  /// request is lent until it returns.
+  @FunctionalInterface
+  public interface BufferHandler {
+    CompletableFuture<Body> handle(ByteBuf request);
+  }
+
   /// Runs on a virtual thread of its own, in no particular order.
   @FunctionalInterface
   public interface BlockingHandler<Q, R> {
@@ -85,7 +94,7 @@ public final class Peers implements AutoCloseable {
 
   private record Route(Address address, Lane lane) {}
 
-  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<String, BufferHandler> handlers = new ConcurrentHashMap<>();
   private final Map<Route, PeerLink> links = new ConcurrentHashMap<>();
   private final Peer self;
   private final Function<NodeId, Optional<Address>> directory;
@@ -193,12 +202,17 @@ public final class Peers implements AutoCloseable {
   }
 
   public void register(String method, Handler handler) {
+    registerForBuffers(
+        method, request -> handler.handle(Frames.readBody(request)).thenApply(Body::of));
+  }
+
+  public void registerForBuffers(String method, BufferHandler handler) {
     Counter calls = counter("calls", "Calls served, this node's own included", method);
     Counter bytes = counter("request.bytes", "The size of their requests", method);
-    Handler counted =
+    BufferHandler counted =
         request -> {
           calls.increment();
-          bytes.increment(request.length);
+          bytes.increment(request.readableBytes());
           return handler.handle(request);
         };
     if (handlers.putIfAbsent(method, counted) != null) {
@@ -234,12 +248,23 @@ public final class Peers implements AutoCloseable {
 
   public CompletableFuture<byte[]> call(
       Lane lane, NodeId node, String method, Body request, Duration timeout) {
+    return call(lane, node, method, request, timeout, Frames::readBody);
+  }
+
+  /// `reader` is lent the reply on a network thread, unless the call has failed by then.
+  public <T> CompletableFuture<T> call(
+      Lane lane,
+      NodeId node,
+      String method,
+      Body request,
+      Duration timeout,
+      Function<ByteBuf, T> reader) {
     if (node.equals(self.id())) {
-      return callSelf(method, request.toBytes(), timeout);
+      return callSelf(method, request.toBytes(), timeout, reader);
     }
     return directory
         .apply(node)
-        .map(address -> send(lane, address, node.text(), method, request, timeout))
+        .map(address -> send(lane, address, node.text(), method, request, timeout, reader))
         .orElseGet(
             () -> failedFuture(new PeerException(Reason.UNREACHABLE, "unknown node " + node)));
   }
@@ -264,7 +289,14 @@ public final class Peers implements AutoCloseable {
   /// Calls whichever node is at `address`.
   public <Q, R> CompletableFuture<R> callAt(
       Address address, Method<Q, R> method, Q request, Duration timeout) {
-    return send(Lane.ORDINARY, address, "", method.name(), Body.of(Json.write(request)), timeout)
+    return send(
+            Lane.ORDINARY,
+            address,
+            "",
+            method.name(),
+            Body.of(Json.write(request)),
+            timeout,
+            Frames::readBody)
         .thenApply(reply -> Json.read(reply, method.replyType()));
   }
 
@@ -290,8 +322,8 @@ public final class Peers implements AutoCloseable {
         .forEach(Future::awaitUninterruptibly);
   }
 
-  CompletableFuture<byte[]> dispatch(String method, byte[] request) {
-    Handler handler = handlers.get(method);
+  CompletableFuture<Body> dispatch(String method, ByteBuf request) {
+    BufferHandler handler = handlers.get(method);
     if (handler == null) {
       return failedFuture(new IllegalStateException(self + " does not serve " + method + " yet"));
     }
@@ -319,27 +351,37 @@ public final class Peers implements AutoCloseable {
         .register(meters);
   }
 
-  private CompletableFuture<byte[]> callSelf(String method, byte[] request, Duration timeout) {
-    return dispatch(method, request)
+  private <T> CompletableFuture<T> callSelf(
+      String method, byte[] request, Duration timeout, Function<ByteBuf, T> reader) {
+    return dispatch(method, Unpooled.wrappedBuffer(request))
         .copy()
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .exceptionally(
-            failure -> {
+        .handle(
+            (reply, failure) -> {
+              if (failure == null) {
+                return reader.apply(Unpooled.wrappedBuffer(reply.toBytes()));
+              }
               throw failure instanceof TimeoutException
                   ? new PeerException(Reason.TIMEOUT, method + " did not answer in time")
                   : new PeerException(Reason.FAILED, messageOf(failure));
             });
   }
 
-  private CompletableFuture<byte[]> send(
-      Lane lane, Address address, String node, String method, Body request, Duration timeout) {
+  private <T> CompletableFuture<T> send(
+      Lane lane,
+      Address address,
+      String node,
+      String method,
+      Body request,
+      Duration timeout,
+      Function<ByteBuf, T> reader) {
     if (request.size() > MAX_BODY_BYTES) {
       throw new IllegalArgumentException(request.size() + " bytes is too long for " + method);
     }
     try {
       return links
           .computeIfAbsent(new Route(address, lane), this::newLink)
-          .call(node, method, request, timeout);
+          .call(node, method, request, timeout, reader);
     } catch (RejectedExecutionException e) {
       return failedFuture(new PeerException(Reason.UNREACHABLE, "this node is stopping"));
     }

@@ -39,14 +39,14 @@ final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     peers
-        .dispatch(Frames.readName(frame), Frames.readBody(frame))
+        .dispatch(Frames.readName(frame), frame)
         .whenComplete((body, failure) -> answer(context, call, body, failure));
   }
 
   /// On the connection's own thread, since the allocator builds a cache for each thread that it
   /// meets, and many answers come from a virtual thread that gives only that one.
   private static void answer(
-      ChannelHandlerContext context, long call, byte[] body, @Nullable Throwable failure) {
+      ChannelHandlerContext context, long call, Body body, @Nullable Throwable failure) {
     if (!context.executor().inEventLoop()) {
       context.executor().execute(() -> answer(context, call, body, failure));
     } else if (failure == null) {
@@ -69,6 +69,7 @@ final class Responder extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private static void refuse(ChannelHandlerContext context, long call, int status, String message) {
-    context.writeAndFlush(Frames.reply(context.alloc(), call, status, message.getBytes(UTF_8)));
+    Body body = Body.of(message.getBytes(UTF_8));
+    context.writeAndFlush(Frames.reply(context.alloc(), call, status, body));
   }
 }

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.raft;
 
 import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.peer.Body;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.ReplicaFolder.Identity;
@@ -78,9 +79,11 @@ public final class RaftHost implements AutoCloseable {
     DurableFiles.deleteTree(this.directory.resolve("passing"));
     inquiries = new LeaderInquiries(peers, strain);
     leaders = new Leaders(peers, inquiries, groups::get);
-    peers.register(Wire.METHOD, this::receive);
+    peers.registerForBuffers(
+        Wire.METHOD, request -> Wire.read(request, this::receive).thenApply(Body::of));
     leaders.serve(SUBMIT, RaftGroup::submit);
-    heartbeats = new Heartbeats(peers, strain, request -> receive(request).resultNow());
+    heartbeats =
+        new Heartbeats(peers, strain, request -> receive(new ByteReader(request)).resultNow());
     pulse = new Chore("send heartbeats", RatisSettings.PULSE, this::pulse);
     watch =
         new Chore(
@@ -304,8 +307,7 @@ public final class RaftHost implements AutoCloseable {
     return groups.values().stream().map(RaftGroup::running).filter(Objects::nonNull);
   }
 
-  private CompletableFuture<byte[]> receive(byte[] request) {
-    ByteReader in = new ByteReader(request);
+  private CompletableFuture<byte[]> receive(ByteReader in) {
     Wire.Kind kind = Wire.Kind.values()[in.u8()];
     RaftGroup group = groups.get(in.text());
     return group == null

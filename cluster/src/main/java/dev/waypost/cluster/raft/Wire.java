@@ -6,6 +6,9 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.ChunkArrays;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -13,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -167,6 +171,22 @@ final class Wire {
       case OTHER_INCARNATION ->
           throw new OtherIncarnationException(from + " of " + group + " was replaced");
     };
+  }
+
+  /// Has a request answered. The bytes of a checkpoint's chunk are only lent until then, while the
+  /// log goes on sharing those of entries.
+  static CompletableFuture<byte[]> read(
+      ByteBuf request, Function<ByteReader, CompletableFuture<byte[]>> answer) {
+    int length = request.readableBytes();
+    if (length > ChunkArrays.BYTES
+        || Kind.values()[request.getByte(request.readerIndex())].lane != Lane.BULK) {
+      return answer.apply(new ByteReader(ByteBufUtil.getBytes(request)));
+    }
+    byte[] chunk = ChunkArrays.take();
+    request.readBytes(chunk, 0, length);
+    return answer
+        .apply(new ByteReader(chunk, 0, length))
+        .whenComplete((_, _) -> ChunkArrays.giveBack(chunk));
   }
 
   static byte[] join(ByteWriter head, MessageLite message) {

@@ -4,15 +4,20 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.peer.Body;
+import dev.waypost.cluster.peer.Lane;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.ChunkArrays;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.SegmentId;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -45,18 +50,30 @@ public final class SegmentTransfer {
   public SegmentTransfer(Peers peers, Control control, Folders folders) {
     this.peers = peers;
     this.control = control;
-    peers.register(
-        METHOD, request -> supplyAsync(() -> chunk(folders, request), Thread::startVirtualThread));
+    peers.registerForBuffers(
+        METHOD,
+        lent -> {
+          byte[] request = ByteBufUtil.getBytes(lent);
+          return supplyAsync(() -> chunk(folders, request), Thread::startVirtualThread);
+        });
   }
 
   public SegmentFolder.Source source(NodeId node, String group) {
-    return (file, offset) -> {
+    return (file, offset, into) -> {
       try {
-        return Peers.await(peers.callBulk(node, METHOD, request(group, file, offset), TIMEOUT));
+        Body request = Body.of(request(group, file, offset));
+        return Peers.await(
+            peers.call(Lane.BULK, node, METHOD, request, TIMEOUT, reply -> read(reply, into)));
       } catch (PeerException e) {
         throw new IOException(node + " did not send " + file + ": " + e.getMessage(), e);
       }
     };
+  }
+
+  private static int read(ByteBuf reply, byte[] into) {
+    int length = reply.readableBytes();
+    reply.readBytes(into, 0, length);
+    return length;
   }
 
   private static byte[] request(String group, String file, long offset) {
@@ -136,7 +153,7 @@ public final class SegmentTransfer {
     throw failure;
   }
 
-  private static byte[] chunk(Folders folders, byte[] request) {
+  private static Body chunk(Folders folders, byte[] request) {
     ByteReader in = new ByteReader(request);
     String group = in.text();
     SegmentFolder.Source folder = folders.of(group);
@@ -144,7 +161,14 @@ public final class SegmentTransfer {
       throw new IllegalStateException(group + " is not open here");
     }
     try {
-      return folder.chunk(in.text(), in.varint());
+      byte[] chunk = ChunkArrays.take();
+      int length = folder.chunk(in.text(), in.varint(), chunk);
+      return new Body(
+          length,
+          out -> {
+            out.put(chunk, 0, length);
+            ChunkArrays.giveBack(chunk);
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

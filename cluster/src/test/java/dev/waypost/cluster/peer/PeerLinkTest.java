@@ -35,7 +35,8 @@ class PeerLinkTest {
               SslContextBuilder.forClient().build(),
               slow,
               () -> {});
-      var reply = link.call("", "echo", Body.of(new byte[0]), Duration.ofMinutes(1));
+      var reply =
+          link.call("", "echo", Body.of(new byte[0]), Duration.ofMinutes(1), Frames::readBody);
       asked.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
 
       assertThat(loops.submit(() -> true)).succeedsWithin(PATIENCE);

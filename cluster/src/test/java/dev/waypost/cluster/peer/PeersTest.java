@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.peer.PeerException.Reason;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +57,35 @@ class PeersTest {
     new Random(1).nextBytes(body);
     assertThat(Peers.await(caller.callBulk(callee.self().id(), "echo", body, PATIENT)))
         .isEqualTo(body);
+  }
+
+  @Test
+  void aReaderThatThrowsFailsOnlyItsOwnCall() {
+    Body three = Body.of(new byte[3]);
+    NodeId to = callee.self().id();
+    var failed = caller.call(Lane.BULK, to, "echo", three, PATIENT, ByteBuf::readLong);
+    var next = caller.call(Lane.BULK, to, "echo", three, PATIENT, ByteBuf::readableBytes);
+
+    assertThatThrownBy(() -> Peers.await(failed)).isInstanceOf(PeerException.class);
+    assertThat(Peers.await(next)).isEqualTo(3);
+  }
+
+  @Test
+  void aReplyThatComesTooLateIsNotRead() {
+    var late = new CompletableFuture<byte[]>();
+    callee.register("late", _ -> late);
+    List<Integer> read = new CopyOnWriteArrayList<>();
+    Function<ByteBuf, Boolean> reader = reply -> read.add(reply.readableBytes());
+    NodeId to = callee.self().id();
+    Body one = Body.of(new byte[1]);
+    Peers.await(caller.callBulk(to, "echo", one, PATIENT));
+
+    var expired = caller.call(Lane.BULK, to, "late", one, Duration.ofMillis(100), reader);
+    assertThatThrownBy(() -> Peers.await(expired)).isInstanceOf(PeerException.class);
+    late.complete(new byte[2]);
+    Peers.await(caller.call(Lane.BULK, to, "echo", one, PATIENT, reader));
+
+    assertThat(read).containsExactly(1);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.waypost.client.send.SendPolicy;
 import dev.waypost.client.send.Transport;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Origin;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
@@ -20,6 +21,7 @@ import dev.waypost.server.auth.Caller;
 import dev.waypost.server.http.Budget;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -187,8 +189,11 @@ public final class Ingest implements AutoCloseable {
   /// None if they are too many to name.
   private static Set<String> operatorsOf(PositionCursor row) {
     Set<String> operators = new HashSet<>();
+    var codes = new LongOpenHashSet();
     while (operators.size() <= MOST_NAMED && row.next()) {
-      operators.add(row.operator());
+      if (codes.add(DeviceKey.operatorCode(row.array(), row.offset()))) {
+        operators.add(row.operator());
+      }
     }
     return operators.size() <= MOST_NAMED ? operators : Set.of();
   }
