@@ -14,6 +14,7 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -150,10 +151,10 @@ final class IndexFile implements Closeable {
           long offset = next.next().offset();
           long mapped = header.mapped() ? Pages.mapOver(memory, path, offset) : 0;
           try {
-            for (long at = mapped; at < memory.byteSize(); at += CHUNK_BYTES) {
-              read(offset + at, chunk(memory.byteSize(), at));
-              memory.asSlice(at).copyFrom(MemorySegment.ofBuffer(buffer));
-            }
+            Stripes.read(
+                mapped,
+                memory.byteSize(),
+                (at, length) -> readFully(memory.asSlice(at, length).asByteBuffer(), offset + at));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -177,7 +178,18 @@ final class IndexFile implements Closeable {
       Block block = new Block(fields.varint(), fields.varint(), new IntArrayList());
       blocks.add(block);
       for (long at = 0; at < block.room(); at += CHUNK_BYTES) {
-        if (Checksums.of(read(block.offset() + at, chunk(block.room(), at))) != fields.i32()) {
+        block.checksums().add(fields.i32());
+      }
+      Stripes.read(0, block.room(), (from, bytes) -> verify(block, from, from + bytes));
+    }
+  }
+
+  private void verify(Block block, long from, long to) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer chunk = arena.allocate(CHUNK_BYTES).asByteBuffer();
+      for (long at = from; at < to; at += CHUNK_BYTES) {
+        readFully(chunk.clear().limit(chunk(to, at)), block.offset() + at);
+        if (Checksums.of(chunk.flip()) != block.checksums().getInt((int) (at / CHUNK_BYTES))) {
           throw new IOException("it is damaged at byte " + (block.offset() + at));
         }
       }

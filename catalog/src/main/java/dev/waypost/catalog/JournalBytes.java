@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// What readers see of a [Journal]'s file. Up to a size that is a copy in memory, which nothing
 /// that happens to the disk can change. A larger file is mapped.
 final class JournalBytes implements Region.Backing {
-  private static final int READ_AHEAD_BYTES = 2 << 20;
+  private static final int MOST_AHEAD = 64 << 20;
 
   private final FileChannel channel;
   private final MemoryShare share;
@@ -20,7 +20,6 @@ final class JournalBytes implements Region.Backing {
   /// Null once the file has outgrown it.
   private volatile @Nullable MemorySegment copy = MemorySegment.NULL;
 
-  private @Nullable ByteBuffer discarded;
   private long loaded;
 
   JournalBytes(FileChannel channel, MemoryShare share) {
@@ -60,17 +59,22 @@ final class JournalBytes implements Region.Backing {
   /// While recovering, reads the file as far as `end` and a little further. A mapping reads no page
   /// ahead, so for that these reads bring the file into the cache.
   void load(long end, MemorySegment memory) throws IOException {
-    while (loaded < Math.min(end + READ_AHEAD_BYTES, memory.byteSize())) {
-      int length = (int) Math.min(READ_AHEAD_BYTES, memory.byteSize() - loaded);
-      ByteBuffer into = isCopy() ? memory.asSlice(loaded, length).asByteBuffer() : discarded();
-      int count = channel.read(into, loaded);
-      loaded = count < 0 ? memory.byteSize() : loaded + count;
+    if (loaded >= Math.min(end + Stripes.BYTES, memory.byteSize())) {
+      return;
     }
-  }
-
-  private ByteBuffer discarded() {
-    discarded = discarded != null ? discarded : ByteBuffer.allocateDirect(READ_AHEAD_BYTES);
-    return discarded.clear();
+    long to = Math.min(end + Math.clamp(end / 8, 2 * Stripes.BYTES, MOST_AHEAD), memory.byteSize());
+    boolean isCopy = copy != null;
+    Stripes.read(
+        loaded,
+        to,
+        (at, length) -> {
+          try (Arena arena = Arena.ofConfined()) {
+            MemorySegment into = isCopy ? memory.asSlice(at, length) : arena.allocate(length);
+            ByteBuffer bytes = into.asByteBuffer();
+            while (bytes.hasRemaining() && channel.read(bytes, at + bytes.position()) >= 0) {}
+          }
+        });
+    loaded = to;
   }
 
   /// Takes in what has been written to the file, within what [#grow] has covered.
@@ -79,9 +83,5 @@ final class JournalBytes implements Region.Backing {
     if (held != null) {
       held.asSlice(address).copyFrom(MemorySegment.ofBuffer(written));
     }
-  }
-
-  private boolean isCopy() {
-    return copy != null;
   }
 }
