@@ -31,7 +31,7 @@ if step == 0:
 
 rows = [row for each in folders if (each / "timeline.csv").exists() for row in csv.DictReader((each / "timeline.csv").open())]
 samples = [[json.loads(line) for line in (node / "samples").read_text().splitlines()] for node in nodes]
-print("second alert p99, max, ack ms | each node: owned, % busy, in the kernel, waiting for disk; cores for", *PARTS, "; major faults a second")
+print("second alert p99, max, ack ms | each node: MB logged a second, ms a commit, checkpoints, owned, % busy, in the kernel, waiting for disk; cores for", *PARTS, "; major faults a second")
 for at in range(first, last, step):
     def worst(kind: str, column: str) -> int:
         return int(max((float(row[column]) for row in rows if row["kind"] == kind and at <= int(row["second"]) < at + step), default=0))
@@ -43,6 +43,11 @@ for at in range(first, last, step):
             ticks = [b - a for a, b in zip(within[0]["ticks"], within[-1]["ticks"])]
             used = sum((collections.Counter(each["used"]) for each in within[1:]), collections.Counter())
             shares = (sum(ticks) - ticks[3] - ticks[4], ticks[2] + ticks[5] + ticks[6], ticks[4])
-            line += f" |{within[-1]['metrics'].get('waypost_shard_owned', -1):2.0f}" + "".join(f"{100 * each / sum(ticks):4.0f}" for each in shares) + ";"
+
+            def gain(name: str) -> float:
+                first, last = (each["metrics"].get("waypost_shard_" + name, 0) for each in (within[0], within[-1]))
+                return max(0, last - first) if first else 0
+            line += f" |{gain('logged_bytes_total') / seconds / 1e6:5.1f}{1e3 * gain('commit_seconds_sum') / max(1, gain('commit_seconds_count')):5.0f}{gain('checkpoint_seconds_count'):2.0f}"
+            line += f" {within[-1]['metrics'].get('waypost_shard_owned', -1):2.0f}" + "".join(f"{100 * each / sum(ticks):4.0f}" for each in shares) + ";"
             line += "".join(f"{used[part] / 1e9 / seconds:4.1f}" for part in PARTS) + f";{(within[-1]['faults'] - within[0]['faults']) // seconds:5}"
     print(line)

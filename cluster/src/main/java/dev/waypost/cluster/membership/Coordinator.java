@@ -46,6 +46,7 @@ final class Coordinator {
   private long changedNanos;
   private long balancedNanos = System.nanoTime();
   private long measuredNanos = System.nanoTime();
+  private long revisedNanos = System.nanoTime();
   private long loggedBytes;
   private long idleAtVersion;
 
@@ -135,8 +136,7 @@ final class Coordinator {
     }
   }
 
-  /// Only positions show a node's speed. Moves, splits and imports of zones load nodes unevenly,
-  /// and so does a passing overload.
+  /// Only positions show a node's speed. Moves, splits and imports of zones load nodes unevenly.
   private void measureSlowness(ControlView view, long nowNanos, boolean overloaded) {
     if (nowNanos - measuredNanos < Slowness.INTERVAL.toNanos()) {
       return;
@@ -146,12 +146,15 @@ final class Coordinator {
     Map<NodeId, NodeReport> reports = census.reports();
     long before = loggedBytes;
     loggedBytes = reports.values().stream().mapToLong(NodeReport::loggedBytes).sum();
-    if (!overloaded
-        && loggedBytes - before > Slowness.TELLING_BYTES_A_NODE * reports.size()
+    if (loggedBytes - before > Slowness.TELLING_BYTES_A_NODE * reports.size()
         && view.placements().stream().allMatch(GroupPlacement::isSettled)) {
-      Slowness.revise(view, reports, change);
+      Slowness.revise(view, reports, overloaded, change);
+      if (!overloaded && change.isEmpty() && nowNanos - revisedNanos > Slowness.GRUDGE.toNanos()) {
+        Slowness.forgive(view, reports, change);
+      }
     }
     if (!change.isEmpty()) {
+      revisedNanos = nowNanos;
       control.commit(change);
     }
   }

@@ -55,6 +55,7 @@ public final class Reports {
   private final Doubts doubts;
   private final long startNanos = System.nanoTime();
   private final Promptness promptness = new Promptness(startNanos);
+  private final LateShare lateShare = new LateShare(startNanos);
   private volatile boolean stopping;
 
   public Reports(
@@ -109,6 +110,7 @@ public final class Reports {
       }
     }
     promptness.look(led, System.nanoTime());
+    lateShare.look(overloaded.getAsBoolean(), System.nanoTime());
   }
 
   public void announceStop() {
@@ -173,6 +175,7 @@ public final class Reports {
         uptimeMillis(),
         stopping,
         overloaded.getAsBoolean(),
+        lateShare.get(),
         folder.toFile().getUsableSpace(),
         new DiskSpace(folder.toFile()).isFull(),
         CpuLoad.MACHINE.get(),

@@ -36,6 +36,11 @@ final class PlannerSimulation {
   final Health health = new Health(new HashSet<>(), new HashSet<>());
   ControlView view;
   long devices;
+
+  /// Less than 1 for nodes that are held up by something else than their cores.
+  double mostLoad = 1;
+
+  boolean forgives;
   int rounds;
   int replicasMoved;
   long slotsMoved;
@@ -124,7 +129,9 @@ final class PlannerSimulation {
                       new NodeReport.Replica(
                           shard.group(), true, 1, 1, true, List.of(), null, null, 0))
               .toList();
-      double load = Math.min(1, loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5));
+      double wanted = loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5);
+      double load = Math.min(mostLoad, wanted);
+      boolean late = wanted > 1 && !owned.isEmpty();
       reports.put(
           member.id(),
           new NodeReport(
@@ -133,7 +140,8 @@ final class PlannerSimulation {
               0,
               60_000,
               false,
-              false,
+              late,
+              late ? 1 : 0,
               0,
               false,
               load,
@@ -148,7 +156,12 @@ final class PlannerSimulation {
               Map.of()));
     }
     Change change = new Change();
-    Slowness.revise(view, reports, change);
+    if (forgives) {
+      Slowness.forgive(view, reports, change);
+    } else {
+      Slowness.revise(
+          view, reports, reports.values().stream().anyMatch(NodeReport::overloaded), change);
+    }
     commit(change).settle();
     return reports.values().stream().mapToDouble(NodeReport::cpuLoad).max().orElseThrow();
   }

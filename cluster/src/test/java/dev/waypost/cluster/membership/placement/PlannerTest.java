@@ -85,6 +85,55 @@ class PlannerTest {
     assertThat(cluster.view.placements()).containsExactlyElementsOf(relieved);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 0.5})
+  void theOneLateMachineOf24OwnsLessWhateverItsCoresShow(double mostLoad) {
+    PlannerSimulation cluster = new PlannerSimulation(7, 24, _ -> "").settle();
+    cluster.mostLoad = mostLoad;
+    NodeId slow = cluster.members.get(5).id();
+    ToDoubleFunction<NodeId> load = node -> node.equals(slow) ? 0.34 : 0.14;
+
+    cluster.measure(load);
+    cluster.measure(load);
+    var relieved = cluster.view.placements();
+    for (int i = 0; i < 20; i++) {
+      cluster.measure(load);
+      assertThat(cluster.view.placements()).containsExactlyElementsOf(relieved);
+    }
+
+    assertThat(cluster.view.shardMap().all())
+        .hasSize(48)
+        .filteredOn(shard -> shard.replicas().getFirst().equals(slow))
+        .hasSizeLessThan(2);
+  }
+
+  @Test
+  void aMachineGetsItsShardsBackInCalmOnceItIsNoLongerSlow() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 3, _ -> "").settle();
+    NodeId slow = cluster.members.getFirst().id();
+    cluster.measure(node -> node.equals(slow) ? 0.3 : 0.1);
+    assertThat(cluster.ownedPerNode().getMin()).isLessThan(4);
+
+    cluster.forgives = true;
+    cluster.measure(node -> node.equals(slow) ? 0.15 : 0.05);
+    assertThat(cluster.ownedPerNode().getMin()).isLessThan(4);
+    cluster.measure(_ -> 0.05);
+    assertThat(cluster.ownedPerNode().getMin()).isEqualTo(4);
+  }
+
+  @Test
+  void noOwnerMovesWhileMostNodesAreLate() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 3, _ -> "").settle();
+    NodeId fast = cluster.members.getFirst().id();
+    var even = cluster.view.placements();
+
+    for (int i = 0; i < 6; i++) {
+      cluster.measure(node -> node.equals(fast) ? 0.1 : 0.4);
+    }
+
+    assertThat(cluster.view.placements()).containsExactlyElementsOf(even);
+  }
+
   @Test
   void aFastMachineOwnsLittleMoreThanItsShare() {
     PlannerSimulation cluster = new PlannerSimulation(7, 3, _ -> "").settle();

@@ -216,6 +216,7 @@ class SurveyTest {
         false,
         false,
         0,
+        0,
         full,
         0,
         0,
