@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The cores go to owners and heirs first, then to the standbys that are warm, then to backlog, and
 /// last to new standbys. So a standby begins only in calm, one at a time, and a warm one stops only
-/// when live positions are late. If one was begun in vain, the next waits four times as long.
+/// when live positions are late. If one was begun in vain, the next waits twice as long.
 ///
 /// It has no threads and does no I/O. For one thread. Times are by [System#nanoTime].
 final class Admission {
@@ -130,8 +130,8 @@ final class Admission {
   private long behindAtNanos;
   private long shortAtNanos;
   private long warmingAtNanos;
-  private long shedAtNanos;
-  private long pauseNanos;
+  private long resumesAtNanos;
+  private long backOffNanos;
   private boolean triedSinceShedding;
 
   Admission(int cores, long nowNanos) {
@@ -140,7 +140,7 @@ final class Admission {
     behindAtNanos = nowNanos;
     shortAtNanos = nowNanos;
     warmingAtNanos = nowNanos;
-    shedAtNanos = nowNanos;
+    resumesAtNanos = nowNanos;
   }
 
   /// Returns, by group, whether each follower that must change is to judge. To be called several
@@ -171,7 +171,7 @@ final class Admission {
             .toList();
     Map<String, Boolean> changes = new HashMap<>();
     shed(judging, pressure, nowNanos).forEach(r -> changes.put(r.group(), false));
-    boolean paused = nowNanos - shedAtNanos < pauseNanos;
+    boolean paused = nowNanos - resumesAtNanos < 0;
     long places = placesForHeirs(warming, pressure);
     for (Replica replica : asked) {
       if (replica.coreShare() < LIGHT_CORE_SHARE && shortNanos == 0 && !paused) {
@@ -198,7 +198,7 @@ final class Admission {
             starvedNanos + (pressure.liveLate() ? step : -stepNanos), 0, STARVATION.toNanos());
     behindAtNanos = pressure.behind() ? nowNanos : behindAtNanos;
     shortAtNanos = shortNanos == SHORTAGE.toNanos() ? nowNanos : shortAtNanos;
-    pauseNanos = nowNanos - shedAtNanos > FORGIVEN.toNanos() ? 0 : pauseNanos;
+    backOffNanos = nowNanos - resumesAtNanos > FORGIVEN.toNanos() ? 0 : backOffNanos;
   }
 
   /// A former owner counts as a new standby, or giving a shard away would free no core.
@@ -211,9 +211,11 @@ final class Admission {
             .filter(r -> shortAtNanos == nowNanos && (starved || !judgeOf(r).warm))
             .toList();
     if (!shed.isEmpty()) {
-      shedAtNanos = nowNanos;
-      long longer = triedSinceShedding ? 4 * pauseNanos : pauseNanos;
-      pauseNanos = Math.clamp(longer, LEAST_PAUSE.toNanos(), MOST_PAUSE.toNanos());
+      if (triedSinceShedding) {
+        backOffNanos = Math.clamp(2 * backOffNanos, LEAST_PAUSE.toNanos(), MOST_PAUSE.toNanos());
+      }
+      long pauseNanos = triedSinceShedding ? backOffNanos : LEAST_PAUSE.toNanos();
+      resumesAtNanos = nowNanos + Math.max(resumesAtNanos - nowNanos, pauseNanos);
       triedSinceShedding = false;
     }
     return shed;

@@ -30,6 +30,7 @@ public final class Cores {
 
   private final Speed speed = new Speed();
   private final int count;
+  private final CheckpointTurns checkpoints;
   private final Semaphore loading;
   private final Semaphore turns;
   private volatile long surplusNanos = System.nanoTime() - SURPLUS_LASTS.toNanos();
@@ -38,12 +39,17 @@ public final class Cores {
 
   public Cores(int count) {
     this.count = count;
+    checkpoints = new CheckpointTurns(count);
     turns = new Semaphore(count, true);
     loading = new Semaphore(Math.max(1, count / 2));
   }
 
   Speed speed() {
     return speed;
+  }
+
+  CheckpointTurns checkpoints() {
+    return checkpoints;
   }
 
   int count() {
@@ -89,12 +95,18 @@ public final class Cores {
     liveLateNanos = live ? surplusNanos : liveLateNanos;
   }
 
-  /// A shard that is being taken over keeps its live positions waiting.
   Admission.Pressure pressure(double load) {
-    boolean takesOver = someoneTakesOver();
-    boolean liveLate = System.nanoTime() - liveLateNanos < SURPLUS_LASTS.toNanos();
-    return new Admission.Pressure(
-        takesOver || hasSurplus(), takesOver || liveLate, load, speed.isCold());
+    return new Admission.Pressure(isLiveLate() || hasSurplus(), isLiveLate(), load, speed.isCold());
+  }
+
+  /// A shard that is being taken over keeps its live positions waiting too.
+  boolean isLiveLate() {
+    return someoneTakesOver() || System.nanoTime() - liveLateNanos < SURPLUS_LASTS.toNanos();
+  }
+
+  /// Whether the node has time to have its code compiled, and a use for that.
+  public boolean isColdAndIdle() {
+    return count > 1 && speed.isCold() && speed.isIdle() && !isLiveLate();
   }
 
   public boolean hasSurplus() {

@@ -105,7 +105,7 @@ public final class Followers {
     couldFailOverNanos = canFailOver ? now : couldFailOverNanos;
     standbyKeepsUp =
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
-    orderCheckpoint(seen);
+    orderCheckpoint(seen, now);
     if (now - repeatedNanos >= REPEAT.toNanos()) {
       repeatedNanos = now;
       compareDigests(group, crew.voters());
@@ -169,11 +169,15 @@ public final class Followers {
         && Report.of(follower).judges();
   }
 
-  private void orderCheckpoint(List<Seen> seen) {
+  private void orderCheckpoint(List<Seen> seen, long now) {
     Checkpoints checkpoints = machine.checkpoints();
-    if (ordering.isDone()
-        && !checkpoints.isOwed()
-        && (checkpoints.isWanted() || shipping.savedStamp() <= restartStamp)) {
+    CheckpointTurns turns = node.cores().checkpoints();
+    boolean writes = !ordering.isDone() || checkpoints.isOwed();
+    turns.note(shard.group(), writes, now);
+    if (!writes
+        && (shipping.savedStamp() <= restartStamp
+            || (checkpoints.isWanted()
+                && turns.mayBegin(shard.group(), node.cores().isLiveLate(), now)))) {
       boolean audit = seen.stream().anyMatch(Seen::judges);
       ordering = shard.log(new Command.Checkpoint(checkpoints.cuts(), audit));
     }
