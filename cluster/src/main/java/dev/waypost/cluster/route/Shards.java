@@ -30,6 +30,7 @@ import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.DroppedRows;
 import dev.waypost.cluster.shard.Lineage;
 import dev.waypost.cluster.shard.MissedSplits;
+import dev.waypost.cluster.shard.Rehearsal;
 import dev.waypost.cluster.shard.RoleOrders;
 import dev.waypost.cluster.shard.SegmentTransfer;
 import dev.waypost.cluster.shard.Shard;
@@ -177,6 +178,16 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             "choose who judges",
             HOUSEKEEPING.multipliedBy(4),
             () -> node.roles().look(raft, CpuLoad.MACHINE.latest(), System.nanoTime())));
+    Rehearsal rehearsal = new Rehearsal();
+    housekeeping.add(
+        new Chore(
+            "rehearse",
+            HOUSEKEEPING.multipliedBy(10),
+            () ->
+                rehearsal.act(
+                    node.catalog().zones(),
+                    System.currentTimeMillis(),
+                    node.cores()::isColdAndIdle)));
     housekeeping.add(new Chore("ask after delays", HOUSEKEEPING, owners.gossip()::look));
     housekeeping.add(new Chore("free spilled files", Duration.ofMinutes(1), node.disk()::reclaim));
     missedSplits.deleteUnfinished();

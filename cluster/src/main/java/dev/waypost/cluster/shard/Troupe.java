@@ -1,0 +1,107 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.zone.Revisions;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/// Made-up vehicles for a [Rehearsal], which park in a catalog's zones and drive about near them.
+/// Their trackers differ in what they send, and their links lose, delay and repeat a little.
+final class Troupe {
+  static final int PERIOD_MILLIS = 5_000;
+
+  private static final double E7_A_METER = 90;
+
+  private final class Vehicle {
+    final String operator;
+    final String name;
+    final int kind = random.nextInt(20);
+    final double noiseMeters = random.nextDouble(1, 12);
+    final int homeLatE7;
+    final int homeLonE7;
+    long seq = random.nextInt(10) == 0 ? random.nextInt(100_000) : 0;
+    double northMeters;
+    double eastMeters;
+    double heading = random.nextDouble(Math.TAU);
+    double speedMps = random.nextInt(3) == 0 ? 0 : random.nextDouble(2, 25);
+    @Nullable Position delayed;
+
+    Vehicle(String operator, String name, Bounds zone) {
+      this.operator = operator;
+      this.name = name;
+      homeLatE7 = random.nextInt(zone.southE7(), zone.northE7() + 1);
+      homeLonE7 = zone.westE7() / 2 + zone.eastE7() / 2;
+    }
+
+    Position next(long millis) {
+      if (random.nextInt(15) == 0) {
+        speedMps = speedMps > 0 ? 0 : random.nextDouble(2, 25);
+      }
+      boolean turnsHome = random.nextInt(8) == 0;
+      heading =
+          turnsHome ? Math.atan2(-eastMeters, -northMeters) : random.nextGaussian(heading, 0.2);
+      northMeters += Math.cos(heading) * speedMps * PERIOD_MILLIS / 1000;
+      eastMeters += Math.sin(heading) * speedMps * PERIOD_MILLIS / 1000;
+      double noise = random.nextInt(300) == 0 ? 30 * noiseMeters : noiseMeters / 2;
+      return new Position(
+          operator,
+          name,
+          kind % 2 == 0 ? Position.ABSENT : 1,
+          kind == 0 ? Position.ABSENT : ++seq,
+          millis - random.nextInt(200),
+          place(homeLatE7, random.nextGaussian(northMeters, noise), 900_000_000),
+          place(homeLonE7, random.nextGaussian(eastMeters, noise), 1_799_999_999),
+          kind % 5 == 1 ? Position.UNKNOWN : Position.accuracyDm(noiseMeters),
+          kind % 5 == 2 ? Position.UNKNOWN : Position.speedDmps(speedMps),
+          Position.ABSENT,
+          kind % 3 == 0 ? Position.ABSENT : millis);
+    }
+
+    void send(long millis, PositionWriter out) {
+      Position position = next(millis);
+      Position overtaken = delayed;
+      int luck = random.nextInt(200);
+      delayed = luck < 2 ? position : null;
+      if (luck > 2) {
+        out.add(position);
+      }
+      if (luck > 197) {
+        out.add(position);
+      }
+      if (overtaken != null) {
+        out.add(overtaken);
+      }
+    }
+  }
+
+  private final RandomGenerator random;
+  private final List<Vehicle> vehicles = new ArrayList<>();
+
+  Troupe(ZoneCatalog zones, long version, int size, RandomGenerator random) {
+    this.random = random;
+    Revisions revisions = zones.revisions();
+    for (int i = 0; i < size; i++) {
+      int revision = random.nextInt(revisions.endOf(version));
+      if (!revisions.deleted(revision)) {
+        vehicles.add(
+            new Vehicle(revisions.operator(revision), "v" + i, revisions.bounds(revision)));
+      }
+    }
+  }
+
+  /// Writes the positions of one of so many parts of the vehicles, for their next period.
+  void send(int part, int parts, long millis, PositionWriter out) {
+    for (int i = part; i < vehicles.size(); i += parts) {
+      vehicles.get(i).send(millis, out);
+    }
+  }
+
+  private static int place(int homeE7, double meters, int mostE7) {
+    return Math.clamp(homeE7 + (long) (meters * E7_A_METER), -mostE7, mostE7);
+  }
+}
