@@ -16,7 +16,8 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /// The hashes under which an [AlertIndex] has a group: its device, the zone and episode of each
-/// exit or correction, and the type of a notice. They are part of the format. For one thread.
+/// exit or correction, the episode of an enter, and the type of a notice. They are part of the
+/// format. For one thread.
 final class AlertKeys {
   private static final Hasher64 DEVICES = Hashing.komihash5_0(1);
   private static final Hasher64 ZONES = Hashing.komihash5_0(2);
@@ -36,16 +37,17 @@ final class AlertKeys {
       keys.add(ofZone(visit.zone()));
       keys.add(ofEpisode(visit.episode()));
     }
-    while (item.nextStay()) {
-      if (item.type() == Alert.Type.EXIT) {
-        keys.add((int) ZONES.hashBytesToLong(bytes, item.zoneOffset(), item.zoneLength()));
-        if (withEpisodes) {
-          keys.add((int) item.episodeBits());
-        }
+    while (item.next()) {
+      Alert.Type type = item.type();
+      if (type == Alert.Type.EXIT) {
+        keys.add(ofZone(bytes, item));
       }
-    }
-    if (item.count() == 1 && item.next() && item.type().isNotice()) {
-      keys.add(item.type().ordinal());
+      if (withEpisodes && (type == Alert.Type.EXIT || type == Alert.Type.ENTER)) {
+        keys.add((int) item.episodeBits());
+      }
+      if (type.isNotice()) {
+        keys.add(type.ordinal());
+      }
     }
     return keys;
   }
@@ -55,15 +57,20 @@ final class AlertKeys {
     return key >= 0 && key < AlertTypes.LABELS.size();
   }
 
-  /// A record that a selection picks has one of these. They are in order, or null for any record.
-  static int @Nullable [] of(Selection selection) {
+  /// A record after a stamp that a selection picks has one of these. They are in order, or null for
+  /// any record.
+  static int @Nullable [] of(Selection selection, long afterStamp) {
     if (selection.episode() != null) {
       return new int[] {ofEpisode(selection.episode())};
     }
     if (selection.device() != null) {
       return new int[] {ofDevice(DeviceKey.of(selection.operator(), selection.device()), 0)};
     }
-    return selection.zone() == null ? null : new int[] {ofZone(selection.zone())};
+    if (selection.zone() != null) {
+      return new int[] {ofZone(selection.zone())};
+    }
+    ZoneKeys zones = selection.zoneKeysAfter(afterStamp);
+    return zones == null ? null : zones.hashes();
   }
 
   /// The same for the groups with alerts of some types.
@@ -79,6 +86,11 @@ final class AlertKeys {
             bytes,
             DeviceKey.deviceOffset(bytes, keyOffset),
             DeviceKey.deviceLength(bytes, keyOffset));
+  }
+
+  /// @param bytes what the item lies in
+  static int ofZone(byte[] bytes, AlertItems item) {
+    return (int) ZONES.hashBytesToLong(bytes, item.zoneOffset(), item.zoneLength());
   }
 
   static int ofZone(String id) {

@@ -478,6 +478,19 @@ public final class AlertLog {
     }
   }
 
+  /// Gives `reading` the head, and then each segment that is on disk from the newest back, for as
+  /// long as it returns true. The parts of a pack come oldest first.
+  void forEachPartBackwards(SegmentReads.Visitor<AlertRecords> reading) throws IOException {
+    SegmentSeries.View<AlertHead> view = series.view();
+    if (view.head().isEmpty() || reading.visit(unerased(view.head().records()))) {
+      for (Segment<AlertHead> segment : view.segments().reversed()) {
+        if (segment.id().isArchived() || !forEachPart(segment, 0, reading)) {
+          return;
+        }
+      }
+    }
+  }
+
   Erased erased() {
     return erased;
   }

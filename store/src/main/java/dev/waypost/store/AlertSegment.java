@@ -58,7 +58,12 @@ final class AlertSegment implements AlertRecords {
   @Override
   public IntList list(String name, @Nullable Selection selection) throws IOException {
     int[] keys =
-        selection != null && AlertRecords.isOperator(name) ? AlertKeys.of(selection) : null;
+        selection != null && AlertRecords.isOperator(name)
+            ? AlertKeys.of(selection, afterStamp)
+            : null;
+    if (keys != null && keys.length == 0) {
+      return IntList.of();
+    }
     IntList indexed = keys == null ? null : AlertIndex.find(file, name, keys);
     return indexed == null ? filtered(name, selection) : indexed;
   }

@@ -150,7 +150,10 @@ final class HeadRecords implements AlertRecords {
       }
       return found;
     }
-    int[] keys = AlertKeys.of(selection);
+    int[] keys = AlertKeys.of(selection, afterStamp);
+    if (keys != null && keys.length == 0) {
+      return IntList.of();
+    }
     return offsetsOf(keys == null ? own : own.and(having(keys, selection.episode() != null)));
   }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param events whether a read of positions also gives the rows that are no positions
 /// @param episode the one visit that is wanted, if given
+/// @param zoneKeys if given, a read of visits may leave out those to any other zones
 public record Selection(
     String operator,
     @Nullable String device,
@@ -14,34 +15,45 @@ public record Selection(
     long fromMillis,
     long toMillis,
     boolean events,
-    @Nullable String episode) {
+    @Nullable String episode,
+    @Nullable ZoneKeys zoneKeys) {
 
   /// As the operator, when reading positions: every operator, one after another.
   public static final String ALL_OPERATORS = "";
 
   /// All of the operator's.
   public static Selection of(String operator) {
-    return new Selection(operator, null, null, Long.MIN_VALUE, Long.MAX_VALUE, false, null);
+    return new Selection(operator, null, null, Long.MIN_VALUE, Long.MAX_VALUE, false, null, null);
   }
 
   public Selection withDevice(@Nullable String id) {
-    return new Selection(operator, id, zone, fromMillis, toMillis, events, episode);
+    return new Selection(operator, id, zone, fromMillis, toMillis, events, episode, zoneKeys);
   }
 
   public Selection withZone(@Nullable String id) {
-    return new Selection(operator, device, id, fromMillis, toMillis, events, episode);
+    return new Selection(operator, device, id, fromMillis, toMillis, events, episode, zoneKeys);
   }
 
   public Selection between(long newFromMillis, long newToMillis) {
-    return new Selection(operator, device, zone, newFromMillis, newToMillis, events, episode);
+    return new Selection(
+        operator, device, zone, newFromMillis, newToMillis, events, episode, zoneKeys);
   }
 
   public Selection withEvents(boolean wanted) {
-    return new Selection(operator, device, zone, fromMillis, toMillis, wanted, episode);
+    return new Selection(operator, device, zone, fromMillis, toMillis, wanted, episode, zoneKeys);
   }
 
   public Selection withEpisode(@Nullable String id) {
-    return new Selection(operator, device, zone, fromMillis, toMillis, events, id);
+    return new Selection(operator, device, zone, fromMillis, toMillis, events, id, zoneKeys);
+  }
+
+  public Selection among(@Nullable ZoneKeys keys) {
+    return new Selection(operator, device, zone, fromMillis, toMillis, events, episode, keys);
+  }
+
+  /// The [#zoneKeys] that hold for what was logged after a stamp.
+  @Nullable ZoneKeys zoneKeysAfter(long stamp) {
+    return zoneKeys != null && stamp >= zoneKeys.sinceStamp() ? zoneKeys : null;
   }
 
   /// Whether any of the time from `firstMillis` to `lastMillis` is in the period.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -116,6 +117,11 @@ public final class VisitLog {
         fromStamp,
         records -> records.forEach(records.list(selection.operator(), selection), from, finder));
     return zones;
+  }
+
+  /// The device that an episode is of, if that is quick to find here. It may be open or closed.
+  public Optional<String> deviceOf(String operator, String episode) throws IOException {
+    return new EpisodeSearch(operator, episode).in(log);
   }
 
   /// Up to `limit` of the finished visits that the selection picks among `slots`, in the order that

@@ -68,7 +68,7 @@ final class VisitScan implements AlertRecords.Visitor {
             : 0;
     AlertItems item = group.items();
     for (int number = 0; item.nextStay(); number++) {
-      if (number >= skip && isCandidate(item, record.bytes())) {
+      if (number >= skip && isCandidate(item, record)) {
         Visit first = overlay.firstVersion(Visit.endedBy(item.toAlert()));
         if (first != null
             && !offer(
@@ -82,10 +82,13 @@ final class VisitScan implements AlertRecords.Visitor {
     return true;
   }
 
-  /// The tests that need no id to be hashed.
-  private boolean isCandidate(AlertItems item, byte[] bytes) {
+  /// The tests that need no episode to be named.
+  private boolean isCandidate(AlertItems item, AlertRecords.Stored record) {
+    byte[] bytes = record.bytes();
+    ZoneKeys zones = logged.zoneKeysAfter(record.stamp() - 1);
     return item.type() == Alert.Type.EXIT
         && logged.overlaps(item.enteredAtMillis(), item.timeMillis())
+        && (zones == null || zones.mayHave(AlertKeys.ofZone(bytes, item)))
         && (zone == null
             || Arrays.equals(
                 zone,

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.query;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.limit.Shares;
@@ -17,11 +18,13 @@ import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.Reviewer;
 import dev.waypost.record.Unjudged;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -76,7 +79,12 @@ public final class ClusterQueries {
   private static final Method<OperatorQuestion, Boolean> RECLASSIFY =
       new Method<>("reclassify/1", OperatorQuestion.class, Boolean.class);
 
+  /// Gives the device of a selection's episode, if it finds it.
+  private static final Method<Selection, Names> EPISODE =
+      new Method<>("episode/1", Selection.class, Names.class);
+
   private final Scatter scatter;
+  private final Control control;
   private final Completeness completeness;
   private final Presumptions presumptions;
   private final Nearest nearest;
@@ -84,6 +92,7 @@ public final class ClusterQueries {
   /// There is one on each node, since it also answers the others.
   public ClusterQueries(Shards shards, Shares shares, Control control, Corrector corrector) {
     scatter = new Scatter(shards, Duration.ofSeconds(10));
+    this.control = control;
     completeness = new Completeness(scatter);
     ReadTurns turns = shares.turns();
     presumptions = new Presumptions(scatter, turns);
@@ -93,6 +102,7 @@ public final class ClusterQueries {
     scatter.serve(PositionSteps.METHOD, turns, walker, PositionSteps::answer);
     scatter.serve(VisitSteps.ALL, turns, walker, visits::all);
     scatter.serve(VisitSteps.OPEN, turns, walker, visits::open);
+    scatter.serve(EPISODE, turns, Selection::operator, ClusterQueries::deviceOfEpisode);
     scatter.serve(PlaceSteps.METHOD, turns, walker, PlaceSteps::answer);
     scatter.serve(
         DEVICE,
@@ -142,6 +152,11 @@ public final class ClusterQueries {
         });
   }
 
+  private static Names deviceOfEpisode(Shard shard, Selection one) throws IOException {
+    String episode = Objects.requireNonNull(one.episode());
+    return new Names(shard.history().visits().deviceOf(one.operator(), episode).stream().toList());
+  }
+
   private static EditStatus editStatus(Shard shard, @Nullable String operator, long version) {
     var census = shard.withEngine(engine -> engine.queries().edit(operator, version));
     return Scans.inSlices(shard, census::advance);
@@ -160,7 +175,21 @@ public final class ClusterQueries {
   /// The visits, finished or not, that overlap the selection's period. A page passes `limit` only
   /// to keep together one device's open visits, or those that ended while it was read.
   public Page<List<Visit>> visits(Selection selection, @Nullable String cursor, int limit) {
-    return joined(Walk.page(scatter, VisitSteps.ALL, Tokens.VISITS, selection, cursor, limit));
+    Selection narrowed = cursor == null ? withDeviceOfEpisode(selection) : selection;
+    return joined(Walk.page(scatter, VisitSteps.ALL, Tokens.VISITS, narrowed, cursor, limit));
+  }
+
+  /// An episode's name does not show its shard, and all others would search their open visits.
+  private Selection withDeviceOfEpisode(Selection selection) {
+    if (selection.episode() == null
+        || selection.device() != null
+        || !Level.rules(control.view()).has(Provision.ALERT_SEGMENTS_ARE_INDEXED)) {
+      return selection;
+    }
+    return scatter
+        .any(EPISODE, selection, found -> !found.names().isEmpty())
+        .map(found -> selection.withDevice(found.names().getFirst()))
+        .orElse(selection);
   }
 
   public Presumptions presumptions() {

@@ -11,9 +11,11 @@ import dev.waypost.store.DamagedSegmentException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /// Typed, blocking questions to shard owners that have confirmed that they are current.
@@ -69,6 +71,25 @@ public record Scatter(Shards shards, Duration timeout) {
   /// Asks every shard.
   public <Q, R> List<R> all(Method<Q, R> method, Q question) {
     return askAll(SlotRange.ALL, method, question).get().stream().map(Answer::value).toList();
+  }
+
+  /// Asks every shard, and returns the first answer to come that is `wanted`. It passes over the
+  /// shards that do not answer.
+  <Q, R> Optional<R> any(Method<Q, R> method, Q question, Predicate<R> wanted) {
+    byte[] bytes = Json.write(question);
+    var first = new CompletableFuture<Optional<R>>();
+    CompletableFuture<?>[] asked =
+        shards.ranges().stream()
+            .map(
+                shard ->
+                    shards
+                        .ask(shard.from(), method.name(), bytes, timeout)
+                        .thenApply(answer -> Json.read(answer.bytes(), method.replyType()))
+                        .thenApply(
+                            value -> wanted.test(value) && first.complete(Optional.of(value))))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> first.complete(Optional.empty()));
+    return first.join();
   }
 
   /// As [#all], but leaves out the shards that do not answer.

@@ -6,6 +6,7 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.engine.query.DeviceScan;
 import dev.waypost.engine.query.OpenEpisode;
+import dev.waypost.engine.query.SoughtEpisodes;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
@@ -15,6 +16,7 @@ import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import dev.waypost.store.VisitLog;
+import dev.waypost.store.ZoneKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -128,10 +130,7 @@ record VisitSteps(MemoryBudget memory) {
     if (selection.device() != null) {
       devices.add(selection.device());
     } else {
-      var scan =
-          shard.withEngine(
-              engine -> engine.queries().scanInside(left.devices, selection.zone(), room + 1));
-      List<DeviceScan.Found> inside = Scans.inSlices(shard, scan::advance);
+      List<DeviceScan.Found> inside = inside(shard, left.devices, selection, room + 1);
       long items = 0;
       for (DeviceScan.Found found : byRecord ? withAdded(inside, shard, left, selection) : inside) {
         items += found.items();
@@ -162,6 +161,24 @@ record VisitSteps(MemoryBudget memory) {
         open.read(KeptAmendments.visitsOf(shard)),
         stamp,
         lastHash == null ? null : left.leg(AlertPlace.after(stamp), lastHash));
+  }
+
+  private static List<DeviceScan.Found> inside(
+      Shard shard, DeviceScan.Range range, Selection selection, int wanted) {
+    ZoneKeys zones = selection.zoneKeys();
+    if (zones != null && zones.hashes().length == 0) {
+      return List.of();
+    }
+    var sought =
+        new SoughtEpisodes(zones == null ? _ -> true : zones::mayHave, selection.episode());
+    boolean isSearch = selection.zone() == null && (zones != null || selection.episode() != null);
+    var scan =
+        shard.withEngine(
+            engine ->
+                isSearch
+                    ? engine.queries().scanFor(range, sought, wanted)
+                    : engine.queries().scanInside(range, selection.zone(), wanted));
+    return Scans.inSlices(shard, scan::advance);
   }
 
   /// Merges in the devices that are in a zone by the record alone.

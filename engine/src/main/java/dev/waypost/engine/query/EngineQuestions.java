@@ -29,6 +29,12 @@ public interface EngineQuestions {
   Sliced<List<DeviceScan.Found>> scanInside(
       DeviceScan.Range range, @Nullable String zoneId, int wanted);
 
+  /// The same for the devices that have some episodes. It may also give any others.
+  default Sliced<List<DeviceScan.Found>> scanFor(
+      DeviceScan.Range range, SoughtEpisodes sought, int wanted) {
+    return scanInside(range, null, wanted);
+  }
+
   /// Starts to look for devices that were last seen in any of some boxes.
   Sliced<List<DeviceScan.Found>> scanBoxes(DeviceScan.Range range, List<Bounds> boxes, int wanted);
 

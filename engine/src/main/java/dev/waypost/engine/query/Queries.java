@@ -88,6 +88,12 @@ public final class Queries implements EngineQuestions {
   }
 
   @Override
+  public DeviceScan scanFor(DeviceScan.Range range, SoughtEpisodes sought, int wanted) {
+    ToIntFunction<Device> items = each -> sought.areIn(each, revisions) ? each.episodeCount() : 0;
+    return new DeviceScan(pipeline, range, Device.INSIDE, items, wanted);
+  }
+
+  @Override
   public DeviceScan scanBoxes(DeviceScan.Range range, List<Bounds> boxes, int wanted) {
     ToIntFunction<Device> inBoxes =
         each -> {

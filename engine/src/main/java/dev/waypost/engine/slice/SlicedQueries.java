@@ -8,6 +8,7 @@ import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.query.LargeOperators;
 import dev.waypost.engine.query.NearestScan;
 import dev.waypost.engine.query.OpenEpisode;
+import dev.waypost.engine.query.SoughtEpisodes;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.DeviceKey;
@@ -108,6 +109,12 @@ final class SlicedQueries implements EngineQuestions {
   public Sliced<List<DeviceScan.Found>> scanInside(
       DeviceScan.Range range, @Nullable String zoneId, int wanted) {
     return scan(range, wanted, (slice, more) -> slice.scanInside(range, zoneId, more));
+  }
+
+  @Override
+  public Sliced<List<DeviceScan.Found>> scanFor(
+      DeviceScan.Range range, SoughtEpisodes sought, int wanted) {
+    return scan(range, wanted, (slice, more) -> slice.scanFor(range, sought, more));
   }
 
   @Override

@@ -362,6 +362,11 @@ public final class Revisions {
         && (revision == other || ZoneCodec.sameShape(records(), record(revision), record(other)));
   }
 
+  /// False if it has none. That is quicker to tell than to [#read] it.
+  public boolean hasProperties(int revision) {
+    return ZoneCodec.goesOnAfterOperator(records(), record(revision));
+  }
+
   public ZoneRevision read(int revision) {
     long row = versionRow(revision);
     Zone zone = ZoneCodec.decode(records(), record(revision));

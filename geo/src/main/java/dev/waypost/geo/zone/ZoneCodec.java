@@ -146,6 +146,11 @@ public final class ZoneCodec {
         isExpiry(flags) ? effectiveMillis(memory, record) : null);
   }
 
+  static boolean goesOnAfterOperator(MemorySegment memory, long record) {
+    return operatorAddress(memory, record) + operatorLength(memory, record)
+        < record + length(memory, record);
+  }
+
   static boolean namesDevices(int flags) {
     return (flags & (JOB | DELETED)) == JOB;
   }

@@ -13,9 +13,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /// The catalog as the API sees it: what is saved, and whether the shards have caught up with it.
-public record CatalogAccess(Catalog catalog, Shards shards, Control control) {
+public record CatalogAccess(Catalog catalog, Shards shards, Control control, TaggedZones tagged) {
   /// Long enough to outlast a shard's failover.
   private static final Duration IN_FORCE_WAIT = Duration.ofSeconds(5);
+
+  public CatalogAccess(Catalog catalog, Shards shards, Control control) {
+    this(catalog, shards, control, new TaggedZones(catalog::zones));
+  }
 
   /// Returns every edit acknowledged so far, or throws if this node cannot be sure to have them.
   SavedZones saved() {

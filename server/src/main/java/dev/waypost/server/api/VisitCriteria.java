@@ -7,6 +7,7 @@ import dev.waypost.server.http.Call;
 import dev.waypost.server.sink.ZoneTags;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
+import dev.waypost.store.ZoneKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class VisitCriteria {
   private final String operator;
   private final @Nullable ZoneTags zoneTags;
+  private final @Nullable ZoneKeys zoneKeys;
   private final List<String> tags;
   private final long nowMillis;
   private final long minDwellMillis;
@@ -26,6 +28,7 @@ final class VisitCriteria {
     SavedZones saved = tags.isEmpty() ? null : edits.saved();
     zoneTags =
         saved == null ? null : new ZoneTags((owner, zone, _) -> saved.revisions(owner, zone));
+    zoneKeys = saved == null ? null : edits.tagged().of(operator, tags);
     nowMillis = saved == null ? 0 : saved.timeMillis();
     minDwellMillis = 1000L * call.intParam("min_dwell_s", 0, 0, Integer.MAX_VALUE);
     Params.requireInOrder(call, "exited_from", "exited_to");
@@ -38,7 +41,7 @@ final class VisitCriteria {
   Selection narrow(Selection selection) {
     boolean always =
         selection.fromMillis() == Long.MIN_VALUE && selection.toMillis() == Long.MAX_VALUE;
-    return always ? selection.between(exitedFrom(), exitedTo()) : selection;
+    return (always ? selection.between(exitedFrom(), exitedTo()) : selection).among(zoneKeys);
   }
 
   /// The part of a narrowed selection in which a wanted stay can have ended.

@@ -49,7 +49,12 @@ public final class ZoneTags {
         .orElse(otherwise);
   }
 
-  private static Set<String> tagsOf(Zone zone) {
+  /// Those of one revision.
+  public static Set<String> tagsOf(Zone zone) {
+    String json = zone.propertiesJson();
+    if (!json.contains("tags") && json.indexOf('\\') < 0) {
+      return Set.of();
+    }
     return KeptProperties.of(zone)
         .path("tags")
         .valueStream()
