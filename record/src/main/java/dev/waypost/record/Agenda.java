@@ -4,8 +4,12 @@ import static dev.waypost.engine.tick.Limits.MINUTE;
 import static dev.waypost.engine.tick.Limits.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import dev.waypost.record.Dossier.Need;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,10 +29,20 @@ final class Agenda {
   private static final long WATCH_MILLIS = 10 * MINUTE;
   private static final long LONGEST_SHELVED_MILLIS = 60 * MINUTE;
 
+  private static final Comparator<Dossier> OLDEST_FIRST =
+      Comparator.comparingLong(Dossier::stamp)
+          .thenComparing(Dossier::operator)
+          .thenComparing(Dossier::device);
+
   private static final class Item {
     byte[] note;
     Dossier dossier;
     long dueMillis;
+
+    /// When its first alarm rings.
+    long alarmMillis = Long.MAX_VALUE;
+
+    boolean isGone;
 
     /// When it must be reviewed even if it goes on changing.
     long latestMillis = Long.MAX_VALUE;
@@ -78,33 +92,82 @@ final class Agenda {
     }
   }
 
-  private Map<String, Item> items = new HashMap<>();
+  private record Alarm(long millis, Item item) {}
 
-  /// Takes up the notes as they are now, and returns the dossiers that are due, oldest first.
-  /// `hurried` operators have someone waiting, and theirs wait only for late positions to stop.
-  @SuppressWarnings("ReferenceEquality") // A note that changes gets a new array.
-  List<Dossier> due(Map<String, byte[]> notes, long nowMillis, Predicate<String> hurried) {
-    Map<String, Item> present = HashMap.newHashMap(items.size());
-    List<Dossier> due = new ArrayList<>();
+  private final Map<String, Item> items = new HashMap<>();
+
+  /// Most items wait for minutes, so a listing looks only at these and at those whose alarms ring.
+  private final Set<Item> stirred = new LinkedHashSet<>();
+
+  private final Queue<Alarm> alarms = new PriorityQueue<>(Comparator.comparingLong(Alarm::millis));
+  private @Nullable Dossiers followed;
+  private long seenChanges;
+
+  /// Takes up the dossiers as they are now, and returns those that are due, oldest first. `hurried`
+  /// operators, if there are any, have someone waiting, and theirs wait only for late positions to
+  /// stop.
+  List<Dossier> due(Dossiers dossiers, long nowMillis, @Nullable Predicate<String> hurried) {
+    follow(dossiers, nowMillis);
+    if (hurried != null) {
+      for (Item item : items.values()) {
+        if (hurried.test(item.dossier.operator())) {
+          item.hurry(nowMillis);
+          stirred.add(item);
+        }
+      }
+    }
+    while (!alarms.isEmpty() && alarms.element().millis <= nowMillis) {
+      stirred.add(alarms.remove().item);
+    }
+    stirred.removeIf(item -> item.isGone || sleeps(item, nowMillis));
+    return stirred.stream().map(item -> item.dossier).sorted(OLDEST_FIRST).toList();
+  }
+
+  private void follow(Dossiers dossiers, long nowMillis) {
+    RecentKeys.Since changed =
+        dossiers.changedNeeds.since(dossiers.equals(followed) ? seenChanges : -1);
+    followed = dossiers;
+    seenChanges = changed.count();
+    Map<String, byte[]> notes = dossiers.needy(null);
+    if (changed.keys() != null) {
+      changed.keys().forEach(key -> takeUp(key, notes.get(key), nowMillis));
+      return;
+    }
+    Set<String> gone = new HashSet<>(items.keySet());
     notes.forEach(
         (key, note) -> {
-          Item item = items.get(key);
-          if (item == null) {
-            item = schedule(new Item(note), nowMillis);
-          } else if (item.note != note && !item.change(note)) {
-            schedule(item, nowMillis);
-          }
-          present.put(key, item);
-          if (item.dossier.need() != Need.NOTHING && hurried.test(item.dossier.operator())) {
-            item.hurry(nowMillis);
-          }
-          if (item.dueMillis <= nowMillis) {
-            due.add(item.dossier);
-          }
+          gone.remove(key);
+          takeUp(key, note, nowMillis);
         });
-    items = present;
-    due.sort(Comparator.comparingLong(Dossier::stamp));
-    return due;
+    gone.forEach(key -> takeUp(key, null, nowMillis));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A note that changes gets a new array.
+  private void takeUp(String key, byte @Nullable [] note, long nowMillis) {
+    Item item = items.get(key);
+    if (note == null) {
+      if (item != null) {
+        item.isGone = true;
+        items.remove(key);
+      }
+    } else if (item == null) {
+      items.put(key, schedule(new Item(note), nowMillis));
+      stirred.add(items.get(key));
+    } else if (item.note != note && !item.change(note)) {
+      stirred.add(schedule(item, nowMillis));
+    }
+  }
+
+  /// Sets the alarm of one that is not due, unless an earlier one is set.
+  private boolean sleeps(Item item, long nowMillis) {
+    if (item.dueMillis <= nowMillis) {
+      return false;
+    }
+    if (item.alarmMillis <= nowMillis || item.dueMillis < item.alarmMillis) {
+      item.alarmMillis = item.dueMillis;
+      alarms.add(new Alarm(item.dueMillis, item));
+    }
+    return true;
   }
 
   /// Has a dossier that was due wait again, unless it changes first.
@@ -172,8 +235,13 @@ final class Agenda {
     item.dueMillis = nowMillis + Math.clamp(forMillis, 0, LONGEST_SHELVED_MILLIS);
   }
 
+  /// The caller may change when it is due.
   private @Nullable Item itemOf(Dossier dossier) {
-    return items.get(Dossiers.keyOf(dossier.operator(), dossier.device()));
+    Item item = items.get(Dossiers.keyOf(dossier.operator(), dossier.device()));
+    if (item != null) {
+      stirred.add(item);
+    }
+    return item;
   }
 
   private static Item schedule(Item item, long nowMillis) {

@@ -57,6 +57,9 @@ public final class Dossiers {
   /// The notes of those that need anything. Most only keep the start of a stay.
   private final NavigableMap<String, byte[]> needy = new ConcurrentSkipListMap<>();
 
+  /// The keys that have been put there or removed.
+  final RecentKeys changedNeeds = new RecentKeys();
+
   /// How many dossiers have each hash of a device's key. It spares most alerts a look at the notes.
   private final Long2IntOpenHashMap hashes = new Long2IntOpenHashMap();
 
@@ -409,8 +412,9 @@ public final class Dossiers {
     boolean isNeedy = dossier.need() != Dossier.Need.NOTHING;
     if (isNeedy && note != null) {
       needy.put(key, note);
-    } else if (bytesBefore > 0) {
-      needy.remove(key);
+      changedNeeds.add(key);
+    } else if (bytesBefore > 0 && needy.remove(key) != null) {
+      changedNeeds.add(key);
     }
     count(dossier.operator(), (note == null ? 0 : heapBytesOf(key, note, isNeedy)) - bytesBefore);
   }

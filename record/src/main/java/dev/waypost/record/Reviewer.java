@@ -84,9 +84,9 @@ public final class Reviewer {
     hurried.removeAll(asked);
     return agenda
         .due(
-            host.dossiers().needy(null),
+            host.dossiers(),
             nowMillis,
-            name -> asked.contains(name) || asked.contains(EVERYONE))
+            asked.isEmpty() ? null : name -> asked.contains(name) || asked.contains(EVERYONE))
         .stream()
         .map(Reviewer::caseOf)
         .toList();
