@@ -4,16 +4,16 @@ import static dev.waypost.engine.tick.Limits.MINUTE;
 import static dev.waypost.engine.tick.Limits.SECOND;
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.Set;
 import dev.waypost.record.Dossier.Need;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

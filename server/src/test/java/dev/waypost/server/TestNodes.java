@@ -48,7 +48,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /// The real listeners, gate and ingest on loopback ports, in front of [FakeShards].
-final class TestNodes implements AutoCloseable {
+public final class TestNodes implements AutoCloseable {
   final JoinSecret secret = JoinSecret.random();
   final OneNodeControl control = new OneNodeControl();
   private final AtomicLong pausedNanos = new AtomicLong();
@@ -208,7 +208,7 @@ final class TestNodes implements AutoCloseable {
     }
   }
 
-  static final class OneNodeControl implements Control {
+  public static final class OneNodeControl implements Control {
     private final Map<String, Boolean> outcomes = new HashMap<>();
     private volatile ControlView view = ControlView.EMPTY;
     private volatile ControlView stale;

@@ -2,6 +2,7 @@ package dev.waypost.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,42 @@ class AlertIndexTest {
       }
     }
     assertThat(visits(history, Selection.of("large").withEpisode("no such one"))).isEmpty();
+  }
+
+  @Test
+  void leavesOutTheVisitsToOtherZonesThanSome() throws IOException {
+    ShardHistory history = filled();
+    Set<String> zones = visitsOfLarge.stream().limit(40).map(Visit::zone).collect(toSet());
+    ZoneKeys keys = ZoneKeys.of(zones.stream().mapToInt(ZoneKeys::hashOf), 0);
+
+    List<Visit> found = visits(history, Selection.of("large").among(keys));
+    assertThat(found)
+        .filteredOn(visit -> zones.contains(visit.zone()))
+        .isEqualTo(visitsOfLarge.stream().filter(visit -> zones.contains(visit.zone())).toList());
+    assertThat(found).hasSizeLessThan(visitsOfLarge.size() / 3);
+    var forgotten = new ZoneKeys(new int[0], history.lastStamp());
+    assertThat(visits(history, Selection.of("large").among(forgotten))).isEqualTo(visitsOfLarge);
+  }
+
+  @Test
+  void findsTheDeviceOfAnEpisodeThatIsOpenOrClosed() throws IOException {
+    ShardHistory history = open(Manifest.empty(SlotRange.ALL), folder);
+    var enter = new AlertWriter();
+    enter.beginGroup(DeviceKey.of("large", "bus"), 0, 0, 1, 1, 1, 1, 2);
+    enter.enter("yard".getBytes(UTF_8), 0, 4, 1, 0);
+    enter.endGroup();
+    history.append(1, new PositionBatch(), enter.array(), enter.size());
+    String open = enter.cursor().drain().getFirst().episode();
+
+    for (int round = 0; round < 2; round++) {
+      append(20, Rules.V6, history);
+      assertThat(history.visits().deviceOf("large", open)).contains("bus");
+      assertThat(history.visits().deviceOf("other", open)).isEmpty();
+      for (Visit closed : visitsOfLarge) {
+        assertThat(history.visits().deviceOf("large", closed.episode())).contains(closed.device());
+      }
+      history.cut();
+    }
   }
 
   @Test

@@ -33,6 +33,9 @@ public record ErasedZones(long throughVersion, @Nullable String order) {
 
   /// What is left of a zone's history without them.
   public List<ZoneRevision> restOf(List<ZoneRevision> history) {
+    if (throughVersion < 0) {
+      return history;
+    }
     long erased = history.stream().takeWhile(each -> each.version() <= throughVersion).count();
     return history.subList((int) erased, history.size());
   }

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -26,11 +27,15 @@ final class Pager<T> implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
   private static final Duration PAUSE = Duration.ofMillis(250);
 
+  /// @param page gives null if the step failed, which is then taken again in its turn
+  private record Ahead<T>(String cursor, CompletableFuture<@Nullable Page<T>> page) {}
+
   private final Query<T> query;
   private final ToIntFunction<T> count;
   private final long bytesPerItem;
   private final int stepItems;
   private final Readers.Reader reader;
+  private @Nullable Ahead<T> ahead;
 
   /// @param limit the most items that a page will be asked for
   /// @param count how many items a step holds
@@ -70,9 +75,26 @@ final class Pager<T> implements AutoCloseable {
     }
   }
 
-  /// One step, for an export that goes on to the end.
+  /// One step, for an export that goes on to the end. The shards read the next while this one is
+  /// written, if there is memory for both.
   Page<List<T>> step(@Nullable String cursor, BooleanSupplier isUnderWay) {
-    return persisting(() -> page(cursor, stepItems), isUnderWay);
+    Page<T> early = ahead != null && ahead.cursor.equals(cursor) ? ahead.page.join() : null;
+    ahead = null;
+    Page<List<T>> step =
+        early != null && reader.tryHold(count.applyAsInt(early.items()) * bytesPerItem)
+            ? new Page<>(List.of(early.items()), early.cursor())
+            : persisting(() -> page(cursor, stepItems), isUnderWay);
+    String next = step.cursor();
+    long items = step.items().stream().mapToInt(count).sum();
+    if (next != null && reader.tryHold((items + stepItems) * bytesPerItem)) {
+      ahead =
+          new Ahead<>(
+              next,
+              CompletableFuture.<@Nullable Page<T>>supplyAsync(
+                      () -> query.page(next, stepItems), Thread::startVirtualThread)
+                  .exceptionally(_ -> null));
+    }
+    return step;
   }
 
   /// A refusal would cut off an export that is under way, so a step that meets a busy shard or a

@@ -33,6 +33,7 @@ final class Descriptions<T> {
           .maximumWeight(CACHED_CHARS)
           .<Revision, T>weigher((_, made) -> CHARS_PER_ENTRY + made.toString().length())
           .expireAfterWrite(TRUSTED)
+          .executor(Runnable::run)
           .build();
 
   Descriptions(ZoneHistories histories, Function<Zone, T> make) {
@@ -67,8 +68,10 @@ final class Descriptions<T> {
       return null;
     }
     made = make.apply(found.zone());
-    if (found.equals(ZoneRevision.describing(all, number, Long.MIN_VALUE))
-        && found.equals(ZoneRevision.describing(all, number, Long.MAX_VALUE))) {
+    // Only what describes a deletion depends on the time.
+    if (found.number() >= number
+        || (found.equals(ZoneRevision.describing(all, number, Long.MIN_VALUE))
+            && found.equals(ZoneRevision.describing(all, number, Long.MAX_VALUE)))) {
       known.put(wanted, made);
     }
     return made;
