@@ -89,7 +89,7 @@ class SlicesCost {
       System.out.printf("%s: capture %d ms, %.1f MB, load %d ms", pass % 2 == 0 ? "one" : "slices", capture / 1_000_000, saved.size() / 1e6, (now() - began) / 1_000_000);
       if (loaded instanceof SlicedEngine half) {
         began = now();
-        half.splitAt(shard.slots().split(2).getLast().from());
+        half.splitAt(shard.slots().split(2).getLast().from(), _ -> {});
         System.out.printf(", split %.1f ms", (now() - began) / 1e6);
         long longest = 0;
         for (int tick = 0; tick < 100; tick++) {

@@ -72,7 +72,8 @@ final class SlicedReplica {
 
   /// Returns the upper part, with an empty log.
   SlicedReplica splitAt(int slot) throws IOException {
-    var upper = new SlicedReplica(engine.splitAt(slot), new SlotRange(slot, slots.to()), workers);
+    var upper =
+        new SlicedReplica(engine.splitAt(slot, _ -> {}), new SlotRange(slot, slots.to()), workers);
     slots = slots.endingBy(slot);
     return upper;
   }

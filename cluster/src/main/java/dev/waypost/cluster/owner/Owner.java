@@ -228,6 +228,16 @@ public final class Owner implements Ownership {
   }
 
   @Override
+  public CompletableFuture<Void> prepareToSplit() {
+    Followers led = followers;
+    if (led == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> ready = led.prepareToSplit(System.nanoTime());
+    return stopped ? CompletableFuture.failedFuture(notOwner()) : ready;
+  }
+
+  @Override
   public void onApplied(ShardMachine.Progress progress) {
     Followers led = followers;
     if (led != null) {
@@ -258,6 +268,7 @@ public final class Owner implements Ownership {
       group.restart(e);
     } finally {
       stopped = true;
+      Optional.ofNullable(followers).ifPresent(led -> led.stop(notOwner()));
       owners.count(-1);
       owners.cadence().leave(waker);
       owners.othersFillCores(this, false);

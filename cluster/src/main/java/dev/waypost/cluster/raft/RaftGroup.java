@@ -210,6 +210,15 @@ public final class RaftGroup {
     replica.membership().forceAlone();
   }
 
+  /// For a group that has just been founded: has this replica stand as soon as it could be elected,
+  /// before any time-out.
+  public void standFirst() {
+    Replica replica = running;
+    if (replica != null) {
+      RaftHost.BACKGROUND.execute(new FirstCandidacy(replica));
+    }
+  }
+
   /// Reads this replica's checkpoint and log, with or without a leader, and changes neither.
   public void replay(LogViewer replay) throws IOException, InterruptedException {
     Replica replica = running;

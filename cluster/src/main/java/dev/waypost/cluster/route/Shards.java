@@ -28,8 +28,10 @@ import dev.waypost.cluster.shard.Cores;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.DroppedRows;
+import dev.waypost.cluster.shard.Inheritance;
 import dev.waypost.cluster.shard.Lineage;
 import dev.waypost.cluster.shard.MissedSplits;
+import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Rehearsal;
 import dev.waypost.cluster.shard.RoleOrders;
 import dev.waypost.cluster.shard.SegmentTransfer;
@@ -148,7 +150,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             cores,
             helping,
             () -> later(notifying, this::onChange),
-            group -> later(opening, () -> open(group)));
+            (group, slices) -> later(opening, () -> open(group, slices)));
     missedSplits = new MissedSplits(node);
     directory = new Directory(control, raft.leaders());
     relay = new Relay(peers, control, directory, this::local, catalog::likelyMillis);
@@ -400,7 +402,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   /// fails unless every replica keeps up, since each has to found the new shard.
   @Override
   public CompletableFuture<Void> split(String name, int at) {
-    return cut(name, at, Crew::voters);
+    Shard shard = local(name);
+    Ownership owner = shard == null || shard.slots().to() == at ? null : shard.owner();
+    return owner == null
+        ? cut(name, at, Crew::voters)
+        : owner.prepareToSplit().thenComposeAsync(_ -> cut(name, at, Crew::voters), opening);
   }
 
   @Override
@@ -488,10 +494,17 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   }
 
   private void open(String group) {
-    ShardMachine machine = new ShardMachine(group, node);
+    open(group, null);
+  }
+
+  private void open(String group, @Nullable Inheritance slices) {
+    ShardMachine machine = new ShardMachine(group, node, slices);
     if (machines.putIfAbsent(group, machine) == null) {
       try {
         machine.attach(raft.open(group, List.of(), machine));
+        if (slices != null && slices.fromOwner()) {
+          machine.group().standFirst();
+        }
       } catch (IOException e) {
         machines.remove(group);
         throw new UncheckedIOException(e);

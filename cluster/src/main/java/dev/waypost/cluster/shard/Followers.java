@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +62,7 @@ public final class Followers {
   private long restartStamp = -1;
 
   private boolean standbyKeepsUp = true;
+  private @Nullable SplitRunUp runUp;
 
   public Followers(ShardMachine machine, Shard shard, Surroundings node, Voter self, long now) {
     this.machine = machine;
@@ -89,6 +91,25 @@ public final class Followers {
     return standbyKeepsUp;
   }
 
+  /// Completes once a split would be quick, or is not worth waiting for. It fails if the owner
+  /// stops.
+  public synchronized CompletableFuture<Void> prepareToSplit(long now) {
+    if (shard.devices() < SplitRunUp.LARGE_DEVICES) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (runUp == null || runUp.ready().isDone()) {
+      runUp = new SplitRunUp(progress.stamp(), now);
+    }
+    return runUp.ready();
+  }
+
+  /// The owner has stopped.
+  public synchronized void stop(Exception why) {
+    if (runUp != null) {
+      runUp.ready().completeExceptionally(why);
+    }
+  }
+
   /// To be called several times a second. It does not block.
   public synchronized void look(Crew crew, long now) {
     if (now - lookedNanos < INTERVAL.toNanos()) {
@@ -98,13 +119,20 @@ public final class Followers {
     RaftGroup group = machine.group();
     List<Follower> present = present(group, crew.voters());
     Checkpoints checkpoints = machine.checkpoints();
+    boolean splitsSoon = runUp != null && !runUp.ready().isDone();
     shipping.follow(
-        checkpoints.savedStamp(), checkpoints.neededStamp(), progress.checkpointBytes(), now);
+        checkpoints.savedStamp(),
+        splitsSoon ? checkpoints.savedStamp() : checkpoints.neededStamp(),
+        progress.checkpointBytes(),
+        now);
     List<Seen> seen = present.stream().map(follower -> see(follower, now)).toList();
     boolean canFailOver = Roles.canFailOver(seen.size(), crew.voters().size());
     couldFailOverNanos = canFailOver ? now : couldFailOverNanos;
     standbyKeepsUp =
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
+    if (runUp != null) {
+      runUp.look(shipping.savedStamp(), seen, now);
+    }
     orderCheckpoint(seen, now);
     if (now - repeatedNanos >= REPEAT.toNanos()) {
       repeatedNanos = now;
@@ -171,15 +199,17 @@ public final class Followers {
 
   private void orderCheckpoint(List<Seen> seen, long now) {
     Checkpoints checkpoints = machine.checkpoints();
+    boolean beforeSplit = runUp != null && runUp.wantsCheckpoint(checkpoints.savedStamp());
     CheckpointTurns turns = node.cores().checkpoints();
     boolean writes = !ordering.isDone() || checkpoints.isOwed();
     turns.note(shard.group(), writes, now);
     if (!writes
-        && (shipping.savedStamp() <= restartStamp
+        && (beforeSplit
+            || shipping.savedStamp() <= restartStamp
             || (checkpoints.isWanted()
                 && turns.mayBegin(shard.group(), node.cores().isLiveLate(), now)))) {
       boolean audit = seen.stream().anyMatch(Seen::judges);
-      ordering = shard.log(new Command.Checkpoint(checkpoints.cuts(), audit));
+      ordering = shard.log(new Command.Checkpoint(beforeSplit || checkpoints.cuts(), audit));
     }
   }
 
@@ -214,8 +244,9 @@ public final class Followers {
     }
     for (int i = 0; i < present.size(); i++) {
       Report report = Report.of(present.get(i));
+      Need own = i == 0 && runUp != null && runUp.wantsJudge() ? Need.EVERY_JUDGE : need;
       Role role =
-          report.savedStamp() > restartStamp ? Roles.roleOf(seen.get(i), seen, need) : Role.KEEPER;
+          report.savedStamp() > restartStamp ? Roles.roleOf(seen.get(i), seen, own) : Role.KEEPER;
       if (role != (report.judges() ? Role.STANDBY : Role.KEEPER)) {
         double coreShare =
             Math.max(

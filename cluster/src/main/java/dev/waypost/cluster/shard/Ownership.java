@@ -19,6 +19,9 @@ public interface Ownership {
 
   CompletableFuture<Void> log(Command command);
 
+  /// See [Followers#prepareToSplit].
+  CompletableFuture<Void> prepareToSplit();
+
   /// Why it would refuse these rows now, for a full disk or an operator's limit, if it would.
   Optional<String> objectionTo(byte[] rows);
 

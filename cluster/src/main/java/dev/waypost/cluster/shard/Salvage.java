@@ -78,9 +78,7 @@ final class Salvage implements LogViewer {
     if (!entry.commands().isEmpty() && entry.commands().getLast() instanceof Command.Split split) {
       splitOff = split.at() < part.to();
       if (!splitOff) {
-        try (InputStream engine = writeTo(folder.resolve("split")).openEngineState()) {
-          state().narrow(new SlotRange(state().ledger().slots().from(), split.at()), engine);
-        }
+        state().splitAt(split.at(), null);
       }
     }
   }

@@ -1,8 +1,8 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.raft.Voter;
+import dev.waypost.engine.ShardEngine;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Manifest;
@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// A shard's whole state in a folder of its own: the file `state`, and its segments under
-/// `history`. It is how a shard is backed up, and how half of one becomes a new shard.
+/// `history`. It is how a shard is backed up, and how a half whose split was missed is kept.
 public final class ShardCopy {
   private final Path folder;
   private final Preamble preamble;
@@ -89,22 +89,16 @@ public final class ShardCopy {
   /// that shard already. The copy must be on the node's disk, and may be deleted afterwards.
   public void found(RaftHost raft, SlotRange part, List<Voter> founders, Voter self)
       throws IOException {
-    raft.found(
-        GroupPlacement.shardGroup(part.from()),
-        founders,
-        self,
-        replica -> {
-          ShardState.segments(replica).linkFrom(ShardState.segments(folder), preamble.manifest());
-          return out -> {
-            preamble.narrowedTo(part).writeTo(out);
-            try (InputStream engine = openEngineState()) {
-              engine.transferTo(out);
-            }
-          };
-        });
+    ShardEngine.Saved saved =
+        out -> {
+          try (InputStream engine = openEngineState()) {
+            engine.transferTo(out);
+          }
+        };
+    Splitting.found(raft, preamble.narrowedTo(part), segments(), saved, founders, self);
   }
 
-  InputStream openEngineState() throws IOException {
+  private InputStream openEngineState() throws IOException {
     InputStream in =
         new BufferedInputStream(Files.newInputStream(folder.resolve("state")), 1 << 16);
     Preamble.readFrom(in);

@@ -3,7 +3,6 @@ package dev.waypost.cluster.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.DamageException;
 import dev.waypost.cluster.raft.Follower;
@@ -87,7 +86,11 @@ public final class ShardMachine implements Machine {
   private @Nullable ExecutorService background;
   private long checkpointBytes;
 
-  public ShardMachine(String name, Surroundings node) {
+  /// Until the first engine is wanted.
+  private volatile @Nullable Inheritance inheritance;
+
+  public ShardMachine(String name, Surroundings node, @Nullable Inheritance inheritance) {
+    this.inheritance = inheritance;
     this.name = name;
     this.node = node;
     saves = new Saves(System::nanoTime, node.metrics().save);
@@ -166,10 +169,10 @@ public final class ShardMachine implements Machine {
   public void restore(@Nullable InputStream checkpoint) throws IOException {
     stopping = new CompletableFuture<>();
     progress = Progress.NONE;
-    judges = false;
+    judges = inheritance != null;
     saves.setStamp(0);
-    // A replica that crashed in a split may catch up by a checkpoint, and never split again.
-    DurableFiles.deleteTree(splitFolder());
+    // Releases up to 0.5.0 kept a copy there during a split, and may have crashed in one.
+    DurableFiles.deleteTree(folder().resolve("split"));
     if (checkpoint == null) {
       checkpoints.onBlank();
       return;
@@ -222,6 +225,7 @@ public final class ShardMachine implements Machine {
   public void skipTo(InputStream checkpoint) throws IOException {
     Preamble preamble = Preamble.readOwn(checkpoint, folder());
     progress = Progress.NONE;
+    inheritance = null;
     if (preamble.ledger().stamp() > checkpoints.savedStamp()) {
       node.metrics().skipped.increment();
     }
@@ -285,8 +289,12 @@ public final class ShardMachine implements Machine {
   }
 
   private void loadEngine(ShardState state, InputStream in) throws IOException {
-    try (var _ = node.cores().turnToLoad(() -> role(running()))) {
-      state.loadEngine(in);
+    Inheritance slices = inheritance;
+    inheritance = null;
+    if (slices == null || !state.inherit(slices)) {
+      try (var _ = node.cores().turnToLoad(() -> role(running()))) {
+        state.loadEngine(in);
+      }
     }
     count(state, false);
     saves.startOver();
@@ -399,7 +407,10 @@ public final class ShardMachine implements Machine {
       long workNanos = tookNanos + helpers.takeLentNanos();
       if (!entry.commands().isEmpty()
           && entry.commands().getLast() instanceof Command.Split split) {
-        split(state, split);
+        Splitting.carryOut(split, current, judges, node);
+        count(state, false);
+        checkpoints.onSplit(state.ledger().stamp());
+        node.onChange().run();
       }
       progress = progressOf(state, cost(tookNanos, length), progress.workNanos() + workNanos);
       node.cores().speed().onApplied(workNanos, length);
@@ -523,39 +534,13 @@ public final class ShardMachine implements Machine {
   @Override
   public void release() {
     shard = null;
+    inheritance = null;
     ending.drop();
     if (background != null) {
       background.close();
       background = null;
     }
     node.onChange().run();
-  }
-
-  /// Every replica cuts at the same entry, so the founders of the new shard start out equal. A
-  /// crash at any step leads back here, since the entry is applied again until a checkpoint
-  /// follows.
-  private void split(ShardState state, Command.Split split) throws IOException {
-    SlotRange whole = state.ledger().slots();
-    Path passing = splitFolder();
-    DurableFiles.deleteTree(passing);
-    ShardCopy copy = ShardCopy.write(passing, state.capture(), state.history().folder());
-    Voter self = node.raft().storedVoter(name);
-    if (split.founders().contains(self)) {
-      copy.found(node.raft(), new SlotRange(split.at(), whole.to()), split.founders(), self);
-      node.onFounded().accept(GroupPlacement.shardGroup(split.at()));
-    }
-    try (InputStream engine = copy.openEngineState()) {
-      state.narrow(new SlotRange(whole.from(), split.at()), engine);
-    }
-    DurableFiles.deleteTree(passing);
-    count(state, false);
-    checkpoints.onSplit(state.ledger().stamp());
-    LOG.info("Shard {} has split at slot {}", whole, split.at());
-    node.onChange().run();
-  }
-
-  private Path splitFolder() {
-    return folder().resolve("split");
   }
 
   private boolean isBehind() {

@@ -9,6 +9,7 @@ import dev.waypost.engine.recall.Recall;
 import dev.waypost.engine.slice.SlicedEngine;
 import dev.waypost.engine.slice.Workers;
 import dev.waypost.engine.storage.Spill;
+import dev.waypost.engine.storage.SpilledBytes;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
@@ -32,6 +33,7 @@ import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.ShardHistory;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -187,9 +189,7 @@ public final class ShardState {
   /// Judges and stores the rows, then carries out every command but a split. Returns whether the
   /// entry needs a checkpoint.
   boolean apply(Entry logged, PositionBatch rows) throws IOException {
-    if (audited != null) {
-      captureEngine().release();
-    }
+    dropAudited();
     long stamp = stampOf(logged);
     Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
     boolean canBeStored = canBeStored(entry);
@@ -254,6 +254,12 @@ public final class ShardState {
     boolean needsCheckpoint = finish(stamp, entry) || zones.horizon().generation() != generation;
     audited = needsCheckpoint && auditsAll ? engine.audit() : null;
     return needsCheckpoint;
+  }
+
+  private void dropAudited() {
+    if (audited != null) {
+      captureEngine().release();
+    }
   }
 
   /// Whether [#store] could do for the history all that [#apply] is about to.
@@ -438,15 +444,63 @@ public final class ShardState {
         version, zones.editTimeMillis(version), reclassified, retired, hindered, entry.rules());
   }
 
-  /// Keeps only these slots. `engineState` is the present engine's.
-  void narrow(SlotRange part, InputStream engineState) throws IOException {
-    ShardEngine narrowed = restore(engineState, part);
-    audited = null;
+  /// Saves the state of the slots that a split gives up.
+  interface Founder {
+    void found(Image upper) throws IOException;
+  }
+
+  /// Gives up the slots from `at` on, once the founder has had their state. Returns their engine if
+  /// that is made of slices, which then need no writing or reading to part.
+  @Nullable SlicedEngine splitAt(int at, @Nullable Founder founder) throws IOException {
+    dropAudited();
+    var lower = new SlotRange(ledger.slots().from(), at);
+    if (engine() instanceof SlicedEngine sliced) {
+      history.cut(); // Else the new shard would read the open segment back, only to cut it.
+      SlicedEngine upper =
+          sliced.splitAt(
+              at,
+              half -> {
+                found(at, founder, half);
+                narrow(lower);
+              });
+      devices = sliced.count(Counter.DEVICES);
+      return upper;
+    }
+    found(at, founder, engine());
+    var bytes = new SpilledBytes(spill);
+    engine().capture().writeTo(new BufferedOutputStream(bytes, 256 << 10));
+    ShardEngine narrowed = restore(bytes.drain(), lower);
+    narrow(lower);
+    devices = narrowed.count(Counter.DEVICES);
+    engine = narrowed;
+    return null;
+  }
+
+  /// @param upper has the devices from `at` on, and may have more
+  private void found(int at, @Nullable Founder founder, ShardEngine upper) throws IOException {
+    if (founder != null) {
+      LogTally tally = ledger.narrowedTo(new SlotRange(at, ledger.slots().to()));
+      var image = new Image(tally, captureNotes(), history.checkpoint(), upper.capture());
+      founder.found(image);
+      image.engine().release();
+    }
+  }
+
+  /// The engine must lose its devices only after this, or they would be refused as new ones.
+  private void narrow(SlotRange part) {
     history.narrow(part);
     dossiers = new Dossiers(notes, part);
-    devices = narrowed.count(Counter.DEVICES);
     ledger = ledger.narrowedTo(part);
-    engine = narrowed;
+  }
+
+  /// Takes the engine in place of [#loadEngine], and returns false if it is not this state's.
+  boolean inherit(Inheritance slices) {
+    if (!slices.ledger().equals(ledger) || !slices.zones().equals(zones)) {
+      return false;
+    }
+    slices.engine().settleIn(spill, workers);
+    engine = slices.engine();
+    return true;
   }
 
   Image capture() {

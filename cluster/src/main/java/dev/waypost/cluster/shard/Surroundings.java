@@ -4,7 +4,8 @@ import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.store.ArchiveReads;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /// What all the shard replicas on a node share.
 ///
@@ -24,4 +25,4 @@ public record Surroundings(
     Cores cores,
     Executor helping,
     Runnable onChange,
-    Consumer<String> onFounded) {}
+    BiConsumer<String, @Nullable Inheritance> onFounded) {}

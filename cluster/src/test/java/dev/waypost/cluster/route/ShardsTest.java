@@ -15,35 +15,23 @@ import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
-import dev.waypost.model.Alert;
-import dev.waypost.model.AlertCursor;
-import dev.waypost.model.DeviceKey;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.Origin;
-import dev.waypost.model.Position;
-import dev.waypost.model.PositionCursor;
-import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
-import dev.waypost.store.PositionArchive;
-import dev.waypost.store.Selection;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardWatchEventKinds;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,11 +52,12 @@ class ShardsTest {
 
   @TempDir Path directory;
   private TestShards cluster;
-  private int rounds;
+  private Trucks trucks;
 
   @BeforeEach
   void start() throws IOException {
     cluster = new TestShards(directory);
+    trucks = new Trucks(cluster, TRUCKS);
     IDS.forEach(id -> cluster.zones(id).add("yard", 22));
     cluster.any().awaitCatalog(2, PATIENCE).join();
     drive(3);
@@ -443,7 +432,7 @@ class ShardsTest {
     cluster.fullDisks.add(full);
     drive(2);
     cluster.fullDisks.addAll(IDS.stream().filter(id -> !id.equals(owner)).toList());
-    byte[] repeats = rows(SlotRange.ALL, rounds);
+    byte[] repeats = trucks.rows(SlotRange.ALL, trucks.rounds());
     await()
         .untilAsserted(
             () ->
@@ -478,13 +467,15 @@ class ShardsTest {
     await()
         .until(
             () ->
-                requireNonNull(shard.owner()).objectionTo(rows(SlotRange.ALL, rounds)).isPresent());
+                requireNonNull(shard.owner())
+                    .objectionTo(trucks.rows(SlotRange.ALL, trucks.rounds()))
+                    .isPresent());
     long limitMillis = Duration.ofNanos(System.nanoTime() - drivenNanos).plusSeconds(3).toMillis();
     IDS.forEach(id -> cluster.zones(id).setSilentAfter(limitMillis));
 
     await()
         .during(Duration.ofSeconds(6))
-        .until(() -> alertsIn(shard), count -> count == rounds * TRUCKS);
+        .until(() -> alertsIn(shard), count -> count == trucks.rounds() * TRUCKS);
   }
 
   @Test
@@ -494,10 +485,12 @@ class ShardsTest {
     cluster.verdicts.set(Map.of(OPERATOR, Fills.ofMemory(OPERATOR, 10)));
     IDS.forEach(id -> cluster.zones(id).setSilentAfter(1_000));
 
-    await().during(Duration.ofSeconds(4)).until(() -> alertsIn(shard) == rounds * TRUCKS);
+    await().during(Duration.ofSeconds(4)).until(() -> alertsIn(shard) == trucks.rounds() * TRUCKS);
 
     cluster.verdicts.set(Map.of());
-    await().atMost(Duration.ofMinutes(2)).until(() -> alertsIn(shard) == (rounds + 1) * TRUCKS);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> alertsIn(shard) == (trucks.rounds() + 1) * TRUCKS);
   }
 
   @Test
@@ -507,7 +500,7 @@ class ShardsTest {
     shard.refuse(Map.of(OPERATOR, "its spool is full"));
     IDS.forEach(id -> cluster.zones(id).setSilentAfter(1_000));
 
-    await().during(Duration.ofSeconds(4)).until(() -> alertsIn(shard) == rounds * TRUCKS);
+    await().during(Duration.ofSeconds(4)).until(() -> alertsIn(shard) == trucks.rounds() * TRUCKS);
   }
 
   private static int alertsIn(Shard shard) throws IOException {
@@ -528,68 +521,10 @@ class ShardsTest {
 
   /// Sends each round until every shard has acknowledged its part.
   private void drive(int more) {
-    for (int i = 0; i < more; i++) {
-      int seq = ++rounds;
-      await()
-          .ignoreExceptions()
-          .until(
-              () -> {
-                for (SlotRange slots : cluster.any().ranges()) {
-                  long stream = ThreadLocalRandom.current().nextLong();
-                  cluster
-                      .any()
-                      .append(slots, stream, 0, Origin.anonymous(0), rows(slots, seq))
-                      .join();
-                }
-                return true;
-              });
-    }
-  }
-
-  private static byte[] rows(SlotRange slots, int seq) {
-    PositionWriter rows = new PositionWriter();
-    for (int truck = 0; truck < TRUCKS; truck++) {
-      if (slots.contains(DeviceKey.slot(OPERATOR, "t" + truck))) {
-        double lon = seq % 2 == 1 ? 21.5 : 23;
-        rows.add(
-            Position.of(OPERATOR, "t" + truck, seq, 1_700_000_000_000L + seq * 5000L, 52.5, lon));
-      }
-    }
-    return rows.toByteArray();
+    trucks.drive(more);
   }
 
   private void assertComplete(NodeId id) throws IOException {
-    TestShards.Node node = cluster.nodes.get(id);
-    for (RaftGroup group : node.raft().groups()) {
-      await().ignoreExceptions().until(() -> group.isCaughtUp() && group.barrier().join() == null);
-    }
-    List<Alert> alerts = new ArrayList<>();
-    Set<String> saved = new HashSet<>();
-    for (Shard shard : node.shards().local()) {
-      alerts.addAll(
-          AlertCursor.over(
-                  shard
-                      .history()
-                      .alerts()
-                      .read(OPERATOR, shard.slots(), AlertPlace.START, Long.MAX_VALUE, 100_000)
-                      .groups())
-              .drain());
-      var page =
-          shard
-              .history()
-              .positions()
-              .read(Selection.of(OPERATOR), shard.slots(), PositionArchive.Place.START, 100_000);
-      for (var row = PositionCursor.over(page.rows()); row.next(); ) {
-        saved.add(row.device() + " " + row.seq());
-      }
-    }
-    assertThat(saved).hasSize(TRUCKS * rounds);
-    assertThat(alerts).hasSize(TRUCKS * rounds);
-    List<Long> everyRound = IntStream.rangeClosed(1, rounds).mapToObj(Long::valueOf).toList();
-    for (int truck = 0; truck < TRUCKS; truck++) {
-      String device = "t" + truck;
-      assertThat(alerts.stream().filter(a -> a.device().equals(device)).map(Alert::seq))
-          .isEqualTo(everyRound);
-    }
+    trucks.assertComplete(id);
   }
 }

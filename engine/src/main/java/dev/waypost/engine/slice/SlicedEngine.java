@@ -37,6 +37,12 @@ import org.jspecify.annotations.Nullable;
 /// one that has given half its slices away. A small shard pays for no slices that it has no use
 /// for.
 public final class SlicedEngine implements CurrentEngine {
+  /// See [#splitAt].
+  @FunctionalInterface
+  public interface Heir {
+    void accept(SlicedEngine upper) throws IOException;
+  }
+
   /// A slice with no more devices than this stays whole.
   private static final int FEW_DEVICES = 256;
 
@@ -217,7 +223,9 @@ public final class SlicedEngine implements CurrentEngine {
 
   /// Gives up the slots from `slot` on, and returns the engine that has them. It takes no time if a
   /// slice begins there, as one does at the middle of a shard of any size.
-  public SlicedEngine splitAt(int slot) throws IOException {
+  ///
+  /// @param first is given that engine while [#knows] still knows its devices here
+  public SlicedEngine splitAt(int slot, Heir first) throws IOException {
     if (common.current().at(slot).slots.from() != slot) {
       cut(common.current().at(slot), slot);
     }
@@ -233,10 +241,12 @@ public final class SlicedEngine implements CurrentEngine {
             SharedMeter.readFrom(new ByteReader(debts.toByteArray())));
     copy.setSlices(upper);
     copy.meter.gather();
+    var heir = new SlicedEngine(copy, ticks, spill, workers).halvingAbove(fewDevices);
+    first.accept(heir);
     common.setSlices(all.within(new SlotRange(all.slots().from(), slot)));
     common.meter.gather();
     shareSpill();
-    return new SlicedEngine(copy, ticks, spill, workers).halvingAbove(fewDevices);
+    return heir;
   }
 
   @Override

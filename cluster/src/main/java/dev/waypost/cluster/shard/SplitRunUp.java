@@ -1,0 +1,51 @@
+package dev.waypost.cluster.shard;
+
+import dev.waypost.cluster.shard.Roles.Seen;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// What the owner of a large shard sees to before it logs a split, since the new shard has no owner
+/// until a follower has applied that too. First every follower takes a checkpoint that ends a
+/// segment, so that the split has little history to write and a keeper little log to judge. Then
+/// one of them must be judging. For one thread at a time. Times are by [System#nanoTime].
+final class SplitRunUp {
+  /// A smaller shard is loaded and caught up sooner than it could be readied.
+  static final long LARGE_DEVICES = 10_000;
+
+  /// A split that waits for ever would be worse than a slow one.
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final CompletableFuture<Void> ready = new CompletableFuture<>();
+  private final long startStamp;
+  private final long startNanos;
+  private boolean isShipped;
+
+  /// @param startStamp that of the last entry so far
+  SplitRunUp(long startStamp, long startNanos) {
+    this.startStamp = startStamp;
+    this.startNanos = startNanos;
+  }
+
+  CompletableFuture<Void> ready() {
+    return ready;
+  }
+
+  /// @param savedStamp that of the owner's checkpoint
+  void look(long savedStamp, List<Seen> followers, long now) {
+    isShipped |= savedStamp > startStamp && followers.stream().allMatch(Seen::hasCheckpoint);
+    boolean hasJudge = followers.isEmpty() || followers.stream().anyMatch(Seen::warm);
+    if ((isShipped && hasJudge) || now - startNanos > PATIENCE.toNanos()) {
+      ready.complete(null);
+    }
+  }
+
+  boolean wantsCheckpoint(long savedStamp) {
+    return !ready.isDone() && savedStamp <= startStamp;
+  }
+
+  /// Whether a follower must judge now, though its node would rather not.
+  boolean wantsJudge() {
+    return !ready.isDone() && isShipped;
+  }
+}
