@@ -52,9 +52,24 @@ public class SnapshotCost {
       long t4 = cpu();
       Engine loaded = Engine.restore(zones, Spill.HEAP, in, SlotRange.ALL);
       long t5 = cpu();
-      System.out.printf("%3d s: judge %4.0f ns and %3.0f B a position; a device: audit and capture %4.0f, capture %4.0f, write %4.0f, load %4.0f ns, %3.0f B %s%n",
-          second + every, (t0 - t) / positions, allocated / positions, (t1 - t0) / devices, (t2 - t1) / devices, (t3 - t2) / devices, (t5 - t4) / devices, out.size() / devices, engine.digest() == loaded.digest());
+      double moved = System.getProperty("moves") == null ? 0 : move(loaded, (CatalogWriter) field(offline, "zones")) / devices;
+      System.out.printf("%3d s: judge %4.0f ns and %3.0f B a position; a device: audit and capture %4.0f, capture %4.0f, write %4.0f, load %4.0f, move %4.0f ns, %3.0f B%n",
+          second + every, (t0 - t) / positions, allocated / positions, (t1 - t0) / devices, (t2 - t1) / devices, (t3 - t2) / devices, (t5 - t4) / devices, moved, out.size() / devices);
     }
+  }
+
+  static Object compaction;
+
+  /// A compaction that drops nothing. It needs the engine's test classes on the class path, and `-Dmoves`.
+  static long move(Engine engine, CatalogWriter zones) throws Exception {
+    Class<?> type = Class.forName("dev.waypost.engine.Compaction");
+    Method of = type.getDeclaredMethod("of", CatalogWriter.class, long.class, long.class), move = type.getDeclaredMethod("move", Engine.class, AlertWriter.class);
+    of.setAccessible(true);
+    move.setAccessible(true);
+    compaction = compaction == null ? of.invoke(null, zones, START, Long.MIN_VALUE) : compaction;
+    long start = cpu();
+    move.invoke(compaction, engine, new AlertWriter());
+    return cpu() - start;
   }
 
   static long cpu() { return THREAD.getCurrentThreadCpuTime(); }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays `day` on one shard of three nodes, profiles them, kills all and starts them again. It needs three cores.
+"""Plays `day` on three nodes, profiles them, kills all and starts them again. It needs three cores.
 
     restart-cost.py LAUNCHER OUT [--scale 0.04] [--port N] [--kill-at 130] [--profiler libasyncProfiler.so]
 
@@ -23,6 +23,7 @@ for name in ("launcher", "out"):
     parser.add_argument(name, type=lambda path: Path(path).absolute())
 for name, default in (("scale", "0.04"), ("port", 14000), ("kill-at", 130), ("after", 50), ("heap", "1500m"), ("profiler", "")):
     parser.add_argument("--" + name, default=default, type=type(default))
+parser.add_argument("--drop-saves", action="store_true", help="delete them before the nodes start again")
 args = parser.parse_args()
 
 FROM_S = 30
@@ -35,7 +36,7 @@ args.out.mkdir(parents=True)
 def start(i: int) -> None:
     options = f"-Xmx{args.heap} -Xms{args.heap} -XX:+EnableDynamicAgentLoading"
     nodes[i] = subprocess.Popen(
-        [args.launcher, "node", "--data", args.out / str(i), "--listen", addresses[i], "--join", ",".join(addresses), "--initial-shards", "1"],
+        [args.launcher, "node", "--data", args.out / str(i), "--listen", addresses[i], "--join", ",".join(addresses), "--initial-shards", "6"],
         env={**os.environ, "WAYPOST_SECRET": secret, "WAYPOST_JAVA_OPTS": options},
         stdout=(args.out / f"node-{i}.log").open("a"), stderr=subprocess.STDOUT)
 
@@ -61,7 +62,7 @@ def counts() -> dict[str, float]:
     for i, node in nodes.items():
         lines = get(i, "/metrics").splitlines() + Path(f"/proc/{node.pid}/io").read_text().splitlines()
         for line in lines:
-            if re.match(r"write_bytes|waypost_(shard_(save|checkpoint|diverg)|peer_request_bytes.*raft.1)", line) and "bucket" not in line:
+            if re.match(r"write_bytes|waypost_(shard_(save|checkpoint|diverg)|peer_request_bytes.*raft.1)", line) and not re.search("bucket|_max", line):
                 name, value = line.rsplit(" ", 1)
                 found[name] = found.get(name, 0) + float(value)
     return found
@@ -86,6 +87,8 @@ def watch(began: float) -> None:
     for node in nodes.values():
         node.kill()
         node.wait()
+    for save in args.out.glob("*/state/raft/groups/*/save") if args.drop_saves else ():
+        save.unlink()
     time.sleep(1)
     for i in range(3):
         start(i)

@@ -44,6 +44,7 @@ class WholeStateTest {
           "Extras.stowedHeld",
           "Extras.stowedGaps",
           "Extras.stowedLate",
+          "Extras.stowedUntil",
           "Fix.floor",
           "Fix.previousMillis",
           "Recent.sieved",

@@ -5,6 +5,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /// Says when a replica writes a checkpoint, and tidies up after each. As a rule only the owner
@@ -82,12 +83,17 @@ public final class Checkpoints {
 
   /// Follows [#onApplied]. An entry is routine if all that it orders is the end of a round.
   void onOrdered(Entry entry, long stamp) {
-    isRoutine =
-        entry.commands().stream().noneMatch(Command.Retain.class::isInstance)
-            && entry.commands().stream()
-                .allMatch(each -> !(each instanceof Command.Checkpoint order) || order.audit())
-            && entry.commands().stream().anyMatch(Command.Checkpoint.class::isInstance);
-    neededStamp = !isRoutine && markedStamp == stamp ? stamp : neededStamp;
+    isRoutine = markedStamp == stamp && isRoutine(entry.commands());
+    neededStamp = markedStamp == stamp && !isRoutine ? stamp : neededStamp;
+  }
+
+  private static boolean isRoutine(List<Command> commands) {
+    return commands.stream().anyMatch(Command.Checkpoint.class::isInstance)
+        && commands.stream()
+            .noneMatch(
+                each ->
+                    each instanceof Command.Retain
+                        || (each instanceof Command.Checkpoint order && !order.audit()));
   }
 
   /// Every replica needs a checkpoint of this entry or a later one, for more than trimming its log.

@@ -24,7 +24,7 @@ final class Saves {
 
   // A large state or a slow disk makes saves rarer: they take one part in so many, at most, of the
   // shard's thread and of the time.
-  private static final int WORK_PER_CAPTURE = 6;
+  private static final int WORK_PER_CAPTURE = 10;
   private static final int TIME_PER_WRITE = 20;
 
   private final LongSupplier nanoTime;

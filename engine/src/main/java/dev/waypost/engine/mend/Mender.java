@@ -13,6 +13,7 @@ import dev.waypost.engine.sequence.Retrace.Step;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.GapNotes;
+import dev.waypost.engine.state.Handles;
 import dev.waypost.engine.state.LoneDevice;
 import dev.waypost.engine.state.Retraces;
 import dev.waypost.engine.state.Standing;
@@ -114,10 +115,10 @@ public final class Mender {
     }
     logged.start(device, retrace);
     Device outset = logged.device;
-    if (survivors.horizon().isAfter(outset.view(new ZoneView())) || !outset.survives(survivors)) {
+    if (survivors.horizon().isAfter(outset.view(new ZoneView())) || !Handles.survive(outset, survivors)) {
       device.outages().retrace = null;
     } else {
-      outset.renumber(survivors);
+      Handles.renumber(outset, survivors);
       retrace.outset = LoneDevice.withoutExtras(outset);
     }
   }

@@ -265,7 +265,7 @@ public final class LateVisits implements Timeline.OutageListener {
 
   /// Whether some of a late backlog has come that is yet to be looked through.
   public static boolean isComing(Device device) {
-    return (device.has(Device.OUTAGES) && !device.hasPackedExtras() && device.outages().unread)
+    return (device.hasLiveOutages() && device.outages().unread)
         || ZonesLeft.isAwaited(device)
         || (device.has(Device.BUSY) && device.ledger().mayBeLate);
   }

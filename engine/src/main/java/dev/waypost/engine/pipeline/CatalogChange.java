@@ -2,6 +2,7 @@ package dev.waypost.engine.pipeline;
 
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.Handles;
 import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.PairTimes;
 import dev.waypost.engine.state.Tentatives;
@@ -39,15 +40,15 @@ public final class CatalogChange {
           if (pipeline.world.has(Provision.TENTATIVE_EXITS_OUTLAST_REVISIONS)) {
             carryExitsOver(device);
           }
-          if (horizon.isAfter(device.view(view)) || !device.survives(survivors)) {
+          if (horizon.isAfter(device.view(view)) || !Handles.survive(device, survivors)) {
             catchUp(device);
           }
         });
     if (pipeline.world.has(Provision.ALERTS_CARRY_DROPPED_ZONES)) {
       var dropped = new DroppedZones(pipeline.world, survivors);
       pipeline.world.alerts.setDroppedZonesFrom(alertsOffset, dropped::namedBy);
-      forEachDevice(pipeline, dropped::keepFor);
-      forEachDevice(pipeline, dropped::noteOpenings);
+      Consumer<Device> keep = dropped::keepFor;
+      forEachDevice(pipeline, keep.andThen(dropped::noteOpenings));
       pipeline.world.operators.select(null).forEach(dropped::keepOpenings);
     }
   }
@@ -99,7 +100,7 @@ public final class CatalogChange {
   private void renumber(Device device) {
     pipeline.lateVisits.renumber(device, survivors);
     pipeline.mender.renumber(device, survivors);
-    device.renumber(survivors);
+    Handles.renumber(device, survivors);
   }
 
   /// The zones in which an edit has given some device an alert since its last position. That

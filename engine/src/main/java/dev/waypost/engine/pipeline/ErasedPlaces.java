@@ -13,6 +13,7 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Runs;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Haste;
+import dev.waypost.engine.state.Part;
 import dev.waypost.engine.state.Pulse;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
@@ -96,6 +97,20 @@ final class ErasedPlaces {
 
   /// It opens the ledger.
   void erase() {
+    for (Part part : Part.values()) {
+      switch (part) {
+        case EXTRAS -> eraseExtras();
+        case EPISODES -> {} // They hold no place, and `ErasedStays` ends those that it must.
+        case SUSPECTS -> eraseSuspects();
+        case TENTATIVES -> eraseBelieved();
+        case NOTES -> {} // `Erasing` has made extras of them.
+        case WATCHES -> eraseWatches();
+        case null -> throw new AssertionError();
+      }
+    }
+  }
+
+  private void eraseExtras() {
     erase(Ledgers.open(device));
     if (device.has(Device.OUTAGES)) {
       device.outages().retrace = null; // A review sees to its stragglers instead.
@@ -108,7 +123,10 @@ final class ErasedPlaces {
     if (pinnedAt != null && covers(pinnedAt)) {
       device.extras(Device.PINS).pinnedAt = null;
     }
-    eraseSuspects();
+  }
+
+  /// The tentatives go with the place in the row.
+  private void eraseBelieved() {
     if (covers(device.believedTimeMillis())) {
       // Its waiting positions must still meet the revisions of their time.
       ZoneView view = device.view(new ZoneView());
@@ -116,6 +134,9 @@ final class ErasedPlaces {
       device.setView(view.version(), view.undatedVersion(), view.timeMillis());
       device.setBelieved(withoutPlace(), 0, 0, 0);
     }
+  }
+
+  private void eraseWatches() {
     device.operator().tally.countWatches(device, -1);
     erasePulse();
     eraseTrail();

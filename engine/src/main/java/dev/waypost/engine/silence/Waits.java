@@ -137,14 +137,20 @@ public final class Waits {
       }
     }
     sequencer.openFullNotes(device);
-    if (device.has(Device.OUTAGES)) {
+    boolean rests =
+        device.has(Device.OUTAGES)
+            && (!device.has(Device.WATCHED) || GapNotes.has(device))
+            && device.outagesRestUntil() > now;
+    if (device.has(Device.OUTAGES) && !rests) {
       lateVisits.attend(device, now);
     }
     countWaiting(device);
     long held = Sequencer.deadline(device);
     // If the tick had no room for its backlog, try again, and not all devices at once.
     next = Math.min(next, held > now ? held : now + RETRY_MILLIS + device.index() % RETRY_MILLIS);
-    return device.has(Device.OUTAGES) ? Math.min(next, device.outages().deadline) : next;
+    return device.has(Device.OUTAGES)
+        ? Math.min(next, rests ? device.outagesRestUntil() : device.outages().deadline)
+        : next;
   }
 
   /// Before a possible glitch is believed for want of later positions, takes up those of a restart

@@ -12,15 +12,12 @@ import dev.waypost.engine.storage.InlineKey;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.ZoneNotes;
 import dev.waypost.engine.tick.Limits;
-import dev.waypost.geo.zone.Survivors;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// One device: the numbers in its [DeviceRow], its flags, and the objects in [Rows] that the flags
@@ -446,54 +443,6 @@ public final class Device extends DeviceRow {
     }
   }
 
-  /// Whether the catalog's next generation keeps all that its episodes and tentatives need.
-  public boolean survives(Survivors survivors) {
-    Episodes open = episodes();
-    return rows.tentatives.survive(index, survivors)
-        && (open == null
-            || Arrays.stream(open.zones())
-                .allMatch(zone -> survivors.keeps(open.revision(open.find(zone)))));
-  }
-
-  /// Takes the handles of the catalog's next generation, if it [#survives]. Its outages are left to
-  /// `LateVisits`.
-  public void renumber(Survivors survivors) {
-    long first = survivors.horizon().version();
-    setView(
-        Math.max(viewVersion(), first), Math.max(viewUndatedVersion(), first), viewTimeMillis());
-    if (episodeCount() > 0) {
-      episodesToChange().renumber(survivors);
-      rows.episodes.settle(index);
-    }
-    rows.tentatives.renumber(index, survivors);
-    if (has(PINS)) {
-      Map<Integer, Integer> moved = renumbered(pins(), survivors);
-      pins().clear();
-      pins().putAll(moved);
-      pairTimes().renumber(survivors, world.spill);
-    }
-    Extras extras = wholeExtras();
-    if (extras != null) {
-      Map<Integer, Integer> early = new TreeMap<>();
-      extras.earlyRevisions.forEach((zone, note) -> early.put(zone, (int) note[0]));
-      extras.earlyRevisions = new ZoneNotes(1);
-      renumbered(early, survivors)
-          .forEach((zone, revision) -> extras.earlyRevisions.put(zone, world.spill, revision));
-    }
-  }
-
-  private static Map<Integer, Integer> renumbered(
-      Map<Integer, Integer> revisionsByZone, Survivors survivors) {
-    Map<Integer, Integer> moved = new TreeMap<>();
-    revisionsByZone.forEach(
-        (zone, revision) -> {
-          if (survivors.keeps(revision)) {
-            moved.put(survivors.zone(zone), survivors.revision(revision));
-          }
-        });
-    return moved;
-  }
-
   /// The device's extras, in which `part` is made if it is not there.
   public Extras extras(int part) {
     rows.extras.noteOpened(index);
@@ -515,12 +464,7 @@ public final class Device extends DeviceRow {
   /// Its extras, if it has any, as an object. A long past may still be stowed.
   @Nullable Extras wholeExtras() {
     Extras extras = rows.extras.object(index);
-    return extras == null && hasPackedExtras() ? unpackExtras() : extras;
-  }
-
-  /// If so, it holds no position, and none of its outages needs anything before its deadline.
-  public boolean hasPackedExtras() {
-    return rows.extras.isPacked(index);
+    return extras == null && rows.extras.isPacked(index) ? unpackExtras() : extras;
   }
 
   private Extras unpackExtras() {
@@ -631,9 +575,21 @@ public final class Device extends DeviceRow {
     return has(PINS) ? extras(PINS).pinnedAt : null;
   }
 
-  /// Those of its outages whose backlog has begun to come. It unpacks nothing.
+  /// Whether it has an outage that is fresh, keeps a retrace or has had some backlog. Unlike
+  /// [#outages], this brings no past back that has been put away.
+  public boolean hasLiveOutages() {
+    return has(OUTAGES) && outagesRestUntil() == Limits.LONG_AGO;
+  }
+
+  /// For a device with outages: when the first expires, if none is [live][#hasLiveOutages].
+  /// Otherwise [Limits#LONG_AGO].
+  public long outagesRestUntil() {
+    return follows(Provision.STATE_HAS_ONE_FORM) ? rows.extras.restsUntil(index) : Limits.LONG_AGO;
+  }
+
+  /// Those of its outages whose backlog has begun to come.
   public List<Outage> activeOutages() {
-    return has(OUTAGES) && !hasPackedExtras() ? outages().active : List.of();
+    return hasLiveOutages() ? outages().active : List.of();
   }
 
   public Outages outages() {

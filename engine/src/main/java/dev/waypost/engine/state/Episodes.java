@@ -1,5 +1,6 @@
 package dev.waypost.engine.state;
 
+import static it.unimi.dsi.fastutil.Arrays.quickSort;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.storage.Sealed;
@@ -9,11 +10,11 @@ import dev.waypost.geo.zone.Survivors;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Halves;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// One device's open episodes: 8 bytes a pair, in order of zone. A closed pair stays as a hole
@@ -409,22 +410,38 @@ public final class Episodes {
     return first;
   }
 
-  /// Takes the handles of the catalog's next generation, which must keep all their revisions.
+  /// Whether the catalog's next generation keeps all their revisions.
+  boolean survive(Survivors survivors) {
+    int pair = next(NONE);
+    while (pair != NONE && survivors.keeps(revision(pair))) {
+      pair = next(pair);
+    }
+    return pair == NONE;
+  }
+
+  /// Takes the handles of that generation, if they [#survive].
   void renumber(Survivors survivors) {
     dropHoles();
-    long[] oldPairs = Arrays.copyOf(pairs, end);
-    int[] revisions = IntStream.range(0, end).map(p -> survivors.revision(revision(p))).toArray();
-    int[] numbers = IntStream.range(0, end).map(this::openingNumber).toArray();
-    long[] order = new long[end];
-    Arrays.setAll(order, pair -> (long) survivors.zone(zone(pair)) << 32 | pair);
-    Arrays.sort(order);
+    boolean inOrder = true;
     for (int pair = 0; pair < end; pair++) {
-      int old = Halves.low(order[pair]);
-      pairs[pair] = Halves.pair(Halves.high(order[pair]), Halves.low(oldPairs[old]));
-      setRevised(pair, revisions[old], numbers[old]);
+      int revision = survivors.revision(revision(pair));
+      int number = openingNumber(pair);
+      pairs[pair] = Halves.pair(survivors.zone(zone(pair)), Halves.low(pairs[pair]));
+      setRevised(pair, revision, number);
+      inOrder &= pair == 0 || zone(pair - 1) < zone(pair);
+    }
+    if (!inOrder) {
+      quickSort(0, end, (a, b) -> Integer.compare(zone(a), zone(b)), this::swap);
     }
     for (int i = 0; i < inMarginCount; i++) {
       inMargin[i] = survivors.revision(inMargin[i]);
+    }
+  }
+
+  private void swap(int a, int b) {
+    LongArrays.swap(pairs, a, b);
+    if (revised.length > 0) {
+      LongArrays.swap(revised, a, b);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.storage.ZoneNotes;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ public final class Extras {
   /// In a snapshot, it stands where 0 or 1 would say whether a ledger follows.
   private static final int STOWED = 2;
 
+  /// The same, and the time until which it rests follows.
+  private static final int STOWED_UNTIL = 3;
+
   /// Unless it is empty, it has the ledger and the outages. See [PastCache].
   @Nullable Locker locker;
 
@@ -33,6 +37,9 @@ public final class Extras {
   private int stowedHeld;
   private int stowedGaps;
   private int stowedLate;
+
+  /// See [#restsUntil].
+  private long stowedUntil = Limits.LONG_AGO;
 
   @Nullable Ledger ledger;
   @Nullable Pins pins;
@@ -102,8 +109,18 @@ public final class Extras {
         && !isStowed()
         && pastLength() <= SHORT_PAST
         && (ledger == null || ledger.heldPositions() == 0)
-        && (outages == null
-            || (outages.active.isEmpty() && !outages.unread && !outages.isWatched()));
+        && (outages == null || restsUntil() != Limits.LONG_AGO);
+  }
+
+  /// Until when none of its outages has a backlog or needs anything, by its operator's clock, or
+  /// else [Limits#LONG_AGO].
+  long restsUntil() {
+    if (outages == null) {
+      return stowedUntil;
+    }
+    boolean rests =
+        outages.active.isEmpty() && !outages.unread && !outages.isWatched() && !outages.isEmpty();
+    return rests ? outages.deadline : Limits.LONG_AGO;
   }
 
   boolean isStowed() {
@@ -126,6 +143,7 @@ public final class Extras {
     stowedHeld = heldPositions();
     stowedGaps = openGaps();
     stowedLate = latePositions();
+    stowedUntil = restsUntil();
     ledger = null;
     outages = null;
     locker = locker == null ? new Locker() : locker;
@@ -148,6 +166,7 @@ public final class Extras {
       stowedHeld = 0;
       stowedGaps = 0;
       stowedLate = 0;
+      stowedUntil = Limits.LONG_AGO;
     }
   }
 
@@ -195,10 +214,10 @@ public final class Extras {
   public void writeTo(StateWriter out) {
     boolean asStowed = out.isCanonical && hasPastLongerThan(SHORT_PAST);
     if (locker != null && !locker.isEmpty()) {
-      out.bytes.u8(STOWED).varint(stowedHeld).varint(stowedGaps).varint(stowedLate);
+      writeWhatIsStowed(out);
       locker.writeTo(out);
     } else if (asStowed) {
-      out.bytes.u8(STOWED).varint(heldPositions()).varint(openGaps()).varint(latePositions());
+      writeWhatIsStowed(out);
       Locker.writeAsPut(encodePast(true), out);
     } else {
       out.optional(ledger, part -> part.writeTo(out));
@@ -215,14 +234,23 @@ public final class Extras {
     doubtfulSteps.writeTo(out);
   }
 
+  private void writeWhatIsStowed(StateWriter out) {
+    out.bytes.u8(out.isCanonical ? STOWED_UNTIL : STOWED);
+    out.bytes.varint(heldPositions()).varint(openGaps()).varint(latePositions());
+    if (out.isCanonical) {
+      out.bytes.signed(restsUntil());
+    }
+  }
+
   public static Extras readFrom(StateReader in) {
     ByteReader bytes = in.bytes();
     Extras extras = new Extras();
     int past = bytes.u8();
-    if (past == STOWED) {
+    if (past >= STOWED) {
       extras.stowedHeld = bytes.count();
       extras.stowedGaps = bytes.count();
       extras.stowedLate = bytes.count();
+      extras.stowedUntil = past == STOWED ? Limits.LONG_AGO : bytes.signed();
       extras.locker = Locker.readFrom(in);
     } else if (past != 0) {
       extras.ledger = Ledger.readFrom(in);

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /// those are: it never affects an alert.
 ///
 /// ```
-/// in a snapshot: bool whether they could be packed | their bytes, after their length if so
+/// packed:        until when they rest | their bytes
+/// in a snapshot: bool whether they could be packed | that as a blob, or else their bytes
 /// ```
 public final class ExtrasRows {
   private static final int DEPTH = 5;
@@ -55,6 +56,12 @@ public final class ExtrasRows {
     return packed.has(device);
   }
 
+  /// See [Extras#restsUntil]. It unpacks nothing.
+  long restsUntil(int device) {
+    Extras extras = objects[device];
+    return extras != null ? extras.restsUntil() : packed.read(device, reader).signed();
+  }
+
   /// What a device's take if they are packed, and otherwise 0.
   int packedBytes(int device) {
     return packed.heapBytes(device);
@@ -74,13 +81,15 @@ public final class ExtrasRows {
   /// Leaves their bytes in [#scratch].
   private boolean encodesShort(Extras extras) {
     scratch.clear();
+    scratch.bytes.signed(extras.restsUntil());
     extras.writeTo(scratch);
     return scratch.blocks.isEmpty() && scratch.bytes.size() <= Slabs.MOST_BYTES;
   }
 
   /// Makes an object of extras that are packed.
   Extras unpack(int device) {
-    Extras extras = Extras.readFrom(StateReader.of(packed.read(device, reader)));
+    packed.read(device, reader).signed();
+    Extras extras = Extras.readFrom(StateReader.of(reader));
     set(device, extras);
     return extras;
   }

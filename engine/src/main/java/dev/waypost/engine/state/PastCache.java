@@ -32,7 +32,7 @@ public final class PastCache {
 
   private final Shelf resting = new Shelf(1);
 
-  /// Devices that hold positions have more room, since their timers keep bringing them back. Those
+  /// Devices that hold positions or are in demand have more room, since they keep coming back. Those
   /// that are large mainly for what they hold are not listed, as their waits will free that.
   private final Shelf waiting = new Shelf(3);
 
@@ -70,7 +70,7 @@ public final class PastCache {
         waiting.remove(before);
         long size = extras.heapBytes();
         if (extras.heldPositions() == 0) {
-          resting.add(before, size);
+          (hasOneForm() && isInDemand(probe.moveTo(before)) ? waiting : resting).add(before, size);
         } else if (2 * extras.pastBytes() > size) {
           waiting.add(before, size);
         }

@@ -18,7 +18,7 @@ public final class Retraces {
   private Retraces() {}
 
   public static @Nullable Retrace of(Device device) {
-    return device.has(Device.OUTAGES) ? device.outages().retrace : null;
+    return device.hasLiveOutages() ? device.outages().retrace : null;
   }
 
   /// Whether its counter says which positions are missing, and its extras bear on none.
