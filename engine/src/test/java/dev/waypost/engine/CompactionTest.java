@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.pipeline.Pipeline;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Handles;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.geo.CatalogWriter;
@@ -268,7 +269,8 @@ class CompactionTest {
     Device device = new Device(pipeline.world).moveTo(0);
     device.noteAlertUnder(4);
 
-    device.renumber(Compaction.of(trip.zones, trip.wallMillis, trip.wallMillis).survivors());
+    Handles.renumber(
+        device, Compaction.of(trip.zones, trip.wallMillis, trip.wallMillis).survivors());
 
     assertThat(device.extras(Device.FORMER_TIMES).earlyRevisions.get(0)).containsExactly(0);
     assertThat(device.extras(Device.FORMER_TIMES).earlyRevisions.get(4)).isNull();

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -100,6 +101,7 @@ final class ApplyLoop {
     applying.lock();
     try {
       writing.handle((_, _) -> null).join();
+      save.awaitWritten();
     } finally {
       applying.unlock();
     }
@@ -218,6 +220,7 @@ final class ApplyLoop {
     return !stopping
         && !leads()
         && writing.isDone()
+        && !save.isBeingWritten()
         && index > indexOf(saved)
         && index <= committedIndex
         && indexOf(state) >= requiredIndex;
@@ -326,9 +329,8 @@ final class ApplyLoop {
         && writing.isDone()
         && machine.wantsCheckpoint(entriesSince, bytesSince, savedBytes)) {
       var _ = startCheckpoint();
-    } else if (behind && writing.isDone() && !writing.isCompletedExceptionally()) {
-      Header header = state;
-      machine.save().ifPresent(capture -> startWriting(() -> save.write(header, capture)));
+    } else if (behind && writing.state() == Future.State.SUCCESS && !save.isBeingWritten()) {
+      machine.save().ifPresent(capture -> save.startWriting(state, capture, this::startWriter));
     }
     return behind;
   }
@@ -471,15 +473,12 @@ final class ApplyLoop {
     }
     entriesSince = 0;
     bytesSince = 0;
-    startWriting(() -> write(header, capture));
+    writing = CompletableFuture.runAsync(() -> write(header, capture), this::startWriter);
     return writing;
   }
 
-  private void startWriting(Runnable write) {
-    writing =
-        CompletableFuture.runAsync(
-            write,
-            task -> Thread.ofPlatform().daemon().name(replica.name() + "-checkpoint").start(task));
+  private void startWriter(Runnable task) {
+    Thread.ofPlatform().daemon().name(replica.name() + "-checkpoint").start(task);
   }
 
   private void write(Header header, Machine.Capture capture) {

@@ -5,6 +5,8 @@ import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,7 @@ final class SaveFile {
   private final Path file;
   private final Machine machine;
   private volatile @Nullable Header header;
+  private volatile CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
   /// Shows the machine, which has been restored, any save that an earlier run has left.
   SaveFile(ReplicaFolder folder, Machine machine, @Nullable Header checkpoint) throws IOException {
@@ -51,8 +54,21 @@ final class SaveFile {
     return header;
   }
 
-  /// A failure leaves the last save, and is only logged.
-  void write(Header next, Machine.Capture capture) {
+  boolean isBeingWritten() {
+    return !writing.isDone();
+  }
+
+  /// For when no checkpoint or save is being written. A failure leaves the last save, and is only
+  /// logged.
+  void startWriting(Header next, Machine.Capture capture, Executor thread) {
+    writing = CompletableFuture.runAsync(() -> write(next, capture), thread);
+  }
+
+  void awaitWritten() {
+    writing.handle((_, _) -> null).join();
+  }
+
+  private void write(Header next, Machine.Capture capture) {
     try {
       CheckpointFile.write(file, next, capture);
       header = next;
@@ -62,7 +78,9 @@ final class SaveFile {
     }
   }
 
+  /// Also one that is being written.
   void delete() throws IOException {
+    awaitWritten();
     header = null;
     machine.onSaveGone();
     DurableFiles.deleteTree(file);

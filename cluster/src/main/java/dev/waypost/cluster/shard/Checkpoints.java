@@ -34,7 +34,8 @@ public final class Checkpoints {
   /// Shorter segments would cost more in checkpoints than any heap gains.
   private static final long FEWEST_POSITIONS = 50_000;
 
-  private static final double NEARLY = 0.85;
+  /// So close to a round's end, as a part of its length, the next checkpoint stands in for a save.
+  private static final double NEARLY = 0.15;
 
   private volatile long splitStamp;
   private volatile long markedStamp;
@@ -76,7 +77,7 @@ public final class Checkpoints {
     double round =
         stretch * Math.min(room, Math.clamp(wantedPositions, LEAST_POSITIONS, MOST_POSITIONS));
     ripe = open >= round;
-    nearlyRipe = open >= NEARLY * round;
+    nearlyRipe = Math.abs(open - round) <= NEARLY * round;
     cuts = ripe || open >= LEAST_POSITIONS;
     overfull = open > room + room / 4;
   }
@@ -173,7 +174,7 @@ public final class Checkpoints {
 
   /// Whether one will be written so soon that a save is no use.
   boolean isNear() {
-    return wanted || isOwed() || (nearlyRipe && !ripe);
+    return isOwed() || nearlyRipe;
   }
 
   /// Whether it should finish a segment. One left unfinished is decoded by every follower, and

@@ -94,7 +94,7 @@ public final class ShardMachine implements Machine {
     this.name = name;
     this.node = node;
     saves = new Saves(System::nanoTime, node.metrics().save);
-    ending = new OwnEnding(node.metrics().matched);
+    ending = new OwnEnding(name, node.metrics());
     helpers = new Helpers(node.cores(), node.helping(), System::nanoTime, this::isBehind);
   }
 
@@ -235,6 +235,7 @@ public final class ShardMachine implements Machine {
   @Override
   public boolean adopt(InputStream checkpoint) throws IOException {
     Preamble preamble = Preamble.readFrom(checkpoint);
+    ending.compare(preamble);
     ShardHistory history = running().history();
     if (!history.adopt(preamble.manifest())) {
       return false;
@@ -252,13 +253,9 @@ public final class ShardMachine implements Machine {
     return ending.at(index);
   }
 
-  /// Earlier rules let replicas keep the same state in different forms.
   @Override
   public void onEndingDiffers() {
-    node.metrics().unmatched.increment();
-    if (ending.hasOneForm()) {
-      LOG.error("The owner's checkpoint of {} differs from the state of this standby", name);
-    }
+    ending.onDiffers();
   }
 
   @Override
@@ -424,7 +421,7 @@ public final class ShardMachine implements Machine {
       saves.onApplied(rows.size(), workNanos);
       node.metrics().apply.record(tookNanos, NANOSECONDS);
       if (needsCheckpoint && !entry.rules().isBeforeV4() && standsBy(current)) {
-        ending.keep(index, state.captureEngine(), entry.rules());
+        ending.keep(index, state);
       }
     }
     Ownership owner = current.owner();

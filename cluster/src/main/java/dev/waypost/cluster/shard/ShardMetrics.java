@@ -49,7 +49,7 @@ public final class ShardMetrics {
         counter(
             registry,
             "waypost.shard.checkpoints.unmatched",
-            "Checkpoints whose devices differed from those in a standby's memory");
+            "Checkpoints that differed from the state in a standby's memory");
     commit = timer(registry, "waypost.shard.commit", "From logging an entry to acknowledging it");
     apply = timer(registry, "waypost.shard.apply", "Judging and storing an entry, on any replica");
     checkpoint = timer(registry, "waypost.shard.checkpoint", "Writing a checkpoint");

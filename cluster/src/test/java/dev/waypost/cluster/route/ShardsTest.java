@@ -135,6 +135,19 @@ class ShardsTest {
     await().until(() -> matched(standby) == 1);
   }
 
+  @Test
+  void aStandbyWhoseNotesDifferFromTheOwnersCheckpointNoticesThat() {
+    NodeId standby = judgingStandby();
+    cluster.replica(cluster.owner(FIRST), FIRST).putNote("sink", new byte[] {7}).join();
+    checkpointOn(standby);
+    assertThat(count(standby, "checkpoints.unmatched")).isZero();
+
+    cluster.replica(standby, FIRST).notes().get("sink")[0] ^= 1;
+    checkpointOn(standby);
+
+    await().until(() -> count(standby, "checkpoints.unmatched") == 1);
+  }
+
   /// What becomes of a save before its node starts again.
   enum Fate {
     NOTHING,

@@ -115,7 +115,8 @@ public final class Mender {
     }
     logged.start(device, retrace);
     Device outset = logged.device;
-    if (survivors.horizon().isAfter(outset.view(new ZoneView())) || !Handles.survive(outset, survivors)) {
+    if (survivors.horizon().isAfter(outset.view(new ZoneView()))
+        || !Handles.survive(outset, survivors)) {
       device.outages().retrace = null;
     } else {
       Handles.renumber(outset, survivors);

@@ -32,8 +32,8 @@ public final class PastCache {
 
   private final Shelf resting = new Shelf(1);
 
-  /// Devices that hold positions or are in demand have more room, since they keep coming back. Those
-  /// that are large mainly for what they hold are not listed, as their waits will free that.
+  /// Devices that hold positions or are in demand have more room, since they keep coming back.
+  /// Those that are large mainly for what they hold are not listed, as their waits will free that.
   private final Shelf waiting = new Shelf(3);
 
   /// The devices that may have room in [#ofLive], oldest first.

@@ -1,0 +1,44 @@
+# Saves between checkpoints, and fewer checkpoints for keepers
+
+Subject: Replication and failover. Status: current.
+
+## Problem
+
+After all nodes stopped, each shard replayed its round: up to 48 s of log at scale 1, in cold code. The slowest alert took 76 s. Five times as many checkpoints had halved the time until shards served,
+but a checkpoint also ends the open segments, and goes to both followers. The keeper's copy was already 16 of about 75 bytes a position between nodes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More checkpoints | Tracks of two or three positions are larger and dearer to code, and each round is sent to the keeper |
+| A checkpoint that leaves its segment open | The head is coded for each, and decoded by every follower |
+| Save the open segments as they lie in memory | 24 more bytes a position on the disk, for rows that the log has. The file would also follow every change to the head's layout |
+| Every judging replica saves | Twice the cost. A restart needs only one replica with little to replay |
+| **The owner saves its engine, its notes and the round's alerts, and takes the positions from its log** | One capture and one local write |
+
+A save is only a shortcut, which keeps it simple. Nothing is trimmed for it, it is never sent, and any failure falls back on the checkpoint. It is deleted before the checkpoint is replaced, so an erasure needs
+no step of its own. An entry that only an engine can store, such as an erasure's or a compaction's, ends saving until the next checkpoint.
+
+The owner saves for each 2.5 positions a device, so three times a round at scale 1. The replay is then 6 s of log on average, where it was 24. After an election the replica with the least to replay leads,
+and a leader that is still replaying asks again each second, as the last owner's node may be the last to start.
+
+## Keepers
+
+A keeper needs a checkpoint only to trim its log, so it now gets every third. That is 5 bytes a position in place of 16, by arithmetic. It is passed over only while a standby has each, so every majority has
+a replica that replays one round at most. Checkpoints for an erasure, a retention or an archive go to all at once.
+
+The keeper makes the owner's packs from its own segments. It would lack some, and fetch whole packs, which could have cost more than was saved. So the owner merges only what the keeper has.
+
+The price is a log of up to three rounds on the keeper, and a slower vote when digests differ.
+
+## Writing
+
+A checkpoint that arrived was written through the page cache, read back for its checksum, and synced. It is now checked as it is written, and all of these files bypass the cache.
+Writing 52 MB took 13 ms of CPU that way, against 27 to 33 ms, which leaves out the kernel's own writeback. At scale 1 the cached write had taken about 1.3 ns a byte.
+
+## Wrong guesses
+
+- I took the log to be open when a replica starts to apply, and its commit index to be known. Neither is so. A replica with a save now loads nothing until it has heard that the save's entry is committed.
+- A save first shared the checkpoint's turn to write. A checkpoint that was ordered meanwhile would then have come an entry or two late, where the standby had no capture to match it.
+- Telling routine checkpoints from others with three streams for every entry took 40 ns a position on a light load, half as much as the saves.
