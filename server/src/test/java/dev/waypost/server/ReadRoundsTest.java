@@ -51,7 +51,7 @@ class ReadRoundsTest {
       sender.flush();
       nodes.shards.cadence().note(rounds::incrementAndGet, true);
 
-      for (int i = 0; i < 50; i++) {
+      for (int i = 0; i < 200; i++) {
         send(sender);
         Thread.sleep(20);
       }

@@ -20,7 +20,10 @@ final class ReadRounds {
   /// One that sends more is cheap to read as it comes, and might fill its socket's buffer.
   private static final int MOST_BYTES_A_ROUND = 64 << 10;
 
-  private static final Duration HURRY = Duration.ofSeconds(5);
+  /// A round delays its alerts by its length. If it takes longer, some are read as they come.
+  private static final Duration LONGEST_ROUND = Duration.ofMillis(20);
+
+  private static final Duration HURRY = Duration.ofSeconds(2);
 
   /// One connection's part.
   final class Reader {
@@ -76,6 +79,10 @@ final class ReadRounds {
   private final List<Reader> resting = new ArrayList<>();
   private long rounds = 1;
   private boolean planned;
+  private long beganNanos;
+
+  /// How many connections the present round began with.
+  private int woken;
 
   private ReadRounds(ScheduledExecutorService loop, Cadence cadence) {
     this.loop = loop;
@@ -107,6 +114,8 @@ final class ReadRounds {
   }
 
   private void begin() {
+    beganNanos = System.nanoTime();
+    woken = resting.size();
     wake();
     // The loop reads its sockets before it looks for scheduled tasks again.
     var _ = loop.schedule(this::end, 0, NANOSECONDS);
@@ -119,13 +128,21 @@ final class ReadRounds {
     rounds++;
     if (heard.stream().anyMatch(reader -> reader.mayRest(nowNanos))
         && cadence.putOff(recall, nowNanos)) {
-      heard.stream().filter(reader -> reader.mayRest(nowNanos)).forEach(resting::add);
+      heard.stream()
+          .filter(reader -> reader.mayRest(nowNanos))
+          .limit(mostResting(woken, nowNanos - beganNanos))
+          .forEach(resting::add);
       resting.forEach(reader -> reader.setResting(true));
     }
     if (!heard.isEmpty()) {
       plan(nowNanos);
     }
     heard.clear();
+  }
+
+  /// How many may rest next, after a round of `woken` connections that took so long.
+  private static long mostResting(int woken, long tookNanos) {
+    return Math.ceilDiv(Math.max(1, woken) * LONGEST_ROUND.toNanos(), Math.max(1, tookNanos));
   }
 
   private void wake() {

@@ -250,8 +250,10 @@ final class Session {
       return switch (request) {
         case Message.Append batch -> append(sender.require(Scope.SEND), batch, granted);
         case Message.ReadAlerts read -> readAlerts(sender.require(Scope.READ), read);
-        case Message.GetLayout(String rack) ->
-            CompletableFuture.completedFuture(service.shards().layout(rack));
+        case Message.GetLayout(String rack) -> {
+          reader.hurry(Duration.ZERO); // A client asks again and again during a failover.
+          yield CompletableFuture.completedFuture(service.shards().layout(rack));
+        }
         default -> throw Problem.badRequest("that message is not a request");
       };
     } catch (RuntimeException e) {
