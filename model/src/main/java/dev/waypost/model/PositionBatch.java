@@ -49,10 +49,14 @@ public final class PositionBatch {
   /// Whether [#bytes] has only the rows' keys so far.
   private volatile boolean hollow;
 
+  /// False for the rows of a file, whose readers mostly have no use for them.
+  private boolean hasKeyHashes = true;
+
   public PositionBatch clear() {
     bytes = own;
     whole = this;
     hollow = false;
+    hasKeyHashes = true;
     end = 0;
     size = 0;
     return this;
@@ -62,6 +66,7 @@ public final class PositionBatch {
   public PositionBatch decode(byte[] rows, int offset, int length) {
     clear();
     bytes = rows;
+    hasKeyHashes = false;
     return decodeMore(offset, length);
   }
 
@@ -102,7 +107,7 @@ public final class PositionBatch {
 
   private void hashFrom(int first) {
     for (int row = first; row < size; row++) {
-      keyHashes[row] = DeviceKey.hash(bytes, offsets[row]);
+      keyHashes[row] = hasKeyHashes ? DeviceKey.hash(bytes, offsets[row]) : 0;
       tableHashes[row] = DeviceKey.tableHash(bytes, offsets[row]);
     }
   }
@@ -114,6 +119,7 @@ public final class PositionBatch {
     reserveRows(to - from);
     bytes = other.bytes;
     whole = other.whole;
+    hasKeyHashes = other.hasKeyHashes;
     end = other.end;
     size = to - from;
     for (int i = 0; i < size; i++) {
@@ -225,11 +231,11 @@ public final class PositionBatch {
 
   /// See [DeviceKey#hash].
   public long keyHash(int row) {
-    return keyHashes[row];
+    return hasKeyHashes ? keyHashes[row] : DeviceKey.hash(bytes, offsets[row]);
   }
 
   public int slot(int row) {
-    return DeviceKey.slot(keyHashes[row]);
+    return DeviceKey.slot(keyHash(row));
   }
 
   /// See [DeviceKey#tableHash].

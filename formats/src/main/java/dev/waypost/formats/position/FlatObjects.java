@@ -1,8 +1,11 @@
 package dev.waypost.formats.position;
 
+import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.FieldNames;
 import dev.waypost.formats.value.Slice;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Reads a line that a program wrote: one JSON object with no nesting, escapes or exponents. It
@@ -18,13 +21,25 @@ final class FlatObjects {
 
   /// @param quoted the name with both its quotes
   /// @param mark the name, if its value may show the object to be of a [Dialect]
+  /// @param foreign the name, if some dialect reads it
   private record Member(
-      char[] quoted, FieldNames.@Nullable Match<PositionField> match, @Nullable String mark) {}
+      char[] quoted,
+      FieldNames.@Nullable Match<PositionField> match,
+      @Nullable String mark,
+      @Nullable String foreign) {}
 
   private final FieldNames<PositionField> names;
   private final @Nullable Member[] expected = new Member[MAX_MEMBERS];
+
+  /// For lines that leave some members out, and so have the others elsewhere.
+  private final List<Member> met = new ArrayList<>();
+
   private final Slice value = new Slice();
+  private final ForeignMembers foreign = new ForeignMembers();
   private char[] chars = {};
+
+  /// Whether the line has shown that it may be of a dialect.
+  private boolean marked;
 
   /// Where the closing brace is. It stops every scan but that of a string.
   private int end;
@@ -37,10 +52,31 @@ final class FlatObjects {
   boolean read(Slice line, PositionBuilder row) {
     chars = line.array();
     end = line.end() - 1;
-    int at = line.start();
-    if (at >= end || chars[at] != '{' || chars[end] != '}') {
+    int start = line.start();
+    marked = false;
+    return start < end
+        && chars[start] == '{'
+        && chars[end] == '}'
+        && (readMembers(start, row) || (marked && readMarked(start, row)));
+  }
+
+  /// Reads it again, with the members that dialects want. One that gives no row is left as well.
+  private boolean readMarked(int start, PositionBuilder row) {
+    row.clear();
+    foreign.clear();
+    if (!readMembers(start, row)) {
       return false;
     }
+    Dialect dialect = foreign.dialect(row);
+    try {
+      return dialect == null || dialect.read(foreign, row);
+    } catch (FormatException _) {
+      return false;
+    }
+  }
+
+  private boolean readMembers(int start, PositionBuilder row) {
+    int at = start;
     for (int index = 0; index < MAX_MEMBERS; index++) {
       at = afterSpaces(at + 1);
       Member member = member(index, at);
@@ -61,17 +97,29 @@ final class FlatObjects {
     if (known != null && isAt(at, known.quoted())) {
       return known;
     }
+    for (Member other : met) {
+      if (isAt(at, other.quoted())) {
+        expected[index] = other;
+        return other;
+      }
+    }
     int after = chars[at] == '"' ? afterString(at) : FAILED;
     if (after == FAILED) {
       return null;
     }
     String name = new String(chars, at + 1, after - at - 2);
-    expected[index] =
+    var member =
         new Member(
             Arrays.copyOfRange(chars, at, after),
             names.find(name),
-            ForeignMembers.mayMark(name) ? name : null);
-    return expected[index];
+            ForeignMembers.mayMark(name) ? name : null,
+            ForeignMembers.isWanted(name) ? name : null);
+    if (met.size() == MAX_MEMBERS) {
+      met.clear();
+    }
+    met.add(member);
+    expected[index] = member;
+    return member;
   }
 
   /// Returns where the next token starts.
@@ -82,13 +130,17 @@ final class FlatObjects {
     if (after - at > MAX_TOKEN_CHARS || after == FAILED) {
       return FAILED;
     }
-    if (member.mark() != null
-        && ForeignMembers.marks(member.mark(), value.wrap(chars, at + quotes, after - quotes))) {
+    value.wrap(chars, at + quotes, after - quotes);
+    if (!marked && member.mark() != null && ForeignMembers.marks(member.mark(), value)) {
+      marked = true;
       return FAILED;
+    }
+    if (marked && member.foreign() != null && first != 'n') {
+      foreign.put(member.foreign(), value.toString());
     }
     FieldNames.Match<PositionField> match = member.match();
     if (match != null && first != 'n') {
-      row.set(match.field(), match.rank(), value.wrap(chars, at + quotes, after - quotes));
+      row.set(match.field(), match.rank(), value);
     }
     return afterSpaces(after);
   }

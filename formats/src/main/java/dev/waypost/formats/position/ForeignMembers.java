@@ -34,6 +34,15 @@ final class ForeignMembers {
     return !name.equals(Gpsd.CLASS) || Gpsd.isClass(value.toString());
   }
 
+  static boolean isWanted(String name) {
+    return WANTED.contains(name);
+  }
+
+  /// Notes a member that [#isWanted], and has a text, number or boolean.
+  void put(String name, String text) {
+    values.put(name, text);
+  }
+
   void clear() {
     values.clear();
   }

@@ -46,9 +46,9 @@ public final class PositionBuilder {
     "falsch", "faux", "falso"
   };
 
-  private final PositionOptions options;
-  private final RowTimes times;
-  private final byte[] defaultOperator;
+  private PositionOptions options;
+  private RowTimes times;
+  private byte[] defaultOperator;
   private final Set<String> respelled = new LinkedHashSet<>();
   private final Slice view = new Slice();
   private final ByteWriter key = new ByteWriter(64);
@@ -81,6 +81,17 @@ public final class PositionBuilder {
     times = new RowTimes(options);
     exactId = options.hasExactIds();
     defaultOperator = Ids.encode("operator", options.operator());
+    clear();
+  }
+
+  /// For the first row of another message, which learns nothing from those before it.
+  void startOver(PositionOptions next) {
+    if (!next.operator().equals(options.operator())) {
+      defaultOperator = Ids.encode("operator", next.operator());
+    }
+    options = next;
+    times = new RowTimes(next);
+    exactId = next.hasExactIds();
     clear();
   }
 

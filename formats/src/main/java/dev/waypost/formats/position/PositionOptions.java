@@ -196,6 +196,11 @@ public record PositionOptions(
     return device == null ? PositionField.NAMES.with(columns) : plainNames();
   }
 
+  /// Whether the other's [#names] are the same.
+  boolean hasNamesOf(PositionOptions other) {
+    return (device == null) == (other.device == null) && columns.equals(other.columns);
+  }
+
   /// The same without those vague names.
   FieldNames<PositionField> plainNames() {
     return PositionField.NAMES.with(columns, PositionField.VAGUE_DEVICE_NAMES);

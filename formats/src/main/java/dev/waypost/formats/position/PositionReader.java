@@ -86,6 +86,9 @@ public final class PositionReader implements Closeable {
   /// row or two.
   public static void readMessage(
       byte[] message, PositionOptions options, PositionWriter out, Consumer<BadRow> refused) {
+    if (FlatMessages.read(message, options, out, refused)) {
+      return;
+    }
     try (var reader = openMessage(message, options, refused)) {
       reader.fill(out, Integer.MAX_VALUE);
     } catch (IOException e) {

@@ -22,6 +22,10 @@ public final class TextInput extends Reader {
   public static final int END = -1;
 
   private static final int FIRST_WINDOW_CHARS = 512;
+
+  /// It grows past this only for a long line. A larger one is no faster, and each request has one.
+  private static final int USUAL_WINDOW_CHARS = 1 << 13;
+
   private static final int STEADY_WINDOW_CHARS = 1 << 16;
 
   private final Reader source;
@@ -204,7 +208,7 @@ public final class TextInput extends Reader {
   private boolean fill() throws IOException {
     if (limit == window.length) {
       int kept = limit - position;
-      boolean grow = window.length < STEADY_WINDOW_CHARS || kept > window.length / 2;
+      boolean grow = window.length < USUAL_WINDOW_CHARS || kept > window.length / 2;
       char[] next = grow ? new char[window.length * 2] : window;
       System.arraycopy(window, position, next, 0, kept);
       window = next;

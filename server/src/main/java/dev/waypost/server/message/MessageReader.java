@@ -1,5 +1,7 @@
 package dev.waypost.server.message;
 
+import dev.waypost.formats.position.BadRow;
+import dev.waypost.formats.position.FlatMessages;
 import dev.waypost.formats.position.PositionOptions;
 import dev.waypost.formats.position.PositionReader;
 import dev.waypost.model.MalformedException;
@@ -50,6 +52,10 @@ public final class MessageReader {
   public boolean fill(PositionWriter out, int bytes) {
     try {
       if (rows == null) {
+        if (FlatMessages.read(message, options, out, this::refuse)) {
+          rows = _ -> false;
+          return false;
+        }
         rows = begin();
       }
       while (out.size() < bytes) {
@@ -70,6 +76,10 @@ public final class MessageReader {
     }
     return OsmAndJson.fits(message)
         ? new OsmAndJson(message, options, refused)::next
-        : PositionReader.openMessage(message, options, row -> refused.accept(row.toString()))::next;
+        : PositionReader.openMessage(message, options, this::refuse)::next;
+  }
+
+  private void refuse(BadRow row) {
+    refused.accept(row.toString());
   }
 }
