@@ -7,8 +7,9 @@ import java.util.Optional;
 
 /// The [Finding]s of a shard's newest entries, with none missing. Safe for any thread.
 final class Findings {
-  /// Several times what the alerts of a round take. With more, there is no save until the next.
-  private static final long MOST_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 200);
+  /// Those of a node's shards share one part of its heap in this many. That is several times what
+  /// the alerts of a round take. A shard with more has no save until its next checkpoint.
+  private static final int HEAP_PARTS = 20;
 
   private final Deque<Finding> all = new ArrayDeque<>();
   private long bytes;
@@ -16,8 +17,13 @@ final class Findings {
   synchronized void add(Finding next) {
     all.add(next);
     bytes += next.heapBytes();
-    while (bytes > MOST_BYTES) {
-      bytes -= all.remove().heapBytes();
+  }
+
+  /// Keeps only those after a checkpoint, and only if they have room.
+  synchronized void trim(long checkpointStamp, long heapBytes, int groupsHere) {
+    dropThrough(checkpointStamp);
+    if (bytes > heapBytes / HEAP_PARTS / Math.max(1, groupsHere)) {
+      breakOff();
     }
   }
 
@@ -27,8 +33,7 @@ final class Findings {
     bytes = 0;
   }
 
-  /// Forgets those of the entries that a checkpoint covers.
-  synchronized void dropThrough(long stamp) {
+  private void dropThrough(long stamp) {
     while (!all.isEmpty() && all.element().afterStamp() < stamp) {
       bytes -= all.remove().heapBytes();
     }

@@ -241,7 +241,6 @@ public final class ShardMachine implements Machine {
       return false;
     }
     ending.drop();
-    running().state().findings().dropThrough(preamble.ledger().stamp());
     saves.startOver();
     checkpoints.startOver();
     checkpoints.onSaved(history, preamble);
@@ -411,12 +410,11 @@ public final class ShardMachine implements Machine {
       }
       progress = progressOf(state, cost(tookNanos, length), progress.workNanos() + workNanos);
       node.cores().speed().onApplied(workNanos, length);
+      long heapBytes = Runtime.getRuntime().maxMemory();
+      int groups = node.raft().groups().size();
       checkpoints.onApplied(
-          state,
-          needsCheckpoint,
-          workNanos,
-          Checkpoints.roomForPositions(
-              Runtime.getRuntime().maxMemory(), node.raft().groups().size()));
+          state, needsCheckpoint, workNanos, Checkpoints.roomForPositions(heapBytes, groups));
+      state.findings().trim(checkpoints.savedStamp(), heapBytes, groups);
       checkpoints.onOrdered(entry, state.ledger().stamp());
       saves.onApplied(rows.size(), workNanos);
       node.metrics().apply.record(tookNanos, NANOSECONDS);
