@@ -76,6 +76,7 @@ public final class ErasedVisits {
       Erased.Logged erasure,
       VisitLog log,
       Set<String> open,
+      LostExits.Witness witness,
       AlertPlace from,
       int pageSize,
       int mostPages)
@@ -107,7 +108,7 @@ public final class ErasedVisits {
       int end = Math.min((pages.size() + 1) * pageSize, found.size());
       List<Found> some = new ArrayList<>(found.subList(pages.size() * pageSize, end));
       if (at.equals(AlertPlace.START)) {
-        for (String episode : LostExits.before(order, open, log)) {
+        for (String episode : LostExits.before(order, open, log, witness)) {
           some.add(new Found(at, new Removal(episode, AFTER_LOST_VERSIONS), true, List.of()));
         }
       }

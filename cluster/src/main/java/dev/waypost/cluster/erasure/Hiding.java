@@ -10,8 +10,11 @@ import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.ErasureNotes;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.upkeep.KeptAmendments;
+import dev.waypost.cluster.upkeep.ShardHost;
+import dev.waypost.engine.EditIndex;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
+import dev.waypost.record.KeptExits;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Echoes;
 import dev.waypost.store.Erased;
@@ -164,6 +167,7 @@ final class Hiding {
                 erasure,
                 KeptAmendments.visitsOf(shard),
                 shard.withEngine(engine -> ErasureNotes.openEpisodes(engine, order)),
+                new KeptExits(new ShardHost(shard, new EditIndex(shard.zones()))),
                 from,
                 VISITS_PER_ENTRY,
                 ENTRIES_PER_TURN);

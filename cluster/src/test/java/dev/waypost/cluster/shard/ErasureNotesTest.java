@@ -22,6 +22,7 @@ import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Correction;
 import dev.waypost.store.ErasedVisits;
 import dev.waypost.store.Manifest;
+import dev.waypost.store.Retention;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
 import dev.waypost.store.Visit;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +93,37 @@ class ErasureNotesTest {
 
     erase(order);
     assertThat(alertSeqs()).containsExactly(5L, 10L);
+  }
+
+  /// It left at 20, and came back at 25.
+  @ParameterizedTest
+  @ValueSource(ints = {22, 27})
+  void butNotIfKeptPositionsShowThatItHadLeft(int erasedSeq) throws IOException {
+    shard.log(List.of(), IntStream.rangeClosed(1, 16));
+    shard.history().cut();
+    shard.log(List.of(), IntStream.rangeClosed(17, 32));
+    shard.loseNewestAlerts();
+
+    erase(order(erasedSeq, erasedSeq + 1));
+
+    assertThat(alertSeqs()).containsExactly(5L, 10L, 15L);
+  }
+
+  @Test
+  void alsoIfThoseOfTheStayItselfAreGone() throws IOException {
+    shard.log(List.of(), IntStream.rangeClosed(1, 19));
+    shard.history().cut();
+    long stayStamp = shard.history().lastStamp();
+    shard.log(List.of(), IntStream.rangeClosed(20, 24));
+    shard
+        .history()
+        .retain(shard.history().lastStamp() + 1, new Retention(stayStamp + 1, 0, 0, Map.of()));
+    shard.loseNewestAlerts();
+    assertThat(shard.history().positions().oldestStamp()).isGreaterThanOrEqualTo(stayStamp);
+
+    erase(order(23, 24));
+
+    assertThat(alertSeqs()).containsExactly(5L, 10L, 15L);
   }
 
   @ParameterizedTest

@@ -22,6 +22,7 @@ import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.record.Archive;
 import dev.waypost.record.Dossiers;
+import dev.waypost.record.KeptExits;
 import dev.waypost.record.Recomputed;
 import dev.waypost.record.ReviewVerdict;
 import dev.waypost.record.Reviewer;
@@ -147,7 +148,9 @@ final class VanShard {
         order.device() == null ? Set.of() : ErasureNotes.openEpisodes(engine(), order);
     return new Command.RemoveVisits(
         order.id(),
-        ErasedVisits.of(logged(order), history().visits(), open, from, most, 1).getFirst());
+        ErasedVisits.of(
+                logged(order), history().visits(), open, new KeptExits(host()), from, most, 1)
+            .getFirst());
   }
 
   Erased.Logged logged(Erasure order) {
@@ -183,36 +186,38 @@ final class VanShard {
     return reviewIfDue().orElseThrow();
   }
 
+  private Reviewer.Host host() {
+    return new Reviewer.Host() {
+      @Override
+      public Archive archive() {
+        return new Archive(
+            shard.history(),
+            shard.history().visits(),
+            new EditIndex(zones.catalog()),
+            new Recomputed(shard.notes()),
+            _ -> Long.MIN_VALUE,
+            true);
+      }
+
+      @Override
+      public Dossiers dossiers() {
+        return shard.dossiers();
+      }
+
+      @Override
+      public <T> T betweenEntries(Function<Reviewer.Moment, T> question) {
+        return question.apply(
+            new Reviewer.Moment(
+                shard.engine().queries(),
+                shard.ledger().stamp(),
+                zones.catalog().version(),
+                false));
+      }
+    };
+  }
+
   private Optional<ReviewVerdict> reviewIfDue() throws IOException {
-    var host =
-        new Reviewer.Host() {
-          @Override
-          public Archive archive() {
-            return new Archive(
-                shard.history(),
-                shard.history().visits(),
-                new EditIndex(zones.catalog()),
-                new Recomputed(shard.notes()),
-                _ -> Long.MIN_VALUE,
-                true);
-          }
-
-          @Override
-          public Dossiers dossiers() {
-            return shard.dossiers();
-          }
-
-          @Override
-          public <T> T betweenEntries(Function<Reviewer.Moment, T> question) {
-            return question.apply(
-                new Reviewer.Moment(
-                    shard.engine().queries(),
-                    shard.ledger().stamp(),
-                    zones.catalog().version(),
-                    false));
-          }
-        };
-    return new Reviewer(host)
+    return new Reviewer(host())
         .review(new Reviewer.Case(OPERATOR, "van"), 0, false)
         .map(Reviewer.Result::verdict);
   }
