@@ -117,6 +117,9 @@ public enum Provision {
   /// A counter that wraps on its beat leaves no hole in a late backlog, whatever the places.
   LATE_BACKLOG_IS_WHOLE_ACROSS_A_WRAP(Rules.V6),
 
+  /// With no `seq`, a late backlog that has led up to the end of its hole takes no later row.
+  LATE_BACKLOG_ENDS_WITH_ITS_HOLE(Rules.V6),
+
   /// With no `seq`, a row amid a backlog is no copy for equalling one of a later clock.
   A_BACKLOG_KEEPS_ITS_EQUAL_ROWS(Rules.V6),
 

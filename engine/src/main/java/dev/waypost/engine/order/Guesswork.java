@@ -10,8 +10,6 @@ import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Guess;
-import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +58,6 @@ record Guesswork(World world) {
     if (last != null
         && position.byTime
         && link.stepMillis() < 0
-        && !fillsNextHole(device, last, position)
         && last.metersTo(position)
             > Trail.JITTER_METERS + Trail.ordinaryMeters(Habits.rhythm(device))) {
       long reachMillis = Habits.rhythm(device).reachMillis();
@@ -68,18 +65,6 @@ record Guesswork(World world) {
           LongStream.of(last.toMillis + reachMillis, position.fromMillis - reachMillis);
       name(device, Guess.Cause.ORDER, beside, position);
     }
-  }
-
-  /// Whether a backlog has only run on past the judged position that ends its hole, into the next
-  /// hole. No clock went back then, and a review puts that position in its place.
-  private static boolean fillsNextHole(Device device, Run last, Run position) {
-    List<Run> judged = device.has(Device.LEDGER) ? device.ledger().judged : List.of();
-    return IntStream.range(1, judged.size())
-        .anyMatch(
-            i ->
-                judged.get(i - 1).fromMillis == position.fromMillis
-                    && judged.get(i - 1).toMillis < last.toMillis
-                    && last.toMillis < judged.get(i).fromMillis);
   }
 
   /// For a gap in a late backlog. If another clock has had those times too, the rows that seem to

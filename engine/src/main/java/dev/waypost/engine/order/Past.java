@@ -839,6 +839,9 @@ final class Past {
       if (outage.serial == 0 && position.byTime && position.fromMillis > outage.next.timeMillis) {
         near = near.only(late -> !late.isLone());
       }
+      if (hasLedUpTo(near.below(), outage.to, position)) {
+        continue;
+      }
       Run next = near.above() != null ? near.above() : outage.to;
       if (!near.isEmpty()
           && ((next != null && leadsUpTo(position, next, rhythm))
@@ -850,6 +853,19 @@ final class Past {
       }
     }
     return false;
+  }
+
+  /// Whether a late run and a later position lie on either side of the judged one that ends the
+  /// hole, in time and place. The position then belongs in another hole, however well it follows
+  /// on.
+  private boolean hasLedUpTo(@Nullable Run late, @Nullable Run end, Run position) {
+    return late != null
+        && end != null
+        && position.byTime
+        && late.toMillis < end.fromMillis
+        && end.fromMillis < position.fromMillis
+        && Trail.passes(late, end, position)
+        && world.has(Provision.LATE_BACKLOG_ENDS_WITH_ITS_HOLE);
   }
 
   /// Takes a position that is a copy of either end of a late run, if it also joins a held run. That

@@ -44,6 +44,15 @@ final class Trail {
     return meters >= 0 && isStep(meters, strideMeters);
   }
 
+  /// Whether the way from a run's end to a position leads past another's start, and well beyond it.
+  static boolean passes(Run before, Run passed, Run position) {
+    double first = before.metersTo(passed);
+    double beyond = position.metersTo(passed);
+    return first >= 0
+        && beyond > JITTER_METERS
+        && first + beyond <= before.metersTo(position) + JITTER_METERS;
+  }
+
   static boolean isStep(double meters, double strideMeters) {
     return meters <= JITTER_METERS + 1.5 * strideMeters;
   }
