@@ -42,7 +42,11 @@ final class BackupRun {
   private static final String CATALOG = "/v1/backup/catalog";
   private static final int COMPARED_BYTES = 1 << 20;
   private static final int SECONDS_BETWEEN_NOTICES = 60;
-  private static final int TRIES = 3;
+
+  /// So many tries in a row must fetch nothing before a failure counts as lasting. Each change of a
+  /// shard's owner can break one.
+  private static final int TRIES = 10;
+
   private static final int SMALL_BYTES = 1 << 20;
   private static final int MOST_SMALL_FILES = 16;
 
@@ -307,11 +311,13 @@ final class BackupRun {
   }
 
   /// The client asks again only for an answer that has not begun.
-  private static <T> T retried(String what, Step<T> step) throws IOException {
+  private <T> T retried(String what, Step<T> step) throws IOException {
     for (int tries = 1; ; tries++) {
+      int segments = sound.size();
       try {
         return step.run();
       } catch (IOException | RuntimeException e) {
+        tries = sound.size() > segments ? 0 : tries;
         if (tries == TRIES) {
           throw e;
         }

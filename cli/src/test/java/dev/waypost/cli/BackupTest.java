@@ -54,12 +54,14 @@ class BackupTest {
     }
   }
 
-  @Test
-  void aRunThatFailsLeavesNothingThatTheNextCannotUse() throws Exception {
-    var saved = new FolderStore(folder.resolve("saved"));
+  /// A store on which so many writes of one kind of file fail.
+  private static ObjectStore failing(FolderStore saved, String suffix, int times) {
+    var left = new AtomicInteger(times);
     InvocationHandler full =
         (_, method, arguments) -> {
-          if (method.getName().equals("write") && arguments[0].toString().endsWith(".catalog")) {
+          if (method.getName().equals("write")
+              && arguments[0].toString().endsWith(suffix)
+              && left.getAndDecrement() > 0) {
             throw new IOException("the disk is full");
           }
           try {
@@ -68,10 +70,25 @@ class BackupTest {
             throw e.getTargetException();
           }
         };
-    var store =
-        (ObjectStore)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, full);
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            BackupTest.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, full);
+  }
+
+  @Test
+  void itOutlastsSeveralFailuresOfOneShardsCopy() throws Exception {
+    ObjectStore store = failing(new FolderStore(folder.resolve("saved")), ".state", 5);
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.park("van");
+
+      assertThat(BackupRun.take(nodes.client().http(), store).backup().shards()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aRunThatFailsLeavesNothingThatTheNextCannotUse() throws Exception {
+    var saved = new FolderStore(folder.resolve("saved"));
+    ObjectStore store = failing(saved, ".catalog", Integer.MAX_VALUE);
     try (var nodes = new InProcessNodes(folder, 1)) {
       nodes.park("van");
 
