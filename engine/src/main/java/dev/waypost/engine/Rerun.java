@@ -45,6 +45,7 @@ public final class Rerun {
   private long nowMillis = ABSENT;
   private long version;
   private long foreseenVersion;
+  private long doubtedMillis = Long.MAX_VALUE;
 
   /// How far this run's clock is behind the cluster's, during a [#pause].
   private long lagMillis;
@@ -194,8 +195,14 @@ public final class Rerun {
   public boolean takeDoubt() {
     List<ClockDoubt> doubted = pipeline.world.late.doubted();
     boolean any = !doubted.isEmpty();
+    doubted.forEach(doubt -> doubtedMillis = Math.min(doubtedMillis, doubt.fromMillis()));
     doubted.clear();
     return any;
+  }
+
+  /// The earliest time that any doubt so far has touched, or `Long.MAX_VALUE`.
+  public long doubtedMillis() {
+    return doubtedMillis;
   }
 
   /// Has the filter know the receiver as well as it did in another state, but none of its places.

@@ -74,7 +74,8 @@ final class ArrivalClock {
       long lastMillis = live.get(i - 1).timeMillis();
       long millis = live.get(i).timeMillis();
       if (millis < lastMillis - Limits.CLOCK_TOLERANCE_MILLIS
-          && !Times.isWild(millis, lastMillis)) {
+          && !Times.isWild(millis, lastMillis)
+          && !isMerelyLate(i)) {
         faults.add(new Fault(millis, lastMillis));
       }
     }
@@ -91,6 +92,18 @@ final class ArrivalClock {
       }
     }
     return faults;
+  }
+
+  /// Whether its counter and its time put a position in the same gap, though it came at its pace.
+  private boolean isMerelyLate(int at) {
+    SavedRow row = live.get(at);
+    return IntStream.range(1, at)
+        .mapToObj(i -> new Gap(live.get(i - 1), live.get(i)))
+        .anyMatch(
+            gap ->
+                counts(gap, row)
+                    && gap.before.timeMillis() < row.timeMillis()
+                    && row.timeMillis() < gap.after.timeMillis());
   }
 
   /// Those of the positions that did not come live, as far as any gap fits them.

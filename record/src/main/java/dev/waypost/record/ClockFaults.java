@@ -262,11 +262,25 @@ final class ClockFaults {
       // A position that is only just late keeps pace with those on both sides.
       if (start.timeMillis() < end.timeMillis()
           && end.leadMillis() - start.leadMillis() > 2 * SavedRow.JITTER_MILLIS
+          && !fillsGapBefore(came[i], end)
           && keepPace(came, i - 1, -1)
           && keepPace(came, i, 1)) {
         found(end, start);
       }
     }
+  }
+
+  /// Whether a row is merely late. Its counter then puts it just where its time does, and with none
+  /// it goes on from the row before.
+  private boolean fillsGapBefore(int at, SavedRow end) {
+    SavedRow row = rows.get(at);
+    return row.seq() == ABSENT
+        ? isJoined(at)
+        : at > 0
+            && rows.get(at - 1).seq() < row.seq()
+            && row.seq() < rows.get(at + 1).seq()
+            && row.seq() < end.seq()
+            && !areOfTwoBoots(row, end);
   }
 
   /// Whether the positions from one on, or up to it, came as they were taken. That takes seconds to

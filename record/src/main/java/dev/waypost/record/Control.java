@@ -22,6 +22,7 @@ final class Control {
   private static final class Group {
     final List<Visit> found = new ArrayList<>();
     final List<Visit> control = new ArrayList<>();
+    final List<Visit> reviewed = new ArrayList<>();
     final List<Visit> witnessed = new ArrayList<>();
     final List<Visit> published = new ArrayList<>();
     final List<Visit> removed = new ArrayList<>();
@@ -63,6 +64,7 @@ final class Control {
 
   private final List<Member> members = new ArrayList<>();
   private boolean hasWitness;
+  private boolean hasReviewed;
 
   /// @param versions the newest of each closed visit, removed ones too
   Control(
@@ -80,6 +82,14 @@ final class Control {
   void hear(List<Visit> witness) {
     witness.forEach(visit -> members.add(new Member(visit, group -> group.witnessed)));
     hasWitness = true;
+  }
+
+  /// Adds the visits of a run that had all live positions, and nothing else that is new. The
+  /// control waits for those that it lacks, so it can meet a revision sooner than the live engine
+  /// did.
+  void compareWith(List<Visit> reviewed) {
+    reviewed.forEach(visit -> members.add(new Member(visit, group -> group.reviewed)));
+    hasReviewed = true;
   }
 
   private List<Group> groups() {
@@ -126,6 +136,7 @@ final class Control {
     for (Group group : groups) {
       boolean stands =
           !group.hasNews()
+              && (!hasReviewed || areAlike(group.found, group.reviewed))
               && group.isAsJudgedLive()
               && !(group.found.isEmpty() && moved.stream().anyMatch(group::overlaps));
       boolean isBorneOut = hasWitness && areAlike(group.witnessed, group.published);

@@ -1,6 +1,7 @@
 package dev.waypost.record;
 
 import dev.waypost.engine.query.DeviceStatus;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
@@ -14,20 +15,39 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Judges one device's gathered track as if every dated revision had been saved in time. Each sound
 /// stretch has a [TrackRun] of its own, and only so much of the track is in memory at once.
 final class HindsightRun {
+  /// What a run is given.
+  private enum Input {
+    ALL,
+    /// No import, and no revision before it was saved.
+    REVIEWED,
+    /// Nor any position that was overtaken.
+    HEARD;
+
+    SavedTrack of(SavedTrack track) {
+      return switch (this) {
+        case ALL -> track;
+        case REVIEWED -> track.only(row -> !row.isImported());
+        case HEARD -> track.asHeard();
+      };
+    }
+  }
+
   private final Recomputation job;
   private final GatheredTracks.Track track;
   private final Archive archive;
   private final Present present;
-  private final boolean isControl;
+  private final Input input;
   private final ZoneCatalog catalog;
   private final Timekeeping timekeeping;
   private final List<TrueVisits.Stretch> stretches = new ArrayList<>();
   private final List<Unjudged> unjudged = new ArrayList<>();
+  private final List<Merge.Period> backlogs = new ArrayList<>();
   private ErasedStretches erased;
   private @Nullable TrackRun run;
   private long firstMillis;
@@ -49,7 +69,7 @@ final class HindsightRun {
   private long warmUp;
 
   HindsightRun(Recomputation job, GatheredTracks.Track track, Archive archive, Present present) {
-    this(job, track, archive, present, false);
+    this(job, track, archive, present, Input.ALL);
   }
 
   private HindsightRun(
@@ -57,8 +77,8 @@ final class HindsightRun {
       GatheredTracks.Track track,
       Archive archive,
       Present present,
-      boolean isControl) {
-    this.isControl = isControl;
+      Input input) {
+    this.input = input;
     this.job = job;
     this.track = track;
     this.archive = archive;
@@ -91,7 +111,7 @@ final class HindsightRun {
           endRun(TrueVisits.Edge.FAULT, nowMillis);
           noteFault(faultMillis, sound.soundFromMillis());
         }
-        play(isControl ? sound.asHeard() : sound);
+        play(input.of(sound));
         faultMillis = sound.soundUntilMillis();
       }
     }
@@ -101,13 +121,13 @@ final class HindsightRun {
         stretches,
         Math.min(job.toMillis() - 1, knownMillis),
         erased,
-        judgesOtherwise(),
+        null,
         null,
         whole == null ? null : witness(whole, nowMillis));
   }
 
   /// A strict engine has no filter that remembers, and none has judged imported positions live.
-  private boolean judgesOtherwise() {
+  boolean judgesOtherwise() {
     boolean isStrict = catalog.operator(job.operator()).settings(catalog.version()).strict();
     return hasLive && !isStrict && !hasFault && !knowsAll() && oldestRules.compareTo(Rules.V4) > 0;
   }
@@ -122,7 +142,7 @@ final class HindsightRun {
   /// See [Control#hear]. Imported positions have no arrival by which they could be played.
   private @Nullable List<Visit> witness(Window window, long nowMillis)
       throws UnreviewableException {
-    if (!isControl || !hasFault || !window.positions(true).isEmpty()) {
+    if (input != Input.HEARD || !hasFault || !window.positions(true).isEmpty()) {
       return null;
     }
     var through = new TrackRun(archive, present, timekeeping, job.catalogVersion());
@@ -144,7 +164,17 @@ final class HindsightRun {
   @Nullable HindsightRun control() {
     return oldestRules == Rules.V4 && hasAllInput()
         ? null
-        : new HindsightRun(job, track, archive, present, true);
+        : new HindsightRun(job, track, archive, present, Input.HEARD);
+  }
+
+  /// A run with the input that reviews have had.
+  HindsightRun asReviewed() {
+    return new HindsightRun(job, track, archive, present, Input.REVIEWED);
+  }
+
+  /// See [SavedTrack#backlogs]. Only a run [#asReviewed] notes them.
+  List<Merge.Period> backlogs() {
+    return backlogs;
   }
 
   /// Cuts the track's period into parts of about `rows` positions.
@@ -182,10 +212,15 @@ final class HindsightRun {
       return;
     }
     if (run == null) {
-      run = new TrackRun(archive, present, timekeeping, isControl ? 0 : job.catalogVersion());
+      run =
+          new TrackRun(
+              archive, present, timekeeping, input == Input.ALL ? job.catalogVersion() : 0);
       firstMillis = sound.rows().getFirst().timeMillis();
     }
     run.play(sound);
+    if (input == Input.REVIEWED) {
+      backlogs.addAll(sound.backlogs(mayBeUnreviewed()));
+    }
     erased = erased.along(sound);
     last = sound.rows().getLast();
     knownMillis = Math.max(knownMillis, job.lastMillisOf(sound.rows()));
@@ -194,6 +229,23 @@ final class HindsightRun {
     hasLive |= !sound.rows().stream().allMatch(SavedRow::isImported);
     beginsImported |= positions == 0 && sound.rows().getFirst().isImported();
     positions += sound.rows().size();
+  }
+
+  /// What a review gives up is named for a day, and earlier releases gave up more without a word.
+  private Predicate<SavedRow> mayBeUnreviewed() {
+    long sinceMillis = present.nowMillis() - Limits.DAY;
+    List<Unjudged> named =
+        Unjudged.since(archive.recomputed().notes(), job.operator(), sinceMillis).stream()
+            .filter(stretch -> stretch.device().equals(track.device()))
+            .toList();
+    return row ->
+        row.rules() != Rules.CURRENT
+            || row.arrivalMillis() < sinceMillis
+            || named.stream()
+                .anyMatch(
+                    each ->
+                        each.fromMillis() <= row.timeMillis()
+                            && row.timeMillis() <= each.toMillis());
   }
 
   private void endRun(TrueVisits.Edge end, long nowMillis) {

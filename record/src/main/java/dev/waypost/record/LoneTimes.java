@@ -3,22 +3,27 @@ package dev.waypost.record;
 import static dev.waypost.engine.tick.Limits.CLOCK_TOLERANCE_MILLIS;
 
 import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /// Deals with a single wrong time amid sound ones as the live engine does, so that it is no fault
-/// of the clock. With a counter the position keeps its place, and with none it is left out.
+/// of the clock. With a counter the position keeps its place. With none, or one that has stuck, it
+/// is left out.
 final class LoneTimes {
   private LoneTimes() {}
 
   /// @param came positions that came live, in order of arrival
   static List<SavedRow> mended(List<SavedRow> came) {
     List<SavedRow> rows = new ArrayList<>(came.size());
+    boolean hasStuck = false;
     for (int i = 0; i < came.size(); i++) {
       SavedRow row = came.get(i);
+      hasStuck |= sticksAt(came, i);
       if (i == 0 || i + 1 == came.size() || !liesOutside(came.get(i - 1), row, came.get(i + 1))) {
         rows.add(row);
         continue;
@@ -26,6 +31,9 @@ final class LoneTimes {
       SavedRow last = came.get(i - 1);
       SavedRow next = came.get(i + 1);
       if (row.countsOnFrom(last) && next.countsOnFrom(row)) {
+        if (hasStuck) {
+          continue;
+        }
         long stepMillis = (next.timeMillis() - last.timeMillis()) / 2;
         long usualMillis = i > 1 ? last.timeMillis() - came.get(i - 2).timeMillis() : 0;
         rows.add(
@@ -38,6 +46,18 @@ final class LoneTimes {
     }
     placeThoseWithNoFix(rows);
     return rows;
+  }
+
+  /// Whether so many positions have had one number that the engine goes by their times from here.
+  private static boolean sticksAt(List<SavedRow> came, int at) {
+    SavedRow row = came.get(at);
+    return at >= Limits.RESET_POSITIONS
+        && row.seq() != Position.ABSENT
+        && IntStream.range(at - Limits.RESET_POSITIONS, at)
+            .allMatch(
+                i ->
+                    came.get(i).seq() == row.seq()
+                        && came.get(i).timeMillis() < came.get(i + 1).timeMillis());
   }
 
   /// A receiver with no fix may give any time. Such a row still fills its place in the count, so

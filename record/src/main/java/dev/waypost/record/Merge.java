@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /// It works as a three-way merge of texts does. Each enter and exit stays as it was published,
 /// unless the runs with and without the new input differ there.
 final class Merge {
+  /// A late position changes the enters and exits within so many others directly.
+  static final int BESIDE = 2;
+
   enum Side {
     PUBLISHED,
     /// The run with all input.
@@ -35,8 +38,8 @@ final class Merge {
     CONTROL
   }
 
-  /// A period in which the new input changes an enter or exit that the runs misjudge without it.
-  record Guess(long fromMillis, long toMillis) {}
+  /// With both its ends.
+  record Period(long fromMillis, long toMillis) {}
 
   /// Tells the periods in which the run with all input is to be taken at its word.
   @FunctionalInterface
@@ -105,14 +108,22 @@ final class Merge {
       return sum;
     }
 
-    /// Whether the record already has what late positions have changed here.
-    boolean isCorrected() {
+    Hunk before(long millis) {
+      return new Hunk(edges.stream().filter(edge -> edge.millis() < millis).toList());
+    }
+
+    boolean overlaps(Period period) {
+      return period.fromMillis <= toMillis() && fromMillis() <= period.toMillis;
+    }
+
+    /// Whether the record already has what has changed here since one of the runs.
+    boolean isCorrectedSince(Side before) {
       List<Edge> published = of(Side.PUBLISHED);
       return (published.isEmpty()
               || published.stream().map(Edge::visit).anyMatch(Merge::isCorrected))
           && lastRevision(Side.FOUND)
-              <= Math.max(lastRevision(Side.PUBLISHED), lastRevision(Side.CONTROL))
-          && apartMillis(Side.PUBLISHED, Side.FOUND) < apartMillis(Side.PUBLISHED, Side.CONTROL);
+              <= Math.max(lastRevision(Side.PUBLISHED), lastRevision(before))
+          && apartMillis(Side.PUBLISHED, Side.FOUND) < apartMillis(Side.PUBLISHED, before);
     }
 
     /// Whether the live engine drew an exit from a silence, which the track has since filled.
@@ -130,9 +141,13 @@ final class Merge {
   private final long firstMillis;
   private final Trust trust;
   private final UnobservedTime unobserved;
-  private final List<Guess> guesses = new ArrayList<>();
+  private final List<Period> guesses = new ArrayList<>();
   private boolean hasRecounted;
   private boolean heedsEveryChange;
+  private long judgedMillis = Long.MAX_VALUE;
+
+  /// Null unless this is for a recomputation.
+  private @Nullable List<Period> backlogs;
 
   /// @param firstMillis the time of the runs' first position
   Merge(Map<Side, List<Visit>> visits, long firstMillis, Trust trust, UnobservedTime unobserved) {
@@ -142,8 +157,20 @@ final class Merge {
     visits.forEach((side, all) -> sides.put(side, Review.byZone(all)));
   }
 
-  /// For new input that is a back-dated revision. The control may have met it part of the way, in
-  /// another job's period, so a small difference between the runs can stand for a large one.
+  /// For a recomputation. Another may have had its new input already, and reviews have had the late
+  /// positions, unless they lie in these periods.
+  Merge afterReviewsBut(List<Period> unreviewed) {
+    backlogs = unreviewed;
+    return this;
+  }
+
+  /// For runs that may have gone further than the live engine has.
+  Merge withPublishedUpTo(long millis) {
+    judgedMillis = millis;
+    return this;
+  }
+
+  /// For new input that is a back-dated revision, which is no less true for moving an edge little.
   void heedEveryChange() {
     heedsEveryChange = true;
   }
@@ -182,8 +209,8 @@ final class Merge {
     return visits;
   }
 
-  /// Those that [#visits] has had to make.
-  List<Guess> guesses() {
+  /// Where [#visits] has changed an enter or exit that the runs misjudge without the new input.
+  List<Period> guesses() {
     return guesses;
   }
 
@@ -226,11 +253,16 @@ final class Merge {
       return Side.FOUND;
     }
     boolean hasNews = !hunk.areAlike(Side.FOUND, Side.EARLIER);
-    if (!hasNews && (hunk.areAlike(Side.FOUND, Side.CONTROL) || hunk.isCorrected())) {
+    if (hasNews
+        ? backlogs != null && hunk.isCorrectedSince(Side.EARLIER)
+        : hunk.areAlike(Side.FOUND, Side.CONTROL)
+            || hunk.isCorrectedSince(Side.CONTROL)
+            || isLeftToReviews(hunk)) {
       return Side.PUBLISHED;
     }
-    if (hunk.areAlike(Side.PUBLISHED, Side.EARLIER)
-        || hunk.areAlike(Side.PUBLISHED, Side.CONTROL)) {
+    Hunk judged = hunk.before(judgedMillis);
+    if (judged.areAlike(Side.PUBLISHED, Side.EARLIER)
+        || judged.areAlike(Side.PUBLISHED, Side.CONTROL)) {
       return Side.FOUND;
     }
     // The runs misjudge this. A change that is smaller than their error says nothing.
@@ -240,8 +272,17 @@ final class Merge {
         && hunk.lastRevision(Side.FOUND) <= hunk.lastRevision(before)) {
       return Side.PUBLISHED;
     }
-    guesses.add(new Guess(hunk.fromMillis(), hunk.toMillis()));
+    guesses.add(new Period(hunk.fromMillis(), hunk.toMillis()));
     return Side.FOUND;
+  }
+
+  /// For a hunk that only late positions change. A review has the filter's true state, which this
+  /// run lacks, and from afar they can act only through that.
+  private boolean isLeftToReviews(Hunk hunk) {
+    List<Edge> published = hunk.of(Side.PUBLISHED);
+    return backlogs != null
+        && (backlogs.stream().noneMatch(hunk::overlaps)
+            || (!published.isEmpty() && published.stream().allMatch(edge -> edge.visit.amended())));
   }
 
   /// The visit that begins as one does, and ends as another.

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /// Gives a track one counter where imported positions follow live ones. An export has another
 /// counter or none, which the engine would take for a fault of the device.
 final class Numbering {
+  private static final int NO_RESTART = Integer.MAX_VALUE;
+
   private @Nullable SavedRow lastLive;
   private long lastSeq;
 
@@ -21,6 +23,11 @@ final class Numbering {
 
   private boolean countsAlong;
 
+  /// Where the device's counter has restarted among those imported positions or just after them.
+  private int restartAt = NO_RESTART;
+
+  private int nextLiveAt;
+
   /// To be asked for each row in turn.
   Position of(List<SavedRow> rows, int at) {
     SavedRow row = rows.get(at);
@@ -28,6 +35,12 @@ final class Numbering {
     long seq = row.seq();
     boolean counts = live != null && live.seq() != ABSENT;
     boolean isOwn = !row.isImported() || hasOwnCounter(rows, at);
+    if (at == 0 || !rows.get(at - 1).isImported()) {
+      restartAt = live != null && counts && !isOwn ? restartAmong(live, rows, at) : NO_RESTART;
+    }
+    if (at >= restartAt) {
+      return afterRestart(rows, at);
+    }
     if (live != null && !isOwn) {
       if (counts && lastSeq == live.seq() + shift) {
         fillsGap = fillsGap(live, rows, at);
@@ -46,6 +59,24 @@ final class Numbering {
       lastSeq = seq;
     }
     return row.numbered(row.position().epoch(), seq);
+  }
+
+  /// The next live position's number says how many of the imported ones came after a restart.
+  private int restartAmong(SavedRow live, List<SavedRow> rows, int from) {
+    nextLiveAt = nextLive(rows, from);
+    long seq = nextLiveAt < rows.size() ? rows.get(nextLiveAt).seq() : ABSENT;
+    boolean wraps = (char) (live.seq() + nextLiveAt - from + 1) == seq;
+    return seq == ABSENT || seq >= live.seq() || wraps
+        ? NO_RESTART
+        : Math.clamp(nextLiveAt - (seq - 1), from, nextLiveAt);
+  }
+
+  private Position afterRestart(List<SavedRow> rows, int at) {
+    SavedRow next = rows.get(nextLiveAt);
+    lastLive = next;
+    lastSeq = next.seq();
+    shift = 0;
+    return rows.get(at).numbered(next.position().epoch(), next.seq() - (nextLiveAt - at));
   }
 
   /// Whether a run of imported positions has the device's own numbers, which also show its

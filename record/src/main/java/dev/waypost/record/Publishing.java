@@ -99,6 +99,10 @@ public final class Publishing {
     }
 
     Dossier dossier = present.dossier().withStays(present.dossier().stamp(), findings.stays());
+    if (Dossier.diverge(findings.stays()) && dossier.need() == Dossier.Need.NOTHING) {
+      // Only reviews can follow a stay on which the record and the engine disagree.
+      dossier = dossier.inDoubtAt(dossier.stamp(), truth.stretches().getLast().lastMillis());
+    }
     return ReviewVerdict.of(dossier, findings.corrections());
   }
 

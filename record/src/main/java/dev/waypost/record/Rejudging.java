@@ -254,9 +254,16 @@ public final class Rejudging implements AutoCloseable {
       HindsightRun control = comparison.size() == 0 ? null : run.control();
       if (control != null) {
         int before = comparison.size();
-        truth = truth.controlledBy(visitsOf(control));
+        TrueVisits heard = visitsOf(control);
+        truth = truth.controlledBy(heard, run.judgesOtherwise() ? asReviewed(run) : null);
         comparison = truth.compare(job, archive, present);
         noteLostSleep(truth, run, silentMillis, comparison);
+        if (comparison.size() < before && truth.reviewed() == null) {
+          // The control seldom holds a change back, so only then is a third run worth its cost.
+          truth = truth.controlledBy(heard, asReviewed(run));
+          comparison = truth.compare(job, archive, present);
+          noteLostSleep(truth, run, silentMillis, comparison);
+        }
         if (comparison.size() < before
             && run.knowsAll()
             && present.isSettled()
@@ -316,6 +323,11 @@ public final class Rejudging implements AutoCloseable {
 
   private TrueVisits visitsOf(HindsightRun run) throws IOException, UnreviewableException {
     return run.judge(room.rows, lateMillis, keptFromMillis);
+  }
+
+  private ReviewedRun asReviewed(HindsightRun run) throws IOException, UnreviewableException {
+    HindsightRun other = run.asReviewed();
+    return new ReviewedRun(visitsOf(other).visits(), run.judgesOtherwise(), other.backlogs());
   }
 
   /// Of how many sound tracks the [Control] has differed from what the live engine decided.

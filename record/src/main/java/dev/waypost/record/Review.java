@@ -312,7 +312,8 @@ final class Review {
     var runs = new ReviewRuns(archive, present, window, ending);
     if (track.isLive() && !runs.isRecomputed() && !Dossier.diverge(dossier.stays())) {
       long until = ending == Ending.CUT ? liveMillis : Splice.PRESENT;
-      return conclude(new Findings(present, List.of()), since, until, until, Latecomers.NONE);
+      return conclude(
+          new Findings(present, List.of()), since, until, until, Latecomers.NONE, false);
     }
     boolean hasAllPast = isSound && window.isFromFirstPosition();
     boolean lacksPast = !isWarm && !canGoBack && !hasAllPast;
@@ -393,8 +394,10 @@ final class Review {
     Latecomers uncounted = dossier.latecomers().after(countedMillis);
     rightUntil =
         uncounted.equals(Latecomers.NONE) ? rightUntil : Math.min(rightUntil, countedMillis);
+    boolean isRunWaiting = ending == Ending.SILENCE && !Present.isDecided(run.status());
     ReviewVerdict verdict =
-        conclude(findings, since, until, rightUntil, uncounted).withFilter(course.passed());
+        conclude(findings, since, until, rightUntil, uncounted, isRunWaiting)
+            .withFilter(course.passed());
     return lacksPast && merge != null && findings.movesAnyVisit()
         ? naming(merge.guesses(), settled, until, verdict)
         : verdict;
@@ -450,17 +453,17 @@ final class Review {
 
   /// Names the guesses that lie in the period which has been compared.
   private ReviewVerdict naming(
-      List<Merge.Guess> guesses, long after, long until, ReviewVerdict verdict) {
-    List<Merge.Guess> made =
+      List<Merge.Period> guesses, long after, long until, ReviewVerdict verdict) {
+    List<Merge.Period> made =
         guesses.stream()
             .filter(guess -> guess.toMillis() > after && guess.fromMillis() <= until)
             .toList();
     return made.isEmpty() || verdict.leavesUnjudged()
         ? verdict
         : verdict.leaving(
-            made.stream().mapToLong(Merge.Guess::fromMillis).min().orElseThrow(),
+            made.stream().mapToLong(Merge.Period::fromMillis).min().orElseThrow(),
             Math.min(
-                made.stream().mapToLong(Merge.Guess::toMillis).max().orElseThrow(),
+                made.stream().mapToLong(Merge.Period::toMillis).max().orElseThrow(),
                 track.rows().getLast().timeMillis()),
             track.beginsAtFault() ? Unjudged.Cause.CLOCK : Unjudged.Cause.NOT_KEPT);
   }
@@ -611,8 +614,15 @@ final class Review {
             Unjudged.Cause.CLOCK);
   }
 
+  /// @param isRunWaiting whether the run has yet to decide what the live engine has. Another review
+  ///   is then needed even if the device is never heard again
   private ReviewVerdict conclude(
-      Findings findings, int positionsSince, long until, long rightUntil, Latecomers uncounted)
+      Findings findings,
+      int positionsSince,
+      long until,
+      long rightUntil,
+      Latecomers uncounted,
+      boolean isRunWaiting)
       throws UnreviewableException {
     if (track.endsAtFault()) {
       return concludeAtFault(findings, rightUntil);
@@ -645,7 +655,7 @@ final class Review {
             need,
             Math.clamp(rightUntil, Math.min(dossier.fromMillis(), lastMillis), lastMillis),
             leavesSomeOut ? Latecomers.LEFT_OUT : uncounted,
-            isOvertaken ? Dossier.NONE : Present.progressOf(status),
+            isOvertaken || isRunWaiting ? Dossier.NONE : Present.progressOf(status),
             findings.stays()),
         findings.corrections());
   }

@@ -25,9 +25,6 @@ record ReviewMerge(
     @Nullable FilterState state,
     boolean hasOtherRules,
     List<Visit> published) {
-  /// A late position changes the enters and exits within so many others directly.
-  private static final int BESIDE = 2;
-
   /// Whether the run may differ from a timely engine after a time.
   boolean isNeededAfter(long millis) {
     int first = track.countBefore(millis) - Review.REMEMBERED_POSITIONS;
@@ -70,8 +67,8 @@ record ReviewMerge(
     return (from, to) ->
         from > exactMillis
             && (from < holeMillis
-                || unheard.applyAsLong(track.millisBeside(to, BESIDE) + 1)
-                    > unheard.applyAsLong(track.millisBeside(from, -BESIDE)));
+                || unheard.applyAsLong(track.millisBeside(to, Merge.BESIDE) + 1)
+                    > unheard.applyAsLong(track.millisBeside(from, -Merge.BESIDE)));
   }
 
   /// The visits that an erasure has taken only for their earlier versions. The stretch then begins

@@ -112,6 +112,30 @@ record SavedTrack(
     return withoutOvertaken(_ -> true).only(row -> !row.isImported());
   }
 
+  /// The periods in which those of the `suspects` that were overtaken can move an enter or an exit
+  /// directly.
+  List<Merge.Period> backlogs(Predicate<SavedRow> suspects) {
+    List<SavedRow> bounds = firstArrivals();
+    IntPredicate isOvertaken =
+        i ->
+            i < rows.size()
+                && bounds.get(i).number() != rows.get(i).number()
+                && suspects.test(rows.get(i));
+    List<Merge.Period> periods = new ArrayList<>();
+    for (int first = 0, last = 0; first < rows.size(); first = ++last) {
+      if (isOvertaken.test(first)) {
+        while (isOvertaken.test(last + 1)) {
+          last++;
+        }
+        periods.add(
+            new Merge.Period(
+                millisBeside(rows.get(first).timeMillis(), -Merge.BESIDE),
+                millisBeside(rows.get(last).timeMillis(), Merge.BESIDE)));
+      }
+    }
+    return periods;
+  }
+
   /// Whether rules that a run no longer has judged any of it.
   boolean hasOlderRules() {
     return rows.stream().anyMatch(row -> row.rules() != Rules.CURRENT);

@@ -123,7 +123,7 @@ final class SoundStretches {
 
   /// Whether a position with no fix has its place in the sequence where its time puts it.
   private static boolean fits(SavedRow last, SavedRow row) {
-    boolean isUncounted = row.seq() == Position.ABSENT || row.isImported() != last.isImported();
+    boolean isUncounted = !row.countsOnFrom(last);
     if (isUncounted
         && (row.isImported() || last.isImported() || row.number() == last.number() + 1)) {
       return row.timeMillis() - last.timeMillis() <= Limits.LONG_SILENCE_MILLIS;

@@ -74,6 +74,23 @@ record Splice(List<Visit> published, List<Visit> truth, long afterMillis, long u
     return joint == PRESENT ? this : new Splice(published, truth, afterMillis, joint);
   }
 
+  /// Moves the second joint, if that falls short of `until`, on to the last moment at which one
+  /// side leaves just as the other enters. Both are as good as outside there.
+  Splice toLastHandOver(long until) {
+    if (untilMillis >= until) {
+      return this;
+    }
+    Visit lone = disputedAt(until);
+    while (lone != null) {
+      long joint = lone.enteredAtMillis() - 1;
+      lone = disputedAt(joint);
+      if (lone != null && lone.endMillis() == joint + 1) {
+        return new Splice(published, truth, afterMillis, joint);
+      }
+    }
+    return this;
+  }
+
   /// Moves the first joint, if that lies beyond `after`, back to the last moment since `earliest`
   /// at which both were inside. A stay that began before the truth did can then still get another
   /// end.

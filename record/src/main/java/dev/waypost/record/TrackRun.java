@@ -50,6 +50,7 @@ final class TrackRun {
   private long pace = Pace.UNKNOWN;
 
   private long doubtMillis = Long.MIN_VALUE;
+  private long firstDoubtMillis = Long.MAX_VALUE;
   private boolean lacksZones;
 
   /// The times of the last positions before any doubt, which comes some positions after its cause.
@@ -166,9 +167,12 @@ final class TrackRun {
     }
   }
 
-  /// Up to when the track lies well before the first position that the engine has doubted.
+  /// Up to when the track lies well before the first position that the engine has doubted. A few
+  /// positions of a device that reports seldom can span far more than any alert is dated back.
   long soundMillis() {
-    return soundMillis;
+    return run.doubtedMillis() >= firstDoubtMillis
+        ? soundMillis
+        : Math.max(soundMillis, run.doubtedMillis() - Review.DATED_BACK_MILLIS);
   }
 
   long unobservedMillis() {
@@ -281,6 +285,7 @@ final class TrackRun {
     run.setRecorded(turn.isRecorded() || (last != null && last.isRecorded()));
     if (!run.add(position, turn.millis(), turn.version())) {
       doubtMillis = turn.row().timeMillis();
+      firstDoubtMillis = Math.min(firstDoubtMillis, doubtMillis);
     }
     course.follow(
         run, turn.row().timeMillis(), () -> run.engine().queries().filter(operator, device));

@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param stretches in order, with a fault of the clock between each two
 /// @param untilMillis the last time of the job's period
-/// @param judgesOtherwise whether a run of this sound track lacks some of what the live engine had,
-///   or has newer rules
+/// @param reviewed null if it has not been needed
 /// @param control the visits of its [Control], if it has had one
 /// @param witness see [Control#hear]
 record TrueVisits(
@@ -34,7 +33,7 @@ record TrueVisits(
     List<Stretch> stretches,
     long untilMillis,
     ErasedStretches erased,
-    boolean judgesOtherwise,
+    @Nullable ReviewedRun reviewed,
     @Nullable List<Visit> control,
     @Nullable List<Visit> witness) {
   /// What lies beyond an end of a stretch.
@@ -88,6 +87,21 @@ record TrueVisits(
           : decidedMillis;
     }
 
+    /// Whether imported positions may show a live device to be in other zones than the engine has
+    /// it in, as late ones can. It would not put that right by itself, as it does after an edit.
+    private boolean hasLateImports(@Nullable DeviceStatus live) {
+      return hasImports && !endsImported && live != null && !Present.awaitsEdit(live);
+    }
+
+    /// How far a disputed stay may be followed to its end. Positions that were in doubt when the
+    /// track fell silent stop that only if they decide the true stay, and still are.
+    private long lastJointMillis(
+        List<Visit> truth, long untilMillis, long latestMillis, @Nullable DeviceStatus live) {
+      return end == Edge.WHOLE && (isDecided || Splice.at(truth, untilMillis) == null)
+          ? Math.max(latestMillis, Math.min(lastMillis, Present.judgedMillis(live)))
+          : latestMillis;
+    }
+
     private void writeTo(ByteWriter out) {
       write(visits, out);
       out.text(start.name()).i64(firstMillis).text(end.name()).i64(lastMillis).i64(decidedMillis);
@@ -137,12 +151,12 @@ record TrueVisits(
     }
   }
 
-  TrueVisits controlledBy(TrueVisits other) {
+  TrueVisits controlledBy(TrueVisits other, @Nullable ReviewedRun asReviewed) {
     return new TrueVisits(
-        device, stretches, untilMillis, erased, judgesOtherwise, other.visits(), other.witness);
+        device, stretches, untilMillis, erased, asReviewed, other.visits(), other.witness);
   }
 
-  private List<Visit> visits() {
+  List<Visit> visits() {
     return stretches.stream().flatMap(stretch -> stretch.clipped().stream()).toList();
   }
 
@@ -220,8 +234,7 @@ record TrueVisits(
           Review.byZone(
               sifted != null ? sifted : erased.restOf(stretch.visits, standing, archive, present));
       truth.keySet().forEach(zone -> mended.putIfAbsent(zone, List.of()));
-      long latest = stretch.latestMillis(present.status());
-      outcome.reachedMillis = Math.min(untilMillis, latest);
+      outcome.reachedMillis = Math.min(untilMillis, stretch.latestMillis(present.status()));
       for (var zone : mended.entrySet()) {
         List<Visit> ours =
             yielding(
@@ -231,7 +244,8 @@ record TrueVisits(
                 newer);
         // Those that stand are kept out, since a clock that was set back can make them overlap.
         List<Visit> open = without(zone.getValue(), ours);
-        Splice splice = splice(job, stretch, open, without(ours, zone.getValue()), latest, outcome);
+        Splice splice =
+            splice(job, stretch, open, without(ours, zone.getValue()), present.status(), outcome);
         List<Visit> others = replacements(splice, stretch, unobserved);
         others.addAll(without(zone.getValue(), open));
         zone.setValue(splice.resultWith(others));
@@ -273,28 +287,30 @@ record TrueVisits(
       boolean isBackdated,
       Archive archive,
       Present present,
-      Consumer<Merge.Guess> guessed)
+      Consumer<Merge.Period> guessed)
       throws IOException, UnreviewableException {
     if (control == null) {
       return null;
     }
     List<Visit> found = erased.restOf(visits(), standing, archive, present);
     List<Visit> without = erased.restOf(control, standing, archive, present);
-    if (judgesOtherwise) {
-      var merge =
+    List<Visit> earlier =
+        reviewed == null ? found : erased.restOf(reviewed.visits(), standing, archive, present);
+    if (reviewed != null && reviewed.judgesOtherwise()) {
+      Map<Side, List<Visit>> sides =
+          Map.of(
+              Side.PUBLISHED, standing,
+              Side.FOUND, found,
+              Side.EARLIER, earlier,
+              Side.CONTROL, without);
+      Merge merge =
           new Merge(
-              Map.of(
-                  Side.PUBLISHED,
-                  standing,
-                  Side.FOUND,
-                  found,
-                  Side.EARLIER,
-                  found,
-                  Side.CONTROL,
-                  without),
-              stretches.getFirst().firstMillis,
-              Merge.Trust.over(outdated),
-              new UnobservedTime(archive, present));
+                  sides,
+                  stretches.getFirst().firstMillis,
+                  Merge.Trust.over(outdated),
+                  new UnobservedTime(archive, present))
+              .afterReviewsBut(reviewed.backlogs())
+              .withPublishedUpTo(Present.judgedMillis(present.status()));
       if (isBackdated) {
         merge.heedEveryChange();
       }
@@ -303,6 +319,7 @@ record TrueVisits(
       return merged;
     }
     var both = new Control(found, without, standing, versions);
+    both.compareWith(earlier);
     if (witness != null) {
       both.hear(witness);
     }
@@ -345,8 +362,9 @@ record TrueVisits(
       Stretch stretch,
       List<Visit> theirs,
       List<Visit> ours,
-      long decided,
+      @Nullable DeviceStatus live,
       Comparison outcome) {
+    long decided = stretch.latestMillis(live);
     long latest = stretch.end == Edge.FAULT ? Splice.clearOfFault(theirs, ours, decided) : decided;
     boolean knowsAll =
         stretch.start == Edge.WHOLE && Splice.at(theirs, stretch.firstMillis - 1) == null;
@@ -357,7 +375,13 @@ record TrueVisits(
       return new Splice(theirs, ours, after, after);
     }
     long until = Math.min(wanted, latest);
-    Splice splice = Splice.of(theirs, ours, earliest, after, until).reaching(until, latest);
+    Splice splice =
+        Splice.of(theirs, ours, earliest, after, until)
+            .reaching(until, stretch.lastJointMillis(ours, until, latest, live));
+    if (splice.untilMillis() < wanted && latest == Splice.PRESENT && stretch.hasLateImports(live)) {
+      splice = new Splice(theirs, ours, splice.afterMillis(), Splice.PRESENT);
+    }
+    splice = splice.toLastHandOver(until);
     outcome.needsEarlier |= stretch.start == Edge.CUT && splice.afterMillis() > after;
     splice = stretch.start == Edge.FAULT ? splice : splice.reachingBack(earliest, after);
     if (splice.afterMillis() > after) {
@@ -407,7 +431,10 @@ record TrueVisits(
     stretches.forEach(stretch -> stretch.writeTo(out));
     out.i64(untilMillis);
     erased.writeTo(out);
-    out.bool(judgesOtherwise);
+    out.bool(reviewed != null);
+    if (reviewed != null) {
+      reviewed.writeTo(out);
+    }
     writeAny(control, out);
     writeAny(witness, out);
   }
@@ -419,12 +446,12 @@ record TrueVisits(
     }
   }
 
-  private static void write(List<Visit> visits, ByteWriter out) {
+  static void write(List<Visit> visits, ByteWriter out) {
     out.varint(visits.size());
     visits.forEach(visit -> visit.writeTo(out));
   }
 
-  private static List<Visit> readVisits(String device, ByteReader in) {
+  static List<Visit> readVisits(String device, ByteReader in) {
     return Stream.generate(() -> Visit.readFrom(device, in)).limit(in.count()).toList();
   }
 
@@ -435,7 +462,7 @@ record TrueVisits(
         Stream.generate(() -> Stretch.readFrom(device, in)).limit(in.count()).toList(),
         in.i64(),
         ErasedStretches.readFrom(in),
-        in.bool(),
+        in.bool() ? ReviewedRun.readFrom(device, in) : null,
         in.bool() ? readVisits(device, in) : null,
         in.bool() ? readVisits(device, in) : null);
   }

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import static dev.waypost.engine.tick.Limits.SECOND;
 import static dev.waypost.record.Town.OPERATOR;
 import static dev.waypost.record.Van.minute;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,6 +45,62 @@ class ApplyingTest extends WithVan {
     assertThat(preview.unjudged()).isEmpty();
     assertThat(Jobs.apply(shard, job)).isEqualTo(Omissions.NONE);
     assertThat(van.visits()).containsExactly("10 to 20");
+  }
+
+  @Test
+  void soIsOneWhoseExitWasPresumedBeforeTheVanWasHeardAgain() throws IOException {
+    shard.zones.configure(new OperatorSettings(OPERATOR, false));
+    stay(AWAY, 41).driveUntil(31);
+    shard.passUntil(Van.minute(39));
+    Recomputation job = correctTheDock();
+    van.drive(List.of(rows.get(40).withFloor(41)));
+    assertThat(van.visits()).containsExactly("10 to 30");
+
+    Jobs.Preview preview = Jobs.preview(shard, job);
+    assertThat(preview.unjudged()).isEmpty();
+    assertThat(preview.differences()).hasSize(1);
+  }
+
+  @Test
+  void staysThatEndJustAsOneThatGoesOnBeginsAreCorrected() throws IOException {
+    rows.clear();
+    stay(AWAY, 5).stay(STREET, 8).stay(-STREET, 10).stay(STREET, 12).stay(-STREET, 30);
+    driveUntil(30);
+    shard.edit(
+        Zone.of(OPERATOR, "dock", Town.box(-500, -100, 100, 100)).withEffectiveAt(minute(0)));
+
+    assertThat(Jobs.apply(shard, Jobs.begin(shard, minute(0), minute(25))).named())
+        .map(Unjudged::fromMillis)
+        .containsExactly(minute(12));
+    assertThat(van.visits()).containsExactly("8 to 10");
+  }
+
+  /// A run without the overtaken positions waits for them, and meets the revision as it waits.
+  @Test
+  void aStayIsRemovedThoughItsControlWouldStillHaveWaitedAtTheEdit() throws IOException {
+    List<Position> passing = new ArrayList<>();
+    for (int second = 0; second < 60; second++) {
+      double east = second == 36 || second == 37 ? STREET : AWAY;
+      passing.add(
+          Position.of(
+              OPERATOR,
+              Story.DEVICE,
+              second + 1L,
+              minute(0) + SECOND * second,
+              Town.lat(0),
+              Town.lon(east)));
+    }
+    van.drive(passing.subList(0, 30));
+    shard.deliver(
+        passing.subList(30, 38).reversed().stream()
+            .map(position -> new Delivery(position, minute(0) + 37_200))
+            .toList());
+    shard.edit(Van.DOCK.withEffectiveAt(minute(0) + 31_500));
+    van.drive(passing.subList(38, 60));
+    assertThat(shard.settle().visits()).hasSize(1);
+
+    assertThat(van.recompute()).isEmpty();
+    assertThat(shard.visits()).isEmpty();
   }
 
   @ParameterizedTest

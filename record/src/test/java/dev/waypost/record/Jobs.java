@@ -70,7 +70,7 @@ final class Jobs {
     return published(shard, judged).outdated();
   }
 
-  private static Publishing published(LoneShard shard, Rejudging judged) throws IOException {
+  static Publishing published(LoneShard shard, Rejudging judged) throws IOException {
     var publishing = new Publishing(judged);
     while (publishing.nextClaim(0) != null) {
       offer(shard, claim(shard, publishing));

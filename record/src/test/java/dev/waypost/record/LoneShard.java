@@ -52,6 +52,10 @@ final class LoneShard implements Reviewer.Host {
   Reviewer reviewer;
   boolean reviewing = true;
   boolean sparing;
+
+  /// While it is, waits stand and nothing is reviewed.
+  boolean isDown;
+
   private boolean hasRetention;
   long keptFromMillis = Long.MIN_VALUE;
 
@@ -194,7 +198,7 @@ final class LoneShard implements Reviewer.Host {
     if (millis / SEGMENT_MILLIS != nowMillis / SEGMENT_MILLIS) {
       history().cut();
     }
-    Tick tick = Tick.of(millis, millis - nowMillis, zones.catalog().version());
+    Tick tick = Tick.of(millis, isDown ? 0 : millis - nowMillis, zones.catalog().version());
     nowMillis = millis;
     int from = alerts.size();
     for (var asker : engine.recalls().askers(Integer.MAX_VALUE)) {
@@ -212,7 +216,7 @@ final class LoneShard implements Reviewer.Host {
     outcome.reclassifications().forEach(record::reclassified);
     record.judged(tick, true, batch, alerts, from, outcome);
     rows.clear();
-    if (reviewing && nowMillis - reviewedMillis >= 1000) {
+    if (reviewing && !isDown && nowMillis - reviewedMillis >= 1000) {
       reviewedMillis = nowMillis;
       for (Reviewer.Case device : reviewer.due(nowMillis)) {
         reviewer.review(device, nowMillis, sparing).ifPresent(this::log);

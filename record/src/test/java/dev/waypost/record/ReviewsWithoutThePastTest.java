@@ -203,7 +203,7 @@ class ReviewsWithoutThePastTest {
         .toList();
   }
 
-  /// The revision is dated 189.5 s, and was saved at 196 s. Another job's period began at 191 s.
+  /// The revision is dated 189.5 s, and was saved at 196 s. The control has met it from 191 s.
   @Test
   void aBackDatedRevisionMovesAnExitThoughTheControlHasMetItPartOfTheWay() throws Exception {
     LongFunction<List<Visit>> endingAt =

@@ -266,6 +266,25 @@ final class Story {
       int from = random.nextInt(positions.size());
       chosen.set(from, from + 1 + random.nextInt(new int[] {1, 10, 200}[random.nextInt(3)]));
     }
+    return clearOfActs(chosen);
+  }
+
+  /// The index of the first position after a restart of its counter, or 0 if it has none.
+  int firstReboot() {
+    return IntStream.range(1, positions.size())
+        .filter(i -> positions.get(i).seq() == 1)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /// What [#someStretches] would leave of this one.
+  List<Position> clearOfActs(int from, int count) {
+    var chosen = new BitSet();
+    chosen.set(Math.max(1, from), from + count);
+    return clearOfActs(chosen);
+  }
+
+  private List<Position> clearOfActs(BitSet chosen) {
     acts.forEach(act -> chosen.clear(Math.max(0, act.after - 10), act.after + 10));
     chosen.clear(positions.size() - 10, Integer.MAX_VALUE);
     return chosen.stream().mapToObj(positions::get).toList();

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
 import dev.waypost.store.Visit;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,10 +93,9 @@ class TwinsTest {
     hold("garbled", (story, _) -> afterFaults(story));
   }
 
-  /// The recomputation changes nothing, but only since its control gives other unobserved time too.
+  /// In these a counter sticks, and then one time is wrong or the receiver has no fix.
   @ParameterizedTest
   @ValueSource(ints = {10_181, 10_422})
-  @KnownBug("rare-stories-differ-from-their-twins")
   void andItsRunAgreesWithTheLiveEngine(int seed) {
     hold("stray", IntStream.of(seed), (story, _) -> afterFaults(story));
   }
@@ -111,10 +109,17 @@ class TwinsTest {
   /// In these the step lies amid the late positions, the counter restarts there, the clock goes
   /// back into a sleep, or it passes a late position's time twice.
   @ParameterizedTest
-  @ValueSource(
-      ints = {1, 74, 83, 84, 110, 114, 139, 167, 187, 198, 217, 232, 269, 270, 274, 278, 339, 380})
+  @ValueSource(ints = {1, 74, 84, 110, 114, 167, 198, 217, 232, 269, 270, 274, 339, 380})
   void ourOwnClockTellsWhereTheyBelong(int seed) {
-    // The live engine may name its own guess at their order, which excuses no visit here.
+    hold("placed", IntStream.of(seed), (story, _) -> afterStep(story));
+    assertThat(namedAfterAStep).hasValue(0);
+  }
+
+  /// With no `seq`, a backlog has a gap at times that the other clock has had too. The live engine
+  /// names its late alerts as a guess, which excuses no visit here.
+  @ParameterizedTest
+  @ValueSource(ints = {83, 139, 187, 278})
+  void alsoWhereTheLiveEngineHasHadToGuess(int seed) {
     hold(
         "placed",
         IntStream.of(seed),
@@ -277,15 +282,44 @@ class TwinsTest {
         });
   }
 
-  /// The delay of a batch sender shrinks in a sleep, which looks like a leap of its clock.
+  /// The delay of a batch sender shrinks in a sleep, which is just what a leap of a slow clock
+  /// gives. That step is named, as it is for the twin, and the import still corrects what lies
+  /// before it.
   @Test
-  @KnownBug("rare-stories-differ-from-their-twins")
-  void alsoInTheRarestStories() {
-    hold("rarest", IntStream.of(102_181), this::afterImport);
+  void alsoBeforeAStepThatMayBeALeapOfTheClock() {
+    hold(
+        "rarest",
+        IntStream.of(102_181),
+        (story, twin) -> {
+          List<String> named = found(twin, 0, twin.nowMillis());
+          assertThat(named).singleElement().asString().startsWith("CLOCK");
+          return afterImport(story, twin).equals(named) ? List.of() : List.of("other visits");
+        });
   }
 
   @Test
-  @KnownBug("rare-stories-differ-from-their-twins")
+  void alsoIfTheyHaveNoCounterAndSpanAReboot() {
+    var spanning = new AtomicInteger();
+    hold(
+        "reboot",
+        IntStream.range(0, Integer.getInteger("waypost.trips", 120)).filter(TwinsTest::reboots),
+        (story, twin) -> {
+          int reboot = story.firstReboot();
+          List<Position> late = story.clearOfActs(reboot - 1 - story.random.nextInt(20), 40);
+          LoneShard shard = story.tell(folder, story.dated, late);
+          shard.importHistory(Van.exported(late, millis -> millis));
+          recompute(shard);
+          spanning.addAndGet(story.restartsAmong(Set.copyOf(late)) ? 1 : 0);
+          return differences(shard, twin);
+        });
+    assertThat(spanning).hasValueGreaterThan(3);
+  }
+
+  private static boolean reboots(int seed) {
+    return new Story(seed).firstReboot() > 0;
+  }
+
+  @Test
   void alsoIfAnImportMovesAStayThatGoesOnToTheNextBay() {
     hold("open", IntStream.of(661), this::afterImport);
   }
@@ -297,7 +331,6 @@ class TwinsTest {
     }
     LoneShard shard = story.tell(folder, story.dated, late);
     Set<Position> exact = Set.copyOf(late);
-    // A restart counts as one unobserved step, and only the counter can tell where it was.
     boolean counts = story.isWide && (story.restartsAmong(exact) || story.random.nextInt(4) == 0);
     shard.importHistory(
         story.positions.stream()
