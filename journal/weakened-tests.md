@@ -60,12 +60,10 @@ The third reader found `JourneyTest`, `SimulationTest`, `ReferenceModel`, `Hidde
 These objections stand:
 
 - The cap of four threads in `record` and `engine-legacy` removes the load under which `bench --overload` once failed.
-- `TogetherIT` states a margin that avoids a bug.
 - The `platform` workload checks only 1,000 devices of each operator before it gives the extra time.
 - `ManualIT`'s limit of CPU is too wide to catch a fourfold slowdown.
 - The audit's `short_waits` replaces a claim that [was wrong](bugs/audit-forbids-a-documented-delay.md), but allows more for 20 s after any slow read, which cold nodes are likely to have. No exact test of its three stories makes up for that yet.
 - The cap of nine late positions in `HiddenGapTest` is the number of its stragglers, so it shows only that no other position is late.
-- Seed 8204165 of `SimulationTest` fails the new check that plain stragglers are mended, and has not been traced.
 
 Another objection was met: the restored replicas of three simulations never kept outages in memory. Each simulation now has one that does, and another that has no room for them.
 
@@ -92,10 +90,17 @@ A later reader, also a model, found nine tests that had got weaker with no equal
 | `HandOverTest` | The check of order skipped erased devices | It checks them too. Only an enter straight after that device's erasure may lack an exit before it |
 | The poms of `record` and `engine-legacy` | A cap of four threads | The cap is gone. Those tests run beside the manual's examples again, though beneath them, so the load of 185 under which `bench --overload` [once failed](bugs/starved-cluster-does-not-settle.md) does not come back |
 | `Settling` | Slow devices got more time, after only 1,000 devices of each operator had been asked | Every device of an unsettled operator is asked, for as long as that time lasts. The time stays, since a slow device's last position may be held for three intervals and then wait 15 minutes |
-| `TogetherIT` | A retention that grows, a deadline that leaves out faults, and a stated margin | **Not restored.** The first two replaced [claims that are not promised](bugs/together-races-its-own-work.md). See below for the margin |
+| `TogetherIT` | A retention that grows, a deadline that leaves out faults, and a stated margin | The retention is a fixed 200 s again, and no zone states a margin. The deadline still leaves out faults, since it replaced [a claim that is not promised](bugs/together-races-its-own-work.md) |
 | `HiddenGapTest`, `ErasureTwinTest` | Cases became expected failures | Their bugs are fixed, and the marks are gone. `TwinsTest` marks each of its rarest seeds by itself |
 | `RepeatedImportTest` | A case of a postponed date was deleted | It is back, as `soDoesALaterDateOfAShape`, and passes |
 
-We took the margin out of `TogetherIT`, on the guess that [the bug that it hid](bugs/cold-review-moves-settled-exits.md) was gone. In one run, three of the strict operator's trucks then had a wrong stay in the redrawn zone: two that were extra, of 2 and 5 s,
-and one that ended at 251 s in place of 246.5 s. In one run with the margin, on somewhat later code, the laws held. The cause has not been traced, so the margin stays, and may still hide a bug.
-That second run failed for another reason: three faults in a row struck the shard that a backup was copying, and a backup tries a shard three times.
+Without the margin, one run had given a strict operator three wrong stays. A margin does nothing for such an operator, and [the cause](bugs/overlapping-jobs-leave-a-redrawn-visit.md) was in recomputing.
+Another run failed because three faults in a row struck the shard that a backup was copying. A backup now gives up only after ten tries in a row that fetch no segment.
+
+[A second reading](second-reading-of-the-fixes.md) found three more tests slightly weaker.
+
+| Test | Now |
+|---|---|
+| `ReferenceModel` | A plain straggler that follows a mending which changed a visit must be mended, or be reported for a review |
+| `TwinsTest` | Stories 84, 114 and 270 may name nothing, nor may eleven others that the same excuse had covered. Only 83, 139, 187 and 278 may have the live engine's guess at its late alerts named, and their visits must be right with no excuse |
+| `Administrator.replace` | It confirms the disks only if the status prints that command. Otherwise the removal must end by itself |

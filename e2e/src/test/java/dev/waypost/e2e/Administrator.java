@@ -2,6 +2,7 @@ package dev.waypost.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.fleet.faults.Fault;
 import dev.waypost.fleet.faults.Saboteur;
@@ -27,6 +28,7 @@ final class Administrator implements AutoCloseable {
 
   private static final List<Fault> MEANWHILE =
       List.of(Fault.KILL, Fault.RESTART, Fault.PAUSE, Fault.CUT, Fault.CUT_ONE_WAY, Fault.DROP);
+  private static final String CONFIRM_DISKS = "waypost cluster confirm disks";
   private static final long LEFT_ON_A_FULL_DISK = 20 << 20;
 
   private enum Job {
@@ -123,17 +125,22 @@ final class Administrator implements AutoCloseable {
     Shell.Job removal = shell.start("waypost cluster remove " + id + " --wait");
     Thread.sleep(random.nextInt(3_000));
     saboteur.kill(List.of(other), length());
-    // The node that has restarted may wait for the dead one.
+    // The node that has restarted may wait for the dead one, and the status must then say so.
     if (dead) {
-      cluster.await(
-          "serve or ask",
-          status -> status.path("serving").asBoolean() || !status.path("waits").isEmpty());
-      shell.lines("waypost cluster confirm disks");
+      Process removing = removal.process();
+      cluster.await("remove it or ask", status -> !removing.isAlive() || asksAboutDisks(status));
+      if (removing.isAlive()) {
+        shell.lines(CONFIRM_DISKS);
+      }
     }
     removal.output();
     node.kill();
     DurableFiles.deleteTree(node.dataFolder());
     cluster.start(node.index()).awaitHealthy();
+  }
+
+  private static boolean asksAboutDisks(JsonNode status) {
+    return status.path("waits").findValuesAsText("command").contains(CONFIRM_DISKS);
   }
 
   /// Between the two deaths every group needs both of its other replicas, so whichever survives has

@@ -22,9 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -46,8 +44,6 @@ final class Haulier implements AutoCloseable {
 
   private final Instant start;
   private final CalmTime calm;
-  private final Queue<Itinerary.Recompute> unapplied = new ConcurrentLinkedQueue<>();
-  private volatile int undoneSecond;
 
   Haulier(ClientOptions admin, boolean strict, Itinerary itinerary, Instant start, CalmTime calm)
       throws IOException {
@@ -93,22 +89,13 @@ final class Haulier implements AutoCloseable {
           retired.put(retire.device(), secondOf(Instant.now()));
         }
         for (Itinerary.Recompute period : only(Itinerary.Recompute.class, due)) {
-          unapplied.add(period);
           recomputations.add(clerk.submit(() -> recompute(period)));
         }
-        undoneSecond = second;
       }
     }
     for (Future<?> recomputation : recomputations) {
       recomputation.get();
     }
-  }
-
-  /// When the oldest work that it has yet to finish was due, or else the itinerary's end.
-  Instant doneUntil() {
-    int second = undoneSecond;
-    Itinerary.Recompute oldest = unapplied.peek();
-    return timeOf(oldest == null ? second : Math.min(second, oldest.to()));
   }
 
   Instant timeOf(int second) {
@@ -144,13 +131,12 @@ final class Haulier implements AutoCloseable {
     return edits.stream().map(this::feature).collect(joining());
   }
 
-  /// Its margin is wider than any that the filter learns, which takes more track than is kept here.
   private String feature(Edit edit) {
     String job =
         ", \"only_devices\": [\"%s\"], \"effective_until\": \"%s\""
             .formatted(edit.onlyDevice(), timeOf(edit.until()).plusMillis(500));
     return """
-        {"type": "Feature", "id": "%s", "properties": {"radius_m": %d, "exit_margin_m": 40, \
+        {"type": "Feature", "id": "%s", "properties": {"radius_m": %d, \
         "effective_at": "%s"%s}, "geometry": {"type": "Point", "coordinates": [21, %s]}}
         """
         .formatted(
@@ -198,7 +184,7 @@ final class Haulier implements AutoCloseable {
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofSeconds(3))
         .until(() -> recomputeOnce(period), job -> job.required("unjudged_devices").asInt() == 0);
-    unapplied.remove();
+    System.out.printf("%s: %s is applied at %.0f%n", name, period, secondOf(Instant.now()));
   }
 
   /// A recomputation needs the archive and every shard, so the time that faults last does not

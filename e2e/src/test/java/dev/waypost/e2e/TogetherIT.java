@@ -42,8 +42,8 @@ class TogetherIT {
   private static final int SECONDS = Integer.getInteger("waypost.seconds", 300);
 
   private static final String RETENTION =
-      "waypost retention --positions %1$ds --alerts %1$ds --backlog 1s --keep-local 15s --archive s3://%2$s/history"
-          .formatted(Archivist.LEAST_SECONDS, S3Server.BUCKET);
+      "waypost retention --positions 200s --alerts 200s --backlog 1s --keep-local 15s --archive s3://%s/history"
+          .formatted(S3Server.BUCKET);
 
   private static final List<Fault> FAULTS =
       List.of(Fault.KILL, Fault.KILL_TWO, Fault.RESTART, Fault.PAUSE, Fault.CUT, Fault.DROP);
@@ -78,8 +78,7 @@ class TogetherIT {
       Instant start = Instant.now().plusSeconds(3).truncatedTo(ChronoUnit.SECONDS);
       System.out.println("The second 0 is " + start);
       try (var strict = newHaulier(admin, true, start);
-          var usual = newHaulier(admin, false, start);
-          var _ = new Archivist(admin, List.of(strict, usual))) {
+          var usual = newHaulier(admin, false, start)) {
         List<Laws> laws = List.of(new Laws(strict, shell), new Laws(usual, shell));
         List<Future<?>> work = List.of(begin(strict), begin(usual));
         disturb(bed, store, shell, start.plusSeconds(SECONDS - 20L));

@@ -60,6 +60,9 @@ final class ReferenceModel {
   /// The stragglers that the model finds too plain for that, and whether each was mended at once.
   final Map<Long, Boolean> plainStragglers = new TreeMap<>();
 
+  /// The times of the plain ones that were not mended, as a mending had changed a visit after them.
+  final List<Long> leftToReviews = new ArrayList<>();
+
   private final Map<Long, Heard> stragglers = new HashMap<>();
 
   /// How the device stood before each gap, by the index of its last position then.
@@ -191,7 +194,6 @@ final class ReferenceModel {
     ReferenceModel before = beforeGaps.get(index - 1);
     TreeMap<Long, Heard> stretch = new TreeMap<>(taken.tailMap(index - 40));
     if (before == null
-        || index < correctedUpTo
         || stretch.put(index, straggler) != null
         || stretch.size() != last.arrival.index() - index + 41
         || Story.millis(now) - straggler.timeMillis() > 15_000
@@ -255,8 +257,11 @@ final class ReferenceModel {
             && index < last.arrival.index()
             && stragglers.putIfAbsent(heard.timeMillis(), heard) == null;
     boolean plain = straggles && mustBeMended(heard, now);
+    boolean isBesideACorrection = index < correctedUpTo;
     mendWhatIsDue();
-    if (plain) {
+    if (plain && isBesideACorrection && !taken.containsKey(index)) {
+      leftToReviews.add(heard.timeMillis());
+    } else if (plain) {
       plainStragglers.put(index, taken.containsKey(index));
     }
     if (late.collect(heard, now)) {

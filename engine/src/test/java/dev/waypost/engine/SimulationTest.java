@@ -14,7 +14,9 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.model.Alert;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
+import dev.waypost.model.Outcome;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -458,6 +460,7 @@ class SimulationTest {
     Map<Integer, List<Arrival>> bySecond =
         story.arrivals.stream().collect(groupingBy(Arrival::second));
     Map<List<String>, Set<Integer>> editSeconds = new HashMap<>();
+    List<LateStretch> reported = new ArrayList<>();
     Map<List<String>, ReferenceModel> models = new HashMap<>();
     // Time passes before a tick's catalog version and positions are taken in.
     int[] known = {0};
@@ -475,11 +478,10 @@ class SimulationTest {
       known[0] = second;
       List<Arrival> arrivals = bySecond.getOrDefault(second, List.of());
       replica.apply(Tick.of(Story.millis(second), 1_000, replica.versionAt(second)), arrivals);
-      for (Mending each : replica.engine.takeOutcome().mended()) {
-        models
-            .get(List.of(DeviceKey.operator(each.key(), 0), DeviceKey.device(each.key(), 0)))
-            .mendings
-            .add(each);
+      Outcome outcome = replica.engine.takeOutcome();
+      reported.addAll(outcome.late());
+      for (Mending each : outcome.mended()) {
+        models.get(deviceOf(each.key())).mendings.add(each);
       }
       Arrival previous = null;
       for (Arrival arrival : arrivals) {
@@ -508,6 +510,7 @@ class SimulationTest {
     models.forEach(
         (key, model) ->
             assertThat(model.plainStragglers).as("mended of %s", key).doesNotContainValue(false));
+    models.forEach((key, model) -> assertReviewsAreAskedFor(key, model.leftToReviews, reported));
     List<Alert> alerts = replica.finish();
     checkPromises(alerts);
     assertSamePairs(
@@ -520,6 +523,23 @@ class SimulationTest {
             Replica.byPair(
                 models.values().stream().flatMap(model -> model.late.alerts.stream()).toList()));
     return models.values().stream().mapToInt(model -> model.plainStragglers.size()).sum();
+  }
+
+  private static List<String> deviceOf(byte[] key) {
+    return List.of(DeviceKey.operator(key, 0), DeviceKey.device(key, 0));
+  }
+
+  private static void assertReviewsAreAskedFor(
+      List<String> device, List<Long> times, List<LateStretch> reported) {
+    for (long millis : times) {
+      assertThat(reported)
+          .as("what is reported as late, for the straggler of %s at %d", device, millis)
+          .anyMatch(
+              late ->
+                  deviceOf(late.key()).equals(device)
+                      && late.fromMillis() <= millis
+                      && millis <= late.toMillis());
+    }
   }
 
   private static Stream<List<Edit>> histories(Story story, String operator) {

@@ -136,6 +136,20 @@ class VigilTest {
     trip.seconds(6).expect("silent 70 presumed");
   }
 
+  /// A starved node hides a silence of 14 s in this way, with no failure at all.
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void soItHasAfterShortDelaysThatAddUpToASecond(int delays) {
+    silentAfter(10).stay(OUT, 10);
+    for (int second = 0; second < 14; second++) {
+      trip.pass(Duration.ofMillis(300), second < delays ? Set.of(OPERATOR) : Set.of(), Set.of());
+      trip.pass(Duration.ofMillis(700));
+    }
+
+    assertThat(trip.alerts()).hasSize(delays == 3 ? 1 : 0);
+    trip.seconds(15).expect("silent 10 presumed");
+  }
+
   @Test
   void noneIsSilentWhileWeKeepBacklogWaiting() {
     silentAfter(20).stay(OUT, 10).pass(Duration.ofMinutes(5), Set.of(), Set.of(OPERATOR));
