@@ -1,5 +1,6 @@
 package dev.waypost.engine;
 
+import dev.waypost.engine.state.DeviceTable;
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OPERATOR;
 import static dev.waypost.engine.Trip.OUT;
@@ -31,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// What the slices of a shard have in common, and how there come to be sixteen.
+/// What the slices of a shard have in common, and how there come to be eight.
 class SlicesTest {
   private static final int DEVICES = 400;
 
@@ -73,17 +74,17 @@ class SlicesTest {
   }
 
   @Test
-  void aShardHasSixteenSlicesAgainAfterEachSplit() throws IOException {
+  void aShardHasEightSlicesAgainAfterEachSplit() throws IOException {
     second(fleet(OPERATOR, OUT, 1));
-    assertThat(shard.engine.slices()).hasSize(16);
+    assertThat(shard.engine.slices()).hasSize(8);
     List<Engine> before = shard.engine.slices();
 
     SlicedReplica upper = shard.splitAt(SlotRange.SLOTS / 2);
-    assertThat(shard.engine.slices()).isEqualTo(before.subList(0, 8));
-    assertThat(upper.engine.slices()).isEqualTo(before.subList(8, 16));
+    assertThat(shard.engine.slices()).isEqualTo(before.subList(0, 4));
+    assertThat(upper.engine.slices()).isEqualTo(before.subList(4, 8));
 
     second(List.of());
-    assertThat(shard.engine.slices()).hasSize(16);
+    assertThat(shard.engine.slices()).hasSize(8);
     assertThat(shard.engine.count(Counter.DEVICES) + upper.engine.count(Counter.DEVICES))
         .isEqualTo(DEVICES);
   }
@@ -136,6 +137,18 @@ class SlicesTest {
 
     assertThat(alerts).isEqualTo(DEVICES * 50);
     assertThat(ticks).isBetween(alerts / 1_000, alerts / 1_000 + 3);
+  }
+
+  @Test
+  void allSlicesTogetherOverdrawItByNoMoreThanTwoGroupsOfRows() {
+    zones.configure(new OperatorSettings(OPERATOR, true));
+    stackZones(OPERATOR, 20);
+    second(fleet("other", OUT, 1));
+    allowance = new Allowance(1_000, Map.of(), Set.of());
+
+    int alerts = second(IntStream.range(0, 4_000).mapToObj(i -> at(OPERATOR, "d" + i, IN, 1)).toList());
+
+    assertThat(alerts).isBetween(1_000, 1_000 + 2 * DeviceTable.GROUP * 20);
   }
 
   @Test

@@ -61,7 +61,7 @@ class SplitTest {
   void theOwnerHandsItsSlicesOverAsTheyAreOnceEveryFollowerHasACheckpoint() throws IOException {
     start(12_000);
     NodeId owner = cluster.owner(FIRST);
-    await().until(() -> tickedSlices(cluster.replica(owner, FIRST)).size() == 16);
+    await().until(() -> tickedSlices(cluster.replica(owner, FIRST)).size() == 8);
     List<Engine> before = slicesOf(cluster.replica(owner, FIRST));
     long stamp = cluster.replica(owner, FIRST).ledger().stamp();
 
@@ -72,7 +72,7 @@ class SplitTest {
     await().ignoreExceptions().until(() -> slicesOf(cluster.replica(owner, second)) != null);
     // The new shard's first entry halves some of them again.
     assertThat(slicesOf(cluster.replica(owner, second)))
-        .containsAnyElementsOf(before.subList(8, 16));
+        .containsAnyElementsOf(before.subList(4, 8));
     assertThat(IDS)
         .allMatch(id -> cluster.replica(id, FIRST).history().savedStamp() > stamp, "was readied");
     trucks.drive(2);

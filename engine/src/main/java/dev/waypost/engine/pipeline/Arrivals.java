@@ -91,8 +91,9 @@ public final class Arrivals {
   /// The rows from `backlogOffset` on queued as backlog.
   public void take(PositionBatch batch, int backlogOffset) {
     setVersion(world.version);
-    for (int first = 0; first < batch.size(); first += GROUP) {
-      int count = find(batch, first, Math.min(GROUP, batch.size() - first));
+    int stride = world.meter.rowsAtOnce();
+    for (int first = 0; first < batch.size(); first += stride) {
+      int count = find(batch, first, Math.min(stride, batch.size() - first));
       if (world.meter.isAnyQueueing()) {
         count = queueSome(batch, count, backlogOffset);
       }
@@ -110,7 +111,7 @@ public final class Arrivals {
   /// many. Those with a price go one by one, since a group of them could raise millions of alerts.
   int takeQueued(PositionBatch batch, Operator operator, Arrears.Queued job) {
     setVersion(job.version());
-    int stride = job.price() > 0 ? 1 : GROUP;
+    int stride = job.price() > 0 ? 1 : world.meter.rowsAtOnce();
     int taken = 0;
     while (taken < batch.size() && !world.meter.isSpent(operator)) {
       int count = Math.min(stride, batch.size() - taken);

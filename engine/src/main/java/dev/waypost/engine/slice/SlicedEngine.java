@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// A shard's engine as up to about sixteen [Slice]s, which its [Workers] may run at once.
+/// A shard's engine as up to about eight [Slice]s, which its [Workers] may run at once.
 ///
 /// A tick goes through the [Common] engine, and is then dealt to the slices. Their alerts and
 /// outcomes are joined in the order of their slots, so nothing depends on the threads.
@@ -194,11 +194,7 @@ public final class SlicedEngine implements CurrentEngine {
   }
 
   private @Nullable Slice nextToHalve() {
-    Slices slices = common.current();
-    return slices.all().stream()
-        .filter(slice -> slices.isWide(slice) && slice.devices() > fewDevices)
-        .max(Comparator.comparingInt(slice -> slice.slots.size()))
-        .orElse(null);
+    return common.current().widest(fewDevices);
   }
 
   private List<Slice> cut(Slice whole, int slot) throws IOException {

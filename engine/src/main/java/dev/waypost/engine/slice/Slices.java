@@ -1,5 +1,7 @@
 package dev.waypost.engine.slice;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
 import dev.waypost.engine.Engine;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
@@ -9,12 +11,16 @@ import java.util.List;
 
 /// A shard's slices at one moment, in the order of their slots, which they cover with no gap.
 final class Slices {
-  /// A slice is halved until it has no more than one part in so many of its shard's slots.
-  static final int MOST = 16;
+  /// A slice is halved until it has no more than one part in so many of its shard's slots. Twice
+  /// as many would add about 6% to the engine's calm cost, as `journal/slices.md` shows.
+  static final int MOST = 8;
 
   private final List<Slice> all;
   private final List<Engine> engines;
   private final SlotRange slots;
+
+  /// Those with more than their part of the slots, the widest first.
+  private final List<Slice> wide;
 
   /// The number of each slot's slice.
   private final byte[] numbers;
@@ -23,6 +29,11 @@ final class Slices {
     this.all = List.copyOf(all);
     engines = all.stream().map(slice -> slice.engine).toList();
     slots = new SlotRange(all.getFirst().slots.from(), all.getLast().slots.to());
+    wide =
+        all.stream()
+            .filter(slice -> slice.slots.size() > Math.ceilDiv(slots.size(), MOST))
+            .sorted(Comparator.comparingInt(slice -> -slice.slots.size()))
+            .toList();
     numbers = new byte[all.size() == 1 ? 1 : slots.size()];
     for (int i = 1; i < all.size(); i++) {
       SlotRange own = all.get(i).slots;
@@ -63,9 +74,14 @@ final class Slices {
     return at(DeviceKey.slot(operator, device));
   }
 
-  /// Whether a slice has more than its part of the slots.
-  boolean isWide(Slice slice) {
-    return slice.slots.size() > Math.ceilDiv(slots.size(), MOST);
+  /// The slice to be halved next, among those with more than so many devices.
+  @Nullable Slice widest(int fewDevices) {
+    for (Slice slice : wide) {
+      if (slice.devices() > fewDevices) {
+        return slice;
+      }
+    }
+    return null;
   }
 
   Slices replacing(Slice whole, List<Slice> parts) {

@@ -95,6 +95,13 @@ public final class Meter {
     }
   }
 
+  /// How many rows may be taken before credit is looked at again. Every slice may overdraw by so
+  /// many, so theirs are fewer.
+  public int rowsAtOnce() {
+    int slices = shared == null ? 1 : shared.slices();
+    return Math.min(DeviceTable.GROUP, 2 * DeviceTable.GROUP / slices);
+  }
+
   /// Whether [#begin] has stopped an operator's clock, since rows of it are queued.
   public boolean stopsClockOf(Operator operator) {
     return shared == null ? operator.arrears.hasQueue() : shared.stopsClockOf(operator);

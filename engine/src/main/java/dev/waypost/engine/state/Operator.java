@@ -1,5 +1,6 @@
 package dev.waypost.engine.state;
 
+import dev.waypost.engine.tick.Delay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.engine.storage.StateReader;
@@ -17,37 +18,11 @@ public final class Operator {
   private static final int EDITS_REMEMBERED = 10_000;
 
   public final int index;
-  public final String name;
-  public final byte[] nameBytes;
-  public final OperatorZones zones;
-  public boolean strict;
-
-  /// Whether it or one of its zones has ever had `silent_after_s`, so that its devices have a
-  /// [Pulse].
-  public boolean watched;
-
-  // Whether any of its zones has had each.
-  public boolean hasSilenceLimits;
-  public boolean hasSpeedLimits;
-
-  /// See `RollCall`.
-  public boolean awaitsRollCall;
 
   /// 0 for never.
   public long silentAfterMillis;
 
   public long outageWaitMillis;
-
-  /// For positions that state no accuracy, or 0.
-  public int defaultAccuracyDm;
-
-  /// How long the operator's waits have stood still while others' ran.
-  public long pausedMillis;
-
-  // What `World` has looked up of one tick's delays, and which tick that was. They are no state.
-  long leadMillis;
-  long lagMillis;
-  long delaysNumber;
 
   /// See [#setAhead]. It is 0 between ticks, and so is no state.
   private long aheadMillis;
@@ -61,6 +36,20 @@ public final class Operator {
   /// When the `Sweep` last looked at its long-silent devices, by the engine's clock.
   public long sweptDeepAt = Limits.LONG_AGO;
 
+  /// The last version, and the latest moment, whose edits have had their grace from the `Sweep`.
+  public long gracedVersion;
+
+  public long gracedMillis;
+
+  // An ordinary position reads only the fields from here to `zones`. The JVM lays fields out by
+  // size, and those of one size as they are declared, so these take 64 bytes in a row.
+
+  /// The tick whose delays `World` has looked up as [#delay], or 0. Neither is state.
+  long delaysNumber;
+
+  /// How long the operator's waits have stood still while others' ran.
+  public long pausedMillis;
+
   /// The last versions with an undated and with a dated revision of its zones, and the latest
   /// `effective_at` that has come. Unlike [#zones], they are the same on every replica.
   public long lastUndatedVersion;
@@ -68,19 +57,35 @@ public final class Operator {
   public long lastDatedVersion;
   public long latestEffectiveMillis = Long.MIN_VALUE;
 
-  /// The last version, and the latest moment, whose edits have had their grace from the `Sweep`.
-  public long gracedVersion;
-
-  public long gracedMillis;
+  /// For positions that state no accuracy, or 0.
+  public int defaultAccuracyDm;
 
   /// Its devices that have positions yet to be judged.
   public int waiting;
 
+  public boolean strict;
+
+  /// Whether it or one of its zones has ever had `silent_after_s`, so that its devices have a
+  /// [Pulse].
+  public boolean watched;
+
+  // Whether any of its zones has had each.
+  public boolean hasSilenceLimits;
+  public boolean hasSpeedLimits;
+
+  /// See `RollCall`.
+  public boolean awaitsRollCall;
+
   /// Whether its rows go through its [#arrears]. See [Meter].
   public boolean queueing;
 
+  Delay delay = Delay.NONE;
+  public final OperatorZones zones;
+
   public final Arrears arrears = new Arrears();
   public final Tally tally = new Tally();
+  public final String name;
+  public final byte[] nameBytes;
   public final Retired retired = new Retired();
   public final Openings openings = new Openings();
 
@@ -155,7 +160,7 @@ public final class Operator {
 
   /// See `ReadAhead`.
   public long touch() {
-    return pausedMillis + latestEffectiveMillis + (strict ? 1 : 0);
+    return delaysNumber + (strict ? 1 : 0);
   }
 
   public void countReclassified(long version) {

@@ -67,6 +67,10 @@ public final class SharedMeter {
     return accounts.keySet();
   }
 
+  int slices() {
+    return meters.size();
+  }
+
   /// Whether some slice had rows of the operator queued when the tick began.
   boolean stopsClockOf(Operator operator) {
     Account account = accounts.isEmpty() ? null : accounts.get(operator.name);
@@ -96,7 +100,9 @@ public final class SharedMeter {
   /// @return the slices that can go on
   public BitSet dealAgain(long turn) {
     var dealt = new BitSet(0);
-    meters.forEach(meter -> meter.queueing().forEach(operator -> accountOf(operator.name)));
+    for (Meter meter : meters) {
+      meter.queueing().forEach(operator -> accountOf(operator.name));
+    }
     accounts.forEach((name, account) -> dealAgain(name, account, turn, dealt));
     return dealt;
   }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /// What the stages of one engine share: the present moment, the zones, and where results go.
 public final class World {
+  /// So few are taken to their operators. With more, each operator that is heard looks for its own.
+  private static final int FEW_DELAYS = 128;
+
   public final ZoneCatalog catalog;
   public final Revisions revisions;
 
@@ -84,6 +87,10 @@ public final class World {
   private Delay everyonesDelay = Delay.NONE;
   private boolean delaysByName;
   private long delaysNumber;
+
+  /// Whether each operator that had a delay of its own has been given it as the tick began.
+  private boolean areDelaysMarked;
+
   private Pins pinsInUse = new Pins();
 
   /// Null unless the shard has an erasure.
@@ -165,17 +172,20 @@ public final class World {
     delaysNumber++;
     everyonesDelay = newDelays.getOrDefault(Tick.EVERYONE, Delay.NONE);
     delaysByName = newDelays.size() > (newDelays.containsKey(Tick.EVERYONE) ? 1 : 0);
+    areDelaysMarked = newDelays.size() <= FEW_DELAYS;
+    if (delaysByName && areDelaysMarked) {
+      newDelays.keySet().forEach(name -> operators.select(name).forEach(this::lookUpDelay));
+    }
   }
 
   /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
   public long arrivalAt(Operator operator) {
-    return now(operator)
-        + (delaysByName ? delayed(operator).leadMillis : Math.max(0, everyonesDelay.leadMillis()));
+    return now(operator) + Math.max(everyonesDelay.leadMillis(), delayOf(operator).leadMillis());
   }
 
   /// How far the operator's clock is behind the present, because its senders are.
   public long lagMillis(Operator operator) {
-    return delaysByName ? delayed(operator).lagMillis : Math.max(0, everyonesDelay.lagMillis());
+    return Math.max(everyonesDelay.lagMillis(), delayOf(operator).lagMillis());
   }
 
   /// Takes up one device's pins, and puts away the last one's.
@@ -192,15 +202,21 @@ public final class World {
     pinsInUse.putAway(spill);
   }
 
-  /// The operator, with this tick's delays. They are looked up by its name only once.
-  private Operator delayed(Operator operator) {
-    if (operator.delaysNumber != delaysNumber) {
-      Delay own = delays.getOrDefault(operator.name, Delay.NONE);
-      operator.delaysNumber = delaysNumber;
-      operator.leadMillis = Math.max(everyonesDelay.leadMillis(), own.leadMillis());
-      operator.lagMillis = Math.max(everyonesDelay.lagMillis(), own.lagMillis());
+  /// An operator's own. It is looked up by name once in a tick at most, as that misses the cache.
+  private Delay delayOf(Operator operator) {
+    if (!delaysByName) {
+      return Delay.NONE;
     }
-    return operator;
+    if (operator.delaysNumber == delaysNumber) {
+      return operator.delay;
+    }
+    return areDelaysMarked && operator.delaysNumber != 0 ? Delay.NONE : lookUpDelay(operator);
+  }
+
+  private Delay lookUpDelay(Operator operator) {
+    operator.delaysNumber = delaysNumber;
+    operator.delay = delays.getOrDefault(operator.name, Delay.NONE);
+    return operator.delay;
   }
 
   public void count(Counter counter) {
