@@ -190,7 +190,7 @@ public final class Engine implements CurrentEngine {
   public void noteRefusals(Set<String> operators, Tick next) {
     for (String name : operators) {
       for (Operator operator : world.operators.select(name.equals(Tick.EVERYONE) ? null : name)) {
-        operator.refusedAt = world.now(operator) + Math.max(0, next.elapsedMillis());
+        operator.clock.refusedAt = world.now(operator) + Math.max(0, next.elapsedMillis());
       }
     }
   }
@@ -278,7 +278,7 @@ public final class Engine implements CurrentEngine {
   /// Sets an operator's clock ahead for a tick that takes no time, and whose rows are all of
   /// devices that are so far ahead.
   void setAhead(String operator, long millis) {
-    world.operators.select(operator).forEach(each -> each.setAhead(millis));
+    world.operators.select(operator).forEach(each -> each.clock.setAhead(millis));
   }
 
   @Override

@@ -72,7 +72,7 @@ class SlicesSimulationTest {
               Story.millis(second) + (second > Story.SECONDS ? second * 400_000L : 0),
               elapsed,
               plain.versionAt(second),
-              Trip.standstill(second % 200 > 190 ? Set.of("filtered") : Set.of(), elapsed),
+              second % 200 > 190 ? Map.of("filtered", new Delay(elapsed, 3_000, 1_500)) : Map.of(),
               second % 300 > 280 ? Set.of(Tick.EVERYONE) : Set.of(),
               Tick.Portion.UNMETERED);
       List<Arrival> arrivals = bySecond.getOrDefault(second, List.of());
@@ -136,7 +136,10 @@ class SlicesSimulationTest {
     int ticksBehind = 0;
     for (int second = 0; second < Story.SECONDS + 300; second += stride) {
       Tick tick = strained(second, stride, zones.versionAt(second), random);
-      Position retired = random.nextInt(100) == 0 ? story.arrivals.get(second).sent() : null;
+      Position retired =
+          random.nextInt(100) == 0
+              ? story.arrivals.get(second % story.arrivals.size()).sent()
+              : null;
       for (List<SlicedReplica> replicas : shards) {
         for (SlicedReplica each : replicas) {
           each.apply(tick, byTick.getOrDefault(second / stride, List.of()));

@@ -1,6 +1,5 @@
 package dev.waypost.engine;
 
-import dev.waypost.engine.state.DeviceTable;
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OPERATOR;
 import static dev.waypost.engine.Trip.OUT;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.engine.query.DeviceScan;
 import dev.waypost.engine.query.EngineQuestions;
 import dev.waypost.engine.slice.Workers;
+import dev.waypost.engine.state.DeviceTable;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
@@ -143,10 +143,11 @@ class SlicesTest {
   void allSlicesTogetherOverdrawItByNoMoreThanTwoGroupsOfRows() {
     zones.configure(new OperatorSettings(OPERATOR, true));
     stackZones(OPERATOR, 20);
-    second(fleet("other", OUT, 1));
+    second(IntStream.range(0, 4_000).mapToObj(i -> at(OPERATOR, "d" + i, OUT, 1)).toList());
     allowance = new Allowance(1_000, Map.of(), Set.of());
 
-    int alerts = second(IntStream.range(0, 4_000).mapToObj(i -> at(OPERATOR, "d" + i, IN, 1)).toList());
+    int alerts =
+        second(IntStream.range(0, 4_000).mapToObj(i -> at(OPERATOR, "d" + i, IN, 2)).toList());
 
     assertThat(alerts).isBetween(1_000, 1_000 + 2 * DeviceTable.GROUP * 20);
   }

@@ -72,8 +72,8 @@ public final class HandOver {
   }
 
   private static void copy(dev.waypost.legacy.frozen.state.Operator from, Operator to) {
-    to.pausedMillis = from.pausedMillis;
-    to.backlogRefusedAt = from.backlogRefusedAt;
+    to.clock.pausedMillis = from.pausedMillis;
+    to.clock.backlogRefusedAt = from.backlogRefusedAt;
     to.sweptDeepAt = from.sweptDeepAt;
     to.lastUndatedVersion = from.lastUndatedVersion;
     to.lastDatedVersion = from.lastDatedVersion;

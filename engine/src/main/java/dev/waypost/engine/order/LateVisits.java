@@ -298,7 +298,7 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     for (Outage outage : List.copyOf(outages.active)) {
       if (device.has(Device.BEHIND_BACKLOG) || !isSmallGap(outage)) {
-        outage.waitAgainFrom(device.operator().backlogRefusedAt);
+        outage.waitAgainFrom(device.operator().clock.backlogRefusedAt);
       }
       if (outage.hasUnread() && outage.deadline() <= now) {
         Tangle.undo(world, device, outage);

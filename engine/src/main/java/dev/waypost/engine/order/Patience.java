@@ -148,12 +148,12 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
   private long lossStart(Gap gap) {
     return gap.has(Gap.TOGETHER)
         ? gap.narrowedAt()
-        : Math.max(gap.narrowedAt(), device.operator().backlogRefusedAt);
+        : Math.max(gap.narrowedAt(), device.operator().clock.backlogRefusedAt);
   }
 
   private long start(Gap gap) {
     return gap.kind() != Gap.Kind.SMALL || gap.behindBacklog()
-        ? Math.max(gap.openedAt(), device.operator().backlogRefusedAt)
+        ? Math.max(gap.openedAt(), device.operator().clock.backlogRefusedAt)
         : device.waitStart(gap.openedAt());
   }
 

@@ -95,7 +95,10 @@ public final class Schedule {
     long elapsed = Math.max(0, tick.elapsedMillis());
     long end = world.clock + elapsed;
     world.meter.begin(tick.allowance(), elapsed);
-    pause(tick, elapsed);
+    world.setDelays(tick.delays());
+    if (!world.isSlice()) {
+      pause(tick, elapsed);
+    }
     world.releasable = tick.backlog().heldPositions();
     timers.compact(table);
     calendar.noteDates(tick.wallMillis(), end);
@@ -136,21 +139,20 @@ public final class Schedule {
   }
 
   private void pause(Tick tick, long elapsed) {
-    world.setDelays(tick.delays());
     tick.delays()
         .forEach(
             (name, delay) -> {
               if (delay.stoodMillis() > 0) {
                 for (Operator operator : select(name)) {
                   // The meter has stopped the clock of one whose rows are queued.
-                  operator.pausedMillis +=
+                  operator.clock.pausedMillis +=
                       world.meter.stopsClockOf(operator) ? 0 : delay.stoodMillis();
                 }
               }
             });
     for (String name : tick.backlogPausedOperators()) {
       for (Operator operator : select(name)) {
-        operator.backlogRefusedAt = world.now(operator) + elapsed;
+        operator.clock.backlogRefusedAt = world.now(operator) + elapsed;
       }
     }
   }
@@ -185,9 +187,9 @@ public final class Schedule {
   }
 
   private void wake() {
-    long before = device.operator().setAhead(world.ownClocks.aheadMillis(device));
+    long before = device.operator().clock.setAhead(world.ownClocks.aheadMillis(device));
     guarded(wake);
-    device.operator().setAhead(before);
+    device.operator().clock.setAhead(before);
     world.meter.chargePriced(device, Meter.WAKE_WORK);
   }
 

@@ -73,7 +73,7 @@ public final class Silence {
 
   /// Does what is due, and returns when more will be, by the operator's clock.
   long attend(Device device) {
-    long sureAt = device.operator().backlogRefusedAt + SWEEP_GRACE_MILLIS;
+    long sureAt = device.operator().clock.backlogRefusedAt + SWEEP_GRACE_MILLIS;
     if (sureAt > device.now()) {
       // The silence may be a backlog that we refuse, unless the device was live a moment ago.
       boolean behind = device.isBehindEdits();

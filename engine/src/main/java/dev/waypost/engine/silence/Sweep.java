@@ -305,7 +305,7 @@ public final class Sweep {
 
   private News order(Operator operator, long clock, long wallMillis) {
     long lagMillis = world.lagMillis(operator);
-    long at = clock - operator.pausedMillis + lagMillis;
+    long at = clock - operator.clock.pausedMillis + lagMillis;
     var order =
         new Order(
             operator.index,
@@ -440,9 +440,9 @@ public final class Sweep {
 
   private void visit(Device device, Order order) {
     long aheadMillis = world.ownClocks.aheadMillis(device);
-    long before = device.operator().setAhead(aheadMillis);
+    long before = device.operator().clock.setAhead(aheadMillis);
     visitByItsClock(device, aheadMillis == 0 ? order : order.ahead(aheadMillis));
-    device.operator().setAhead(before);
+    device.operator().clock.setAhead(before);
   }
 
   private void visitByItsClock(Device device, Order order) {
@@ -520,7 +520,7 @@ public final class Sweep {
   public void repeat(Device device, long version, Reclassification event) {
     long wallMillis = event.untilMillis();
     Order order = new Order(device.operatorIndex(), 0, 0, 0, version, wallMillis, Reach.FORCED);
-    long before = device.operator().setAhead(world.ownClocks.aheadMillis(device));
+    long before = device.operator().clock.setAhead(world.ownClocks.aheadMillis(device));
     if (isFor(device, order)) {
       if (event.silentMillis() != Position.ABSENT) {
         device.setHeardAt(device.now() - event.silentMillis());
@@ -528,7 +528,7 @@ public final class Sweep {
       silence.reclassify(device, version, wallMillis);
       waits.attend(device);
     }
-    device.operator().setAhead(before);
+    device.operator().clock.setAhead(before);
   }
 
   private static boolean isBehind(Device device, Order order) {

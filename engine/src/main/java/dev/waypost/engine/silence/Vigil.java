@@ -233,7 +233,8 @@ public final class Vigil {
   /// While we keep backlog waiting, a live position may be behind it. While we refuse positions,
   /// none can show that the device is alive.
   private static long dueAt(Device device, Pulse pulse, long limit) {
-    long refusedAt = Math.max(device.operator().backlogRefusedAt, device.operator().refusedAt);
+    long refusedAt =
+        Math.max(device.operator().clock.backlogRefusedAt, device.operator().clock.refusedAt);
     long sureAt = refusedAt + reprieveMillis(device, limit);
     return Math.max(pulse.aliveAt + limit, Math.max(pulse.reprieveEndsAt, sureAt));
   }

@@ -20,6 +20,7 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// What a shard keeps once for all its slices: every operator with its clock, the edits that are
@@ -54,6 +55,7 @@ final class Common implements Schedule.Calendar {
 
   /// Takes its part out of an engine that has been the whole shard.
   static Common takenFrom(Pipeline whole) {
+    whole.world.setDelays(Map.of());
     var own = new Pipeline(whole.world.catalog, Spill.HEAP);
     own.world.rules = whole.world.rules;
     own.world.clock = whole.world.clock;
@@ -104,7 +106,7 @@ final class Common implements Schedule.Calendar {
     world.meter.rest();
     meter.end();
     for (Slice slice : current().all()) {
-      slice.strangers.forEach(world.operators::named);
+      slice.strangers.forEach(own -> own.clock = world.operators.named(own.name).clock);
       slice.strangers.clear();
     }
   }

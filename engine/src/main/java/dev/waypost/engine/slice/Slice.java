@@ -32,7 +32,7 @@ final class Slice implements Schedule.Calendar {
   final JobSweep.News jobNews = new JobSweep.News();
 
   /// The operators that it has met in the present tick, and the shard had not.
-  final List<String> strangers = new ArrayList<>(0);
+  final List<Operator> strangers = new ArrayList<>(0);
 
   private Common common;
 
@@ -66,7 +66,7 @@ final class Slice implements Schedule.Calendar {
   void join(Common shards) {
     common = shards;
     world.meter.share(shards.meter);
-    world.shareDatesOf(shards.world);
+    world.joinShard(shards.world);
   }
 
   void spillTo(Spill shards, double share) {
@@ -78,7 +78,7 @@ final class Slice implements Schedule.Calendar {
   private void meet(Operator own) {
     Operator shared = common.world.operators.find(own.name);
     if (shared == null) {
-      strangers.add(own.name);
+      strangers.add(own);
     } else {
       own.takeAfter(shared);
       pipeline.sweep.takeOrders(common.sweep, shared, own);

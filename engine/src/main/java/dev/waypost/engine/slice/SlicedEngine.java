@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +133,7 @@ public final class SlicedEngine implements CurrentEngine {
     joinAlerts(out);
     common.digestSomeRows(slices.get((int) (ticks++ % slices.size())));
     try {
-      halveSome(tick);
+      halveSome();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -179,7 +178,7 @@ public final class SlicedEngine implements CurrentEngine {
     common.digest.addAlerts(out.array(), from, out.size() - from);
   }
 
-  private void halveSome(Tick tick) throws IOException {
+  private void halveSome() throws IOException {
     long halved = 0;
     for (Slice next = nextToHalve(); next != null; next = nextToHalve()) {
       boolean isItsTurn = halved == 0 && ticks % TICKS_BETWEEN_LARGE_HALVINGS == 0;
@@ -187,9 +186,7 @@ public final class SlicedEngine implements CurrentEngine {
       if (halved > DEVICES_HALVED_IN_TICK && !isItsTurn) {
         return;
       }
-      // The commands that follow a tick go by its delays, which are no part of the state.
-      cut(next, next.slots.split(2).getLast().from())
-          .forEach(half -> half.world.setDelays(tick.delays()));
+      cut(next, next.slots.split(2).getLast().from());
     }
   }
 
@@ -197,7 +194,7 @@ public final class SlicedEngine implements CurrentEngine {
     return common.current().widest(fewDevices);
   }
 
-  private List<Slice> cut(Slice whole, int slot) throws IOException {
+  private void cut(Slice whole, int slot) throws IOException {
     Parcel saved = Parcel.of(whole.engine.capture(), spill);
     List<SlotRange> ranges =
         List.of(new SlotRange(whole.slots.from(), slot), new SlotRange(slot, whole.slots.to()));
@@ -206,7 +203,6 @@ public final class SlicedEngine implements CurrentEngine {
     letGo(whole);
     common.setSlices(common.current().replacing(whole, parts));
     shareSpill();
-    return parts;
   }
 
   /// Keeps what a slice has counted, and has yet to tell.
@@ -290,7 +286,6 @@ public final class SlicedEngine implements CurrentEngine {
   @Override
   public void noteRefusals(Set<String> operators, Tick next) {
     common.engine.noteRefusals(operators, next);
-    slices().forEach(slice -> slice.noteRefusals(operators, next));
   }
 
   @Override

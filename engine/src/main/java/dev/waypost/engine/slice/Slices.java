@@ -1,18 +1,18 @@
 package dev.waypost.engine.slice;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
 import dev.waypost.engine.Engine;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// A shard's slices at one moment, in the order of their slots, which they cover with no gap.
 final class Slices {
-  /// A slice is halved until it has no more than one part in so many of its shard's slots. Twice
-  /// as many would add about 6% to the engine's calm cost, as `journal/slices.md` shows.
+  /// A slice is halved until it has no more than one part in so many of its shard's slots. Twice as
+  /// many would add about 6% to the engine's calm cost, as `journal/slices.md` shows.
   static final int MOST = 8;
 
   private final List<Slice> all;

@@ -219,7 +219,7 @@ public final class Device extends DeviceRow {
   /// When a wait starts that began with a position's arrival at `arrivedAt`: then or, if the device
   /// is sending backlog, once we no longer refuse the rest of it.
   public long waitStart(long arrivedAt) {
-    return has(BEHIND_BACKLOG) ? Math.max(arrivedAt, operator().backlogRefusedAt) : arrivedAt;
+    return has(BEHIND_BACKLOG) ? Math.max(arrivedAt, operator().clock.backlogRefusedAt) : arrivedAt;
   }
 
   /// Says whether its outages need it [#WATCHED].

@@ -69,7 +69,9 @@ public final class Meter {
       for (String name : shared.queueing()) {
         for (Operator operator : world.operators.select(name)) {
           meet(operator);
-          operator.pausedMillis += stopsClockOf(operator) ? elapsedMillis : 0;
+          if (!world.isSlice() && stopsClockOf(operator)) {
+            operator.clock.pausedMillis += elapsedMillis;
+          }
         }
       }
       return;
@@ -78,7 +80,7 @@ public final class Meter {
       Arrears arrears = operator.arrears;
       long debt = Math.min(0, arrears.credit);
       open(operator).credit = debt + Math.max(1, given.workFor(operator.name) / queueing.size());
-      operator.pausedMillis += arrears.hasQueue() ? elapsedMillis : 0;
+      operator.clock.pausedMillis += arrears.hasQueue() ? elapsedMillis : 0;
     }
     for (String name : new TreeSet<>(given.prices().keySet())) {
       Operator operator = world.operators.named(name);

@@ -1,6 +1,5 @@
 package dev.waypost.engine.state;
 
-import dev.waypost.engine.tick.Delay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.engine.storage.StateReader;
@@ -24,15 +23,6 @@ public final class Operator {
 
   public long outageWaitMillis;
 
-  /// See [#setAhead]. It is 0 between ticks, and so is no state.
-  private long aheadMillis;
-
-  /// When we last refused its backlog, by its clock.
-  public long backlogRefusedAt = Limits.LONG_AGO;
-
-  /// When we last refused its positions for a limit or for its sinks, by its clock.
-  public long refusedAt = Limits.LONG_AGO;
-
   /// When the `Sweep` last looked at its long-silent devices, by the engine's clock.
   public long sweptDeepAt = Limits.LONG_AGO;
 
@@ -42,13 +32,7 @@ public final class Operator {
   public long gracedMillis;
 
   // An ordinary position reads only the fields from here to `zones`. The JVM lays fields out by
-  // size, and those of one size as they are declared, so these take 64 bytes in a row.
-
-  /// The tick whose delays `World` has looked up as [#delay], or 0. Neither is state.
-  long delaysNumber;
-
-  /// How long the operator's waits have stood still while others' ran.
-  public long pausedMillis;
+  // size, and those of one size as they are declared, so these take under 64 bytes in a row.
 
   /// The last versions with an undated and with a dated revision of its zones, and the latest
   /// `effective_at` that has come. Unlike [#zones], they are the same on every replica.
@@ -79,7 +63,7 @@ public final class Operator {
   /// Whether its rows go through its [#arrears]. See [Meter].
   public boolean queueing;
 
-  Delay delay = Delay.NONE;
+  public OperatorClock clock = new OperatorClock();
   public final OperatorZones zones;
 
   public final Arrears arrears = new Arrears();
@@ -116,12 +100,11 @@ public final class Operator {
     return changed;
   }
 
-  /// Takes up its clock, and all else that does not depend on its devices, from another engine.
+  /// Shares its clock with another engine, and takes up all else that does not depend on its
+  /// devices.
   public void takeAfter(Operator other) {
     watched = other.watched;
-    pausedMillis = other.pausedMillis;
-    backlogRefusedAt = other.backlogRefusedAt;
-    refusedAt = other.refusedAt;
+    clock = other.clock;
     sweptDeepAt = other.sweptDeepAt;
     lastUndatedVersion = other.lastUndatedVersion;
     lastDatedVersion = other.lastDatedVersion;
@@ -142,17 +125,6 @@ public final class Operator {
         || device.viewTimeMillis() < latestEffectiveMillis;
   }
 
-  /// Has its clock show that of a device which is so far ahead: see [OwnClocks]. Returns how far
-  /// ahead it was.
-  public long setAhead(long millis) {
-    long before = aheadMillis;
-    aheadMillis = millis;
-    pausedMillis -= millis - before;
-    backlogRefusedAt += millis - before;
-    refusedAt += millis - before;
-    return before;
-  }
-
   public void endGrace(long version, long wallMillis) {
     gracedVersion = Math.max(gracedVersion, version);
     gracedMillis = Math.max(gracedMillis, wallMillis);
@@ -160,7 +132,7 @@ public final class Operator {
 
   /// See `ReadAhead`.
   public long touch() {
-    return delaysNumber + (strict ? 1 : 0);
+    return lastUndatedVersion + clock.pausedMillis;
   }
 
   public void countReclassified(long version) {
@@ -171,14 +143,14 @@ public final class Operator {
   }
 
   void writeTo(StateWriter out, Rules rules) {
-    out.bytes.varint(pausedMillis).varint(lastUndatedVersion).varint(lastDatedVersion);
-    out.bytes.signed(latestEffectiveMillis).signed(backlogRefusedAt).signed(sweptDeepAt);
+    out.bytes.varint(clock.pausedMillis).varint(lastUndatedVersion).varint(lastDatedVersion);
+    out.bytes.signed(latestEffectiveMillis).signed(clock.backlogRefusedAt).signed(sweptDeepAt);
     out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
     arrears.writeTo(out);
     retired.writeTo(out);
     out.bytes.varint(gracedVersion).signed(gracedMillis).bool(watched).bool(awaitsRollCall);
     if (rules.has(Provision.REFUSAL_IS_NO_SILENCE)) {
-      out.bytes.signed(refusedAt);
+      out.bytes.signed(clock.refusedAt);
     }
     if (rules.has(Provision.ALERTS_CARRY_DROPPED_ZONES)) {
       openings.writeTo(out.bytes);
@@ -187,11 +159,11 @@ public final class Operator {
 
   void readFrom(StateReader in, Rules rules) {
     ByteReader bytes = in.bytes();
-    pausedMillis = bytes.varint();
+    clock.pausedMillis = bytes.varint();
     lastUndatedVersion = bytes.varint();
     lastDatedVersion = bytes.varint();
     latestEffectiveMillis = bytes.signed();
-    backlogRefusedAt = bytes.signed();
+    clock.backlogRefusedAt = bytes.signed();
     sweptDeepAt = bytes.signed();
     in.each(() -> reclassified.put(bytes.varint(), bytes.varint()));
     arrears.readFrom(in);
@@ -201,7 +173,7 @@ public final class Operator {
     watched = bytes.bool();
     awaitsRollCall = bytes.bool();
     if (rules.has(Provision.REFUSAL_IS_NO_SILENCE)) {
-      refusedAt = bytes.signed();
+      clock.refusedAt = bytes.signed();
     }
     if (rules.has(Provision.ALERTS_CARRY_DROPPED_ZONES)) {
       openings.readFrom(bytes);

@@ -1,7 +1,10 @@
 package dev.waypost.engine.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
+import dev.waypost.engine.tick.Delay;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.Rules;
 import java.util.ArrayList;
@@ -20,6 +23,12 @@ public final class Operators {
   private final List<Operator> all = new ArrayList<>();
   private final Map<String, Operator> byName = new HashMap<>();
   private Consumer<Operator> onAdded = _ -> {};
+
+  /// The present tick's, and the clocks that have been given one.
+  private Map<String, Delay> delays = Map.of();
+
+  private final List<OperatorClock> delayed = new ArrayList<>();
+
   private int numbered;
   private long version;
   private boolean anyWatched;
@@ -67,10 +76,36 @@ public final class Operators {
       byIndex[operator.index] = operator;
       all.add(operator);
       byName.put(name, operator);
+      delay(operator, delays.get(name));
       onAdded.accept(operator);
       anyWatched |= operator.watched;
     }
     return operator;
+  }
+
+  /// Gives each clock its own delay for a tick.
+  void setDelays(Map<String, Delay> newDelays) {
+    delayed.forEach(clock -> clock.delay = Delay.NONE);
+    takeDelays(newDelays);
+    newDelays.forEach((name, delay) -> delay(find(name), delay));
+  }
+
+  /// The same for a slice, whose shard has seen to all the clocks that they share.
+  void takeDelays(Map<String, Delay> newDelays) {
+    delays = newDelays;
+    delayed.clear();
+  }
+
+  private void delay(@Nullable Operator operator, @Nullable Delay delay) {
+    if (operator != null && delay != null) {
+      operator.clock.delay = delay;
+      delayed.add(operator.clock);
+    }
+  }
+
+  /// For a slice, in a shard that has all its operators.
+  void shareClocksOf(Operators shards) {
+    all.forEach(operator -> operator.clock = requireNonNull(shards.find(operator.name)).clock);
   }
 
   /// Takes up the settings of a catalog version, and returns whether they call for a `RollCall`.

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /// How far each device's waits are ahead of its operator's clock. That happens only in the replay
 /// of an export, where one engine has the devices of shards whose waits stood at different times.
-/// The operator's clock is [set ahead][Operator#setAhead] while such a device is attended to.
+/// The operator's clock is [set ahead][OperatorClock#setAhead] while such a device is attended to.
 public final class OwnClocks {
   private final Long2LongMap aheadMillis = new Long2LongOpenHashMap(0);
 

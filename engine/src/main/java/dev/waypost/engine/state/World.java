@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /// What the stages of one engine share: the present moment, the zones, and where results go.
 public final class World {
-  /// So few are taken to their operators. With more, each operator that is heard looks for its own.
-  private static final int FEW_DELAYS = 128;
-
   public final ZoneCatalog catalog;
   public final Revisions revisions;
 
@@ -86,10 +83,9 @@ public final class World {
   private Map<String, Delay> delays = Map.of();
   private Delay everyonesDelay = Delay.NONE;
   private boolean delaysByName;
-  private long delaysNumber;
 
-  /// Whether each operator that had a delay of its own has been given it as the tick began.
-  private boolean areDelaysMarked;
+  /// For a slice, the world that keeps the clocks of its shard.
+  private @Nullable World shards;
 
   private Pins pinsInUse = new Pins();
 
@@ -129,9 +125,19 @@ public final class World {
     return real.lastDates;
   }
 
-  /// For a slice, which need not read the catalog's dates for itself.
-  public void shareDatesOf(World other) {
-    lastDates = other.lastDates;
+  /// Makes this the world of a slice. It goes by the other's clocks, delays and dates from now on.
+  public void joinShard(World other) {
+    if (!other.equals(shards)) {
+      shards = other;
+      lastDates = other.lastDates;
+      operators.shareClocksOf(other.operators);
+      setDelays(other.delays);
+    }
+  }
+
+  /// Whether another world keeps its operators' clocks.
+  public boolean isSlice() {
+    return shards != null;
   }
 
   Rules rulesInForce() {
@@ -163,18 +169,18 @@ public final class World {
 
   /// The operator's clock, which also stands still for our delays to that operator alone.
   public long now(Operator operator) {
-    return clock - operator.pausedMillis;
+    return clock - operator.clock.pausedMillis;
   }
 
   /// Takes up a tick's delays.
   public void setDelays(Map<String, Delay> newDelays) {
     delays = newDelays;
-    delaysNumber++;
     everyonesDelay = newDelays.getOrDefault(Tick.EVERYONE, Delay.NONE);
     delaysByName = newDelays.size() > (newDelays.containsKey(Tick.EVERYONE) ? 1 : 0);
-    areDelaysMarked = newDelays.size() <= FEW_DELAYS;
-    if (delaysByName && areDelaysMarked) {
-      newDelays.keySet().forEach(name -> operators.select(name).forEach(this::lookUpDelay));
+    if (isSlice()) {
+      operators.takeDelays(newDelays);
+    } else {
+      operators.setDelays(newDelays);
     }
   }
 
@@ -202,21 +208,8 @@ public final class World {
     pinsInUse.putAway(spill);
   }
 
-  /// An operator's own. It is looked up by name once in a tick at most, as that misses the cache.
   private Delay delayOf(Operator operator) {
-    if (!delaysByName) {
-      return Delay.NONE;
-    }
-    if (operator.delaysNumber == delaysNumber) {
-      return operator.delay;
-    }
-    return areDelaysMarked && operator.delaysNumber != 0 ? Delay.NONE : lookUpDelay(operator);
-  }
-
-  private Delay lookUpDelay(Operator operator) {
-    operator.delaysNumber = delaysNumber;
-    operator.delay = delays.getOrDefault(operator.name, Delay.NONE);
-    return operator.delay;
+    return delaysByName ? operator.clock.delay : Delay.NONE;
   }
 
   public void count(Counter counter) {
