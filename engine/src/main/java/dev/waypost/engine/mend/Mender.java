@@ -2,6 +2,7 @@ package dev.waypost.engine.mend;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
 import dev.waypost.engine.judge.Borderline;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.order.Sequencer;
@@ -57,17 +58,21 @@ public final class Mender {
   /// Looks at a position that has just come, which goes on to the order stage in any case. Returns
   /// whether it has been mended, and can begin no late visit.
   public boolean offer(Device device, Fix fix) {
-    if (fix.seq >= device.seq()) {
-      return false;
-    }
-    smallGaps.openFor(device, fix);
-    Retrace retrace = Retraces.of(device);
-    if (retrace == null
-        || retrace.isSpent()
+    if (fix.seq >= device.seq()
+        || !device.has(Device.WATCHED | Device.OUTAGES)
         || fix.byTime
         || !fix.ownTime
         || !Sequencer.isOfEpoch(device, fix)
         || Tracker.isUnusable(device, fix)) {
+      return false;
+    }
+    SmallGaps.Since since = smallGaps.onlyGapFor(device, fix);
+    if (since != null && mendAtOnce(device, since, fix)) {
+      return true;
+    }
+    smallGaps.openFor(device, fix);
+    Retrace retrace = device.hasPackedExtras() ? null : Retraces.of(device);
+    if (retrace == null || retrace.isSpent()) {
       return false;
     }
     List<Step> steps = retrace.steps();
@@ -75,24 +80,52 @@ public final class Mender {
     if (index == steps.size() || !precedes(fix.mark(), steps.get(index).fix().mark())) {
       return false;
     }
-    timely.start(device, retrace);
+    timely.start(device, retrace.outset);
     if (!precedes(
         index == 0 ? timely.device.lastMark() : steps.get(index - 1).fix().mark(), fix.mark())) {
       return false;
     }
     if (retrace.straggler == null) {
-      boolean unrevised = !timely.device.isBehindEdits() && !device.has(Device.JOBS);
+      boolean unrevised = isUnrevised(device);
       Fix straggler = inTime(fix, steps.get(index).fix());
-      return mend(device, retrace, steps, straggler)
-          && unrevised
-          && !mayHaveEntered
-          && !timely.hasEnteredBy(straggler.mark())
-          && straggler.compareTo(timely.device.believedMark()) < 0;
+      return mend(device, retrace, steps, straggler) && unrevised && beginsNoVisit(straggler);
     }
     if (retrace.straggler.seq != fix.seq) {
       retrace.spend();
     }
     return false;
+  }
+
+  /// Mends a straggler from its device's notes, if nothing is then left to do for it. Otherwise it
+  /// changes nothing.
+  private boolean mendAtOnce(Device device, SmallGaps.Since since, Fix fix) {
+    Fix next = since.steps().getFirst().fix();
+    timely.start(device, since.outset());
+    Fix straggler = inTime(fix, next);
+    boolean mends =
+        fix.seq == timely.device.seq() + 1
+            && fix.seq == next.seq - 1
+            && precedes(timely.device.lastMark(), fix.mark())
+            && precedes(fix.mark(), next.mark())
+            && isUnrevised(device)
+            && runBoth(device, since.outset(), since.steps(), straggler) != null
+            && canTakeOver(device)
+            && beginsNoVisit(straggler);
+    if (mends) {
+      world.late.addMended(takeOver(device, straggler, false));
+    }
+    return mends;
+  }
+
+  /// For a [#timely] twin that has just been started.
+  private boolean isUnrevised(Device device) {
+    return !timely.device.isBehindEdits() && !device.has(Device.JOBS);
+  }
+
+  private boolean beginsNoVisit(Fix straggler) {
+    return !mayHaveEntered
+        && !timely.hasEnteredBy(straggler.mark())
+        && straggler.compareTo(timely.device.believedMark()) < 0;
   }
 
   /// Tries again with a straggler whose twin had not come to agree with the device.
@@ -101,7 +134,7 @@ public final class Mender {
         device.has(Device.WATCHED) && !GapNotes.has(device) ? Retraces.of(device) : null;
     Fix straggler = retrace == null ? null : retrace.straggler;
     if (retrace != null && straggler != null) {
-      timely.start(device, retrace);
+      timely.start(device, retrace.outset);
       mend(device, retrace, retrace.steps(), straggler);
     }
   }
@@ -113,7 +146,7 @@ public final class Mender {
     if (retrace == null) {
       return;
     }
-    logged.start(device, retrace);
+    logged.start(device, retrace.outset);
     Device outset = logged.device;
     if (survivors.horizon().isAfter(outset.view(new ZoneView()))
         || !Handles.survive(outset, survivors)) {
@@ -151,12 +184,8 @@ public final class Mender {
 
   /// The [#timely] twin must have been started. Returns whether the device took over its state.
   private boolean mend(Device device, Retrace retrace, List<Step> steps, Fix straggler) {
-    world.meter.chargeWork(device, device.episodeCount() / Retraces.EPISODES_PER_WORK);
-    int index = countBefore(straggler, steps);
-    long version = index == 0 ? timely.device.viewVersion() : steps.get(index - 1).version();
-    List<Step> filled = new ArrayList<>(steps);
-    filled.add(index, new Step(straggler, Math.max(version, straggler.undatedVersion)));
-    if (!isRetraced(device, retrace, steps) || !runInTime(device, filled, straggler.mark())) {
+    List<Step> filled = runBoth(device, retrace.outset, steps, straggler);
+    if (filled == null) {
       retrace.spend();
     } else if (!canTakeOver(device)) {
       retrace.straggler = straggler;
@@ -173,8 +202,21 @@ public final class Mender {
     return false;
   }
 
-  private boolean isRetraced(Device device, Retrace retrace, List<Step> steps) {
-    logged.start(device, retrace);
+  /// Has both twins take their steps. Returns those of the [#timely] one, or null if either fails.
+  private @Nullable List<Step> runBoth(
+      Device device, byte[] outset, List<Step> steps, Fix straggler) {
+    world.meter.chargeWork(device, device.episodeCount() / Retraces.EPISODES_PER_WORK);
+    int index = countBefore(straggler, steps);
+    long version = index == 0 ? timely.device.viewVersion() : steps.get(index - 1).version();
+    List<Step> filled = new ArrayList<>(steps);
+    filled.add(index, new Step(straggler, Math.max(version, straggler.undatedVersion)));
+    return isRetraced(device, outset, steps) && runInTime(device, filled, straggler.mark())
+        ? filled
+        : null;
+  }
+
+  private boolean isRetraced(Device device, byte[] outset, List<Step> steps) {
+    logged.start(device, outset);
     for (Step step : steps) {
       if (!logged.take(device, step)) {
         return false;

@@ -37,6 +37,9 @@ final class Twin {
   private final Edits edits;
   private final ZoneView view = new ZoneView();
 
+  /// Its alerts, unless it has raised more since.
+  private List<Alert> decoded = List.of();
+
   Twin(World world) {
     this.world = world;
     aside = world.aside();
@@ -47,11 +50,13 @@ final class Twin {
         new Timeline(aside, new Tracker(aside, new Judge(aside, transitions)), (_, _, _) -> {});
   }
 
-  void start(Device original, Retrace retrace) {
+  /// @param outset see [Retrace#outset]
+  void start(Device original, byte[] outset) {
+    decoded = List.of();
     aside.rows.clear(0);
     aside.alerts.clear();
     device.create(original.key(), 0, original.operator());
-    LoneDevice.readWithoutExtras(device, StateReader.of(retrace.outset));
+    LoneDevice.readWithoutExtras(device, StateReader.of(outset));
     device.set(Device.JOBS, original.has(Device.JOBS));
   }
 
@@ -92,7 +97,10 @@ final class Twin {
   }
 
   List<Alert> alerts() {
-    return aside.alerts.alerts() == 0 ? List.of() : aside.alerts.cursor().drain();
+    if (decoded.size() != aside.alerts.alerts()) {
+      decoded = aside.alerts.cursor().drain();
+    }
+    return decoded;
   }
 
   /// One of its open episodes.

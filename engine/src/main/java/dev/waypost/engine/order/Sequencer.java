@@ -174,6 +174,10 @@ public final class Sequencer {
   /// The same as [#arrive] for a straggler that has been judged in its place, and can show no late
   /// visit.
   public void arriveMended(Device device, Fix fix) {
+    if (GapNotes.has(device)) {
+      smallGaps.fill(device, fix);
+      return;
+    }
     if (!Mishaps.isSound(device, fix)) {
       arrive(device, fix);
       return;

@@ -1,5 +1,9 @@
 package dev.waypost.engine.order;
 
+import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.state.Missed;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
@@ -24,6 +28,9 @@ import java.util.List;
 /// The notes are of gaps within the front, and newer than all of the device's outages. Whatever
 /// looks at its holes, or ends its front, must [#open] them first.
 public final class SmallGaps {
+  /// What a [Retrace] from a noted gap would have.
+  public record Since(byte[] outset, List<Retrace.Step> steps) {}
+
   /// The notes of a device in more zones would be long.
   private static final int MOST_EPISODES = 32;
 
@@ -56,6 +63,33 @@ public final class SmallGaps {
     notes.add(device, new GapNotes.Gap(outset, next, expiresAt, front.loose, front.datedMillis));
     world.meter.chargeWork(device, device.episodeCount() / Retraces.EPISODES_PER_WORK);
     return true;
+  }
+
+  /// What has happened since a device's only noted gap, if a position may be all that it lacks.
+  public @Nullable Since onlyGapFor(Device device, Fix fix) {
+    if (!GapNotes.has(device) || !Mishaps.isSound(device, fix) || !Missed.has(device, fix.seq)) {
+      return null;
+    }
+    List<GapNotes.Note> all = notes.read(device);
+    List<Retrace.Step> steps = new ArrayList<>(all.size());
+    for (GapNotes.Note note : all.subList(1, all.size())) {
+      if (note instanceof GapNotes.Step(Fix step, long version)) {
+        steps.add(new Retrace.Step(step, version));
+      } else if (!(note instanceof GapNotes.Visit)) {
+        return null;
+      }
+    }
+    return all.getFirst() instanceof GapNotes.Gap gap && !steps.isEmpty()
+        ? new Since(gap.outset(), steps)
+        : null;
+  }
+
+  /// Forgets that gap, and counts the straggler that has been judged in it as late.
+  void fill(Device device, Fix straggler) {
+    notes.drop(device);
+    Missed.take(device, straggler.seq);
+    device.countLate(1);
+    world.count(Counter.LATE);
   }
 
   /// Opens a device's notes for a position from before its last, unless that is a plain repeat.

@@ -40,6 +40,11 @@ public final class Missed {
     return device.seq() - seq <= (ofBeats ? 0 : Integer.SIZE);
   }
 
+  /// Whether a `seq` below the last is remembered as given up.
+  public static boolean has(Device device, long seq) {
+    return remembers(device, seq) && (device.missed() >>> (device.seq() - seq - 1) & 1) != 0;
+  }
+
   /// Whether such a `seq` was given up. It is so only once.
   public static boolean take(Device device, long seq) {
     int bit = seq < device.seq() ? 1 << (device.seq() - seq - 1) : 0;
