@@ -5,6 +5,7 @@ import static dev.waypost.engine.Trip.OPERATOR;
 import static dev.waypost.engine.Trip.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.query.DeviceStatus.Wait;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Position;
 import java.io.IOException;
@@ -28,6 +29,31 @@ class GapNotesTest {
     trip.restart().stay(OUT, 1);
     assertThat(bytes() - usualBytes).isBetween(1L, 700L);
     trip.stay(OUT, 3);
+    assertThat(bytes()).isEqualTo(usualBytes);
+  }
+
+  @Test
+  void aPositionThatWaitsAloneTakesAFewBytesAndOutlastsARestart() throws IOException {
+    List<Position> delayed = trip.record(OUT, 1);
+    trip.stay(IN, 1).restart().seconds(1);
+    assertThat(bytes() - usualBytes).isBetween(1L, 100L);
+    assertThat(trip.status().held()).isEqualTo(1);
+    assertThat(trip.status().waits())
+        .containsExactly(
+            new Wait("small_gap", "the positions between seq 8 and 10 (gaps open: 1)", 2_000L));
+    trip.send(delayed).expect("enter A 10");
+    assertThat(bytes()).isEqualTo(usualBytes);
+    assertThat(trip.count(Counter.HELD)).isZero();
+  }
+
+  @Test
+  void aStragglerThatChangesNoVisitLeavesNothingBehind() {
+    List<Position> straggler = trip.record(OUT, 1);
+    trip.stay(OUT, 3).send(straggler).send(straggler);
+    assertThat(trip.engine.outcome().mended()).hasSize(1);
+    assertThat(trip.engine.outcome().late()).isEmpty();
+    assertThat(trip.count(Counter.LATE)).isEqualTo(1);
+    assertThat(trip.count(Counter.DUPLICATES)).isEqualTo(1);
     assertThat(bytes()).isEqualTo(usualBytes);
   }
 

@@ -216,7 +216,9 @@ final class Front {
         wentBack || link.kind() == Link.Kind.RELAPSES ? Recent.MOST : Math.max(0, ledger.wary - 1);
     ledger.rises = fix.byTime || ledger.ignoresCounter ? ledger.rises : 0;
     boolean keepsFront = inStep && sameEpoch && link.stepMillis() <= rhythm.reachMillis();
-    if (!(keepsFront && (link.isClosed() || smallGaps.note(device, front, fix, link)))) {
+    if (keepsFront && !link.isClosed() && smallGaps.mayNote(device, fix, link)) {
+      smallGaps.note(device, fix, front.loose, front.datedMillis);
+    } else if (!(keepsFront && link.isClosed())) {
       smallGaps.open(device);
     }
     int outages = lastOutage(device);

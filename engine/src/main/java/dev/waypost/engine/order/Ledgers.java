@@ -2,6 +2,7 @@ package dev.waypost.engine.order;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
@@ -34,8 +35,24 @@ public final class Ledgers {
       }
       catchUp(ledger.judged.getLast(), device);
     }
+    if (LonePositions.has(device)) {
+      LoneGap.enter(device, ledger);
+    }
     device.set(Device.BUSY, true);
     return ledger;
+  }
+
+  /// Notes that the front of a device that is not busy goes on across a gap. Returns whether it had
+  /// done so before.
+  static boolean loosen(Device device) {
+    Run front = device.has(Device.LEDGER) ? device.ledger().front() : null;
+    boolean was = front == null ? Trait.LOOSE.of(device) == 1 : front.loose;
+    if (front == null) {
+      Trait.LOOSE.set(device, 1);
+    } else {
+      front.loose = true;
+    }
+    return was;
   }
 
   private static Run firstRun(Device device) {
@@ -68,7 +85,7 @@ public final class Ledgers {
   }
 
   /// When the device's last position came, if its clock keeps pace with ours, or else 0.
-  private static long liveArrivalMillis(Device device) {
+  static long liveArrivalMillis(Device device) {
     long millis = device.timeMillis();
     long cameMillis = millis + Pace.lagMillis(device.pace(), device.wallMillis() - millis);
     long offMillis = device.wallMillis() - cameMillis - (device.arrivalAt() - device.heardAt());

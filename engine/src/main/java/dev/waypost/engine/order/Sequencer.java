@@ -3,6 +3,7 @@ package dev.waypost.engine.order;
 import static dev.waypost.model.Position.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.recall.Verdict;
@@ -56,6 +57,7 @@ public final class Sequencer {
   private final InStep inStep;
   private final SteadyUpload steadyUpload;
   private final SmallGaps smallGaps;
+  private final LoneGap loneGap;
 
   public Sequencer(World world, Timeline timeline, LateVisits lateVisits) {
     this.world = world;
@@ -68,12 +70,13 @@ public final class Sequencer {
     vetting = new Vetting(world);
     upload = new Upload(world, front);
     inStep = new InStep(world, front);
+    loneGap = new LoneGap(world, timeline, smallGaps);
     steadyUpload = new SteadyUpload(world, front);
   }
 
   /// Whether a position follows the device's last, with nothing unusual in the way.
   public static boolean isNext(Device device, Fix fix) {
-    int flags = device.flags() & (Device.BUSY | Device.STARTED | Device.BY_TIME);
+    int flags = device.flags() & (Device.BUSY | Device.GAPS | Device.STARTED | Device.BY_TIME);
     boolean follows =
         flags == Device.STARTED
             ? fix.seq == device.seq() + 1
@@ -149,6 +152,12 @@ public final class Sequencer {
   }
 
   private boolean takeInStep(Device device, Fix fix) {
+    if (loneGap.take(device, fix)) {
+      if (fix.seq == device.seq()) {
+        attend(device, device.now());
+      }
+      return true;
+    }
     long seq = fix.seq;
     long timeMillis = fix.timeMillis;
     Gaps.Sent sent = Gaps.Sent.with(fix);
@@ -318,7 +327,7 @@ public final class Sequencer {
   /// When [#attend] has something to do, by the operator's clock.
   public static long deadline(Device device) {
     if (!device.has(Device.BUSY)) {
-      return Limits.NEVER;
+      return device.has(Device.GAPS) ? LoneGap.deadline(device) : Limits.NEVER;
     }
     Ledger ledger = device.ledger();
     if (ledger.doubted != null) {
@@ -347,6 +356,9 @@ public final class Sequencer {
   /// Does what is due by `now`. At the end of time, no more positions will come.
   public void attend(Device device, long now) {
     endUploads();
+    if (LonePositions.has(device) && (deadline(device) > now || loneGap.release(device))) {
+      return;
+    }
     Ledger ledger = Ledgers.open(device);
     List<Run> line = inStep.line(device, ledger);
     if (line == null) {
@@ -573,10 +585,10 @@ public final class Sequencer {
   /// positions taken, they are given up.
   public void recover(Device device) {
     endUploads();
-    if (!device.has(Device.BUSY)) {
+    if (!device.has(Device.BUSY | Device.GAPS)) {
       return;
     }
-    Ledger ledger = device.ledger();
+    Ledger ledger = Ledgers.open(device);
     ledger.failures = ledger.failedWith == ledger.heldPositions() ? ledger.failures + 1 : 1;
     if (ledger.failures > MOST_FAILURES) {
       ledger.held.all().forEach(ledger.held::remove);

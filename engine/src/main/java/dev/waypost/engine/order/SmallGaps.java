@@ -49,20 +49,21 @@ public final class SmallGaps {
     notes = world.rows.notes;
   }
 
-  /// Notes a gap that is about to be given up, if it is small and the device has nothing else to
-  /// attend to. Returns whether it did.
-  boolean note(Device device, Run front, Fix next, Link link) {
-    if (!LateVisits.isSmall(world, device, next, link)
-        || !Retraces.isPlain(device)
-        || device.episodeCount() > MOST_EPISODES
-        || (GapNotes.has(device) ? GapNotes.areFull(device) : device.has(Device.WATCHED))) {
-      return false;
-    }
+  /// Whether a gap that is about to be given up is small, and its device has nothing else to attend
+  /// to.
+  boolean mayNote(Device device, Fix next, Link link) {
+    return LateVisits.isSmall(world, device, next, link)
+        && Retraces.isPlain(device)
+        && device.episodeCount() <= MOST_EPISODES
+        && !(GapNotes.has(device) ? GapNotes.areFull(device) : device.has(Device.WATCHED));
+  }
+
+  /// @param loose that of the front before the gap, as is `datedMillis`
+  void note(Device device, Fix next, boolean loose, long datedMillis) {
     long expiresAt = device.now() + Limits.OUTAGE_WAIT_MILLIS;
     byte[] outset = LoneDevice.withoutExtras(device);
-    notes.add(device, new GapNotes.Gap(outset, next, expiresAt, front.loose, front.datedMillis));
+    notes.add(device, new GapNotes.Gap(outset, next, expiresAt, loose, datedMillis));
     world.meter.chargeWork(device, device.episodeCount() / Retraces.EPISODES_PER_WORK);
-    return true;
   }
 
   /// What has happened since a device's only noted gap, if a position may be all that it lacks.

@@ -134,7 +134,7 @@ public final class Forgetting {
     operator.arrears.overdue.clear(device.index());
     pipeline.world.askers.remove(new Askers.Asker(operator.name, device.name()));
     operator.tally.openPairs -= device.episodeCount();
-    pipeline.world.count(Counter.HELD, device.has(Device.GAPS) ? -device.ledger().waiting : 0);
+    pipeline.world.count(Counter.HELD, -device.waitingPositions());
     if (device.has(Device.WAITING)) {
       operator.waiting--;
       pipeline.world.count(Counter.DEVICES_WAITING, -1);

@@ -1,5 +1,6 @@
 package dev.waypost.engine.pipeline;
 
+import dev.waypost.engine.order.Ledgers;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Judge;
@@ -135,8 +136,8 @@ public final class Pipeline {
     if (device.has(Device.STARTED)) {
       times.accept(device.timeMillis());
     }
-    if (device.has(Device.BUSY)) {
-      device.ledger().heldTimes().forEach(times);
+    if (device.has(Device.BUSY | Device.GAPS)) {
+      Ledgers.open(device).heldTimes().forEach(times);
     }
     if (sentMillis != Position.ABSENT || times.getCount() == 0) {
       times.accept(sentMillis == Position.ABSENT ? world.wallMillis : sentMillis);
@@ -165,6 +166,6 @@ public final class Pipeline {
     device.set(Device.WAITING, false);
     waits.countWaiting(device);
     world.count(Counter.DEVICES);
-    world.count(Counter.HELD, device.has(Device.GAPS) ? device.ledger().waiting : 0);
+    world.count(Counter.HELD, device.waitingPositions());
   }
 }

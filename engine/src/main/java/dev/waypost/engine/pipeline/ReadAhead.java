@@ -129,7 +129,9 @@ final class ReadAhead {
       read += world.rows.touchRow(due[i]);
     }
     read += world.rows.touchExtras(flagged, select(due, count, Device.EXTRAS), false);
-    sum += read + world.rows.episodes.touch(flagged, select(due, count, Device.GAPS));
+    int holding = select(due, count, Device.GAPS);
+    read += world.rows.lonePositions.touch(flagged, holding);
+    sum += read + world.rows.episodes.touch(flagged, holding);
     return count;
   }
 }

@@ -1,5 +1,6 @@
 package dev.waypost.engine.pipeline;
 
+import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Run;
@@ -27,7 +28,9 @@ public final class UndecidedPositions {
   private static long since(Device device, long wallMillis) {
     long since = Long.MAX_VALUE;
     long leadNow = wallMillis - device.now();
-    if (device.heldPositions() > 0) {
+    if (LonePositions.has(device)) {
+      since = device.rows.lonePositions.peek(device).wallMillis;
+    } else if (device.heldPositions() > 0) {
       for (Run run : device.ledger().held.all()) {
         Fix sample = run.rows == null ? null : run.rows.sample();
         since = Math.min(since, run.firstArrivedAt + leadAt(sample, leadNow));

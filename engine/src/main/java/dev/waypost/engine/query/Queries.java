@@ -1,5 +1,7 @@
 package dev.waypost.engine.query;
 
+import dev.waypost.engine.order.Sequencer;
+import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.order.Inquiries;
 import dev.waypost.engine.order.LateVisits;
 import dev.waypost.engine.pipeline.Pipeline;
@@ -226,6 +228,9 @@ public final class Queries implements EngineQuestions {
     }
     if (device.has(Device.BUSY) && device.ledger().awaited != Ledger.Awaited.NOTHING) {
       waits.add(orderWait(device.ledger()));
+    } else if (LonePositions.has(device)) {
+      long seq = device.rows.lonePositions.peek(device).seq;
+      waits.add(gapWait("small_gap", seq, 1, endsIn(Sequencer.deadline(device))));
     }
     if (Inquiries.isAwaited(device)) {
       String detail = "a position that may be a repeat is being looked up in its saved track";
@@ -267,12 +272,17 @@ public final class Queries implements EngineQuestions {
               null);
       case EARLIER_POSITIONS -> new Wait("first_heard", "any positions before seq " + seq, endsIn);
       case OUTAGE, SMALL_GAP, NOTHING ->
-          new Wait(
+          gapWait(
               ledger.awaited == Ledger.Awaited.OUTAGE ? "outage" : "small_gap",
-              "the positions between seq %d and %d (gaps open: %d)"
-                  .formatted(device.seq(), seq, ledger.held.count()),
+              seq,
+              ledger.held.count(),
               endsIn);
     };
+  }
+
+  private Wait gapWait(String reason, long seq, int gaps, @Nullable Long endsIn) {
+    String detail = "the positions between seq %d and %d (gaps open: %d)";
+    return new Wait(reason, detail.formatted(device.seq(), seq, gaps), endsIn);
   }
 
   private long endsIn(long deadline) {

@@ -226,7 +226,7 @@ public final class Fix {
   }
 
   /// The same into another instance, which it returns.
-  static Fix readAfter(Fix base, ByteReader in, Fix fix) {
+  public static Fix readAfter(Fix base, ByteReader in, Fix fix) {
     fix.set(base);
     int flags = in.u8();
     fix.setFlags(flags);

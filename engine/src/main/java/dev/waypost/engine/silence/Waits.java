@@ -19,6 +19,7 @@ import dev.waypost.engine.tick.Counter;
 public final class Waits {
   private static final int MAY_WAIT =
       Device.BUSY
+          | Device.GAPS
           | Device.LEAP
           | Device.SUSPECTS
           | Device.TENTATIVE
@@ -113,8 +114,7 @@ public final class Waits {
 
   /// Judges what waits only until `now`, by the operator's clock, and returns the next deadline.
   public long endWaits(Device device, long now) {
-    if (device.has(Device.BUSY)
-        && (Sequencer.deadline(device) <= now || now == Sequencer.END_OF_TIME)) {
+    if (device.has(Device.BUSY | Device.GAPS) && (Sequencer.deadline(device) <= now || now == Sequencer.END_OF_TIME)) {
       // Positions that were held all through a silence do not end it.
       boolean soon = device.has(Device.SWEEP_SOON);
       sequencer.attend(device, now);

@@ -234,6 +234,9 @@ public final class Device extends DeviceRow {
 
   /// The newest time heard of, in a position that has been taken or is waiting.
   public long newestMillis() {
+    if (LonePositions.has(this)) {
+      return rows.lonePositions.peek(this).timeMillis;
+    }
     Runs held = has(GAPS) ? ledger().held : null;
     return held == null || held.isEmpty()
         ? timeMillis()
@@ -517,7 +520,12 @@ public final class Device extends DeviceRow {
 
   /// How many of its positions the order stage holds.
   public int heldPositions() {
-    return has(BUSY) ? ledger().heldPositions() : 0;
+    return has(BUSY) ? ledger().heldPositions() : has(GAPS) ? 1 : 0;
+  }
+
+  /// How many of them are counted as waiting.
+  public int waitingPositions() {
+    return !has(GAPS) ? 0 : has(BUSY) ? ledger().waiting : 1;
   }
 
   public Leap leap() {

@@ -13,6 +13,7 @@ public enum Part {
   SUSPECTS(Device.SUSPECTS),
   TENTATIVES(Device.TENTATIVE),
   NOTES(Device.WATCHED),
+  LONE_POSITIONS(Device.GAPS),
   WATCHES(Part.UNFLAGGED);
 
   private static final int UNFLAGGED = 0;
@@ -43,7 +44,8 @@ public enum Part {
           case SUSPECTS -> rows.suspects.write(index, out.bytes);
           case TENTATIVES -> rows.tentatives.write(index, out.bytes);
           case NOTES -> rows.notes.write(index, out.bytes);
-          case WATCHES -> rows.watches.write(index, out.bytes);
+          case LONE_POSITIONS -> rows.lonePositions.write(device, out.bytes);
+case WATCHES -> rows.watches.write(index, out.bytes);
           case null -> throw new AssertionError();
         }
       }
@@ -63,7 +65,8 @@ public enum Part {
           case SUSPECTS -> rows.suspects.read(index, in.bytes());
           case TENTATIVES -> rows.tentatives.read(index, in.bytes());
           case NOTES -> rows.notes.read(index, in.bytes());
-          case WATCHES -> rows.watches.read(index, in.bytes());
+          case LONE_POSITIONS -> rows.lonePositions.read(device, in.bytes());
+case WATCHES -> rows.watches.read(index, in.bytes());
           case null -> throw new AssertionError();
         }
       }
@@ -79,7 +82,8 @@ public enum Part {
         case SUSPECTS -> to.suspects.copy(from.suspects, fromIndex, index);
         case TENTATIVES -> to.tentatives.copy(from.tentatives, fromIndex, index);
         case NOTES -> to.notes.copy(from.notes, fromIndex, index);
-        case WATCHES -> {} // A copy raises no notices.
+        case LONE_POSITIONS -> to.lonePositions.copy(from.lonePositions, fromIndex, index);
+case WATCHES -> {} // A copy raises no notices.
         case null -> throw new AssertionError();
       }
     }
@@ -93,7 +97,8 @@ public enum Part {
         case SUSPECTS -> rows.suspects.drop(index);
         case TENTATIVES -> rows.tentatives.drop(index);
         case NOTES -> rows.notes.clear(index);
-        case WATCHES -> rows.watches.forget(index);
+        case LONE_POSITIONS -> rows.lonePositions.drop(index);
+case WATCHES -> rows.watches.forget(index);
         case null -> throw new AssertionError();
       }
     }

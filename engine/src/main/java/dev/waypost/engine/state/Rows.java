@@ -34,6 +34,7 @@ public final class Rows {
   public final Suspects suspects = new Suspects();
   public final Tentatives tentatives;
   public final GapNotes notes = new GapNotes();
+  public final LonePositions lonePositions = new LonePositions();
 
   /// See [ShortVersions].
   final long firstVersion;
@@ -75,6 +76,7 @@ public final class Rows {
     suspects.reserve(capacity);
     tentatives.reserve(capacity);
     notes.reserve(capacity);
+    lonePositions.reserve(capacity);
     longKeys = Arrays.copyOf(longKeys, capacity);
     Arrays.fill(longKeys, old, capacity, NO_KEY);
   }

@@ -32,6 +32,9 @@ public final class Tally {
     countOverflow(device, sign);
     countWatches(device, sign);
     countPacked(device, sign);
+    if (LonePositions.has(device)) {
+      countLone(device, sign);
+    }
     countJobs(sign * JobZones.heapBytes(device));
     countNotes(sign * device.rows.notes.heapBytes(device.index()));
   }
@@ -51,7 +54,14 @@ public final class Tally {
     extraBytes += bytes;
   }
 
-  /// The same for their [GapNotes].
+  /// Counts one of the [LonePositions] in or out.
+  void countLone(Device device, int sign) {
+    heldPositions += sign;
+    openGaps += sign;
+    extraBytes += (long) sign * device.rows.lonePositions.heapBytes(device.index());
+  }
+
+  /// Counts a change in what its devices' [GapNotes] take.
   void countNotes(long bytes) {
     extraBytes += bytes;
   }
