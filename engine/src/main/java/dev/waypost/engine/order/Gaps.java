@@ -87,8 +87,9 @@ final class Gaps {
         && !isAwaited(run == null ? ledger.front() : run, after, costs)) {
       after = null;
     }
-    if (run != null && after != null && taken.above() == null) {
-      after = nextByNumber(ledger, run, after);
+    Run own = run == null && device.follows(Provision.LOSSES_ARE_SMALL_GAPS) ? ledger.front() : run;
+    if (own != null && after != null && taken.above() == null) {
+      after = nextByNumber(ledger, own, after);
     }
     Gap filled = taken.above() != null ? taken.above() : after == null ? null : after.gap;
     Run lower = before == null ? ledger.front() : before;
