@@ -2,7 +2,6 @@ package dev.waypost.engine.mend;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
 import dev.waypost.engine.judge.Borderline;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.order.Sequencer;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// Has a device go on as if a straggler had come in time. Otherwise its filter would remember the
 /// gap for hundreds of positions, all of which a review would have to judge again.
@@ -71,7 +71,7 @@ public final class Mender {
       return true;
     }
     smallGaps.openFor(device, fix);
-    Retrace retrace = device.hasPackedExtras() ? null : Retraces.of(device);
+    Retrace retrace = Retraces.of(device);
     if (retrace == null || retrace.isSpent()) {
       return false;
     }

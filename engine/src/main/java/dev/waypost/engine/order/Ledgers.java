@@ -2,7 +2,6 @@ package dev.waypost.engine.order;
 
 import static dev.waypost.model.Position.ABSENT;
 
-import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
@@ -11,6 +10,7 @@ import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;

@@ -3,7 +3,6 @@ package dev.waypost.engine.order;
 import static dev.waypost.model.Position.ABSENT;
 import static java.util.Objects.requireNonNull;
 
-import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.recall.Verdict;
@@ -19,6 +18,7 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;

@@ -1,9 +1,5 @@
 package dev.waypost.engine.order;
 
-import dev.waypost.engine.tick.Counter;
-import dev.waypost.engine.state.Missed;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
@@ -15,12 +11,16 @@ import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.LoneDevice;
+import dev.waypost.engine.state.Missed;
 import dev.waypost.engine.state.Retraces;
 import dev.waypost.engine.state.Timers;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.StateReader;
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Leaves only [GapNotes] where a device that is [InStep] gives up a small gap. Its front then goes
 /// on across the gap, so most such devices need no ledger and no outage.

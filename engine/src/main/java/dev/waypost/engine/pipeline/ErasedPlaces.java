@@ -104,6 +104,7 @@ final class ErasedPlaces {
         case SUSPECTS -> eraseSuspects();
         case TENTATIVES -> eraseBelieved();
         case NOTES -> {} // `Erasing` has made extras of them.
+        case LONE_POSITIONS -> {} // Opening the ledger has entered it there.
         case WATCHES -> eraseWatches();
         case null -> throw new AssertionError();
       }

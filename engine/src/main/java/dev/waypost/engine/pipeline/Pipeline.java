@@ -1,6 +1,5 @@
 package dev.waypost.engine.pipeline;
 
-import dev.waypost.engine.order.Ledgers;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Judge;
@@ -8,6 +7,7 @@ import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.mend.Mender;
 import dev.waypost.engine.order.Inquiries;
 import dev.waypost.engine.order.LateVisits;
+import dev.waypost.engine.order.Ledgers;
 import dev.waypost.engine.order.Sequencer;
 import dev.waypost.engine.silence.JobSweep;
 import dev.waypost.engine.silence.RollCall;

@@ -1,10 +1,10 @@
 package dev.waypost.engine.pipeline;
 
-import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.tick.Limits;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,8 @@
 package dev.waypost.engine.query;
 
-import dev.waypost.engine.order.Sequencer;
-import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.order.Inquiries;
 import dev.waypost.engine.order.LateVisits;
+import dev.waypost.engine.order.Sequencer;
 import dev.waypost.engine.pipeline.Pipeline;
 import dev.waypost.engine.query.DeviceStatus.Wait;
 import dev.waypost.engine.sequence.Fix;
@@ -11,6 +10,7 @@ import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.state.Arrears;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.Usage;

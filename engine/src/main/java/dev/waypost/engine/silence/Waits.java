@@ -114,7 +114,8 @@ public final class Waits {
 
   /// Judges what waits only until `now`, by the operator's clock, and returns the next deadline.
   public long endWaits(Device device, long now) {
-    if (device.has(Device.BUSY | Device.GAPS) && (Sequencer.deadline(device) <= now || now == Sequencer.END_OF_TIME)) {
+    if (device.has(Device.BUSY | Device.GAPS)
+        && (Sequencer.deadline(device) <= now || now == Sequencer.END_OF_TIME)) {
       // Positions that were held all through a silence do not end it.
       boolean soon = device.has(Device.SWEEP_SOON);
       sequencer.attend(device, now);

@@ -31,6 +31,7 @@ public final class Handles {
         case EPISODES -> renumberEpisodes(device, survivors);
         case TENTATIVES -> device.rows.tentatives.renumber(device.index(), survivors);
         case NOTES -> {} // `LateVisits` has made extras of them.
+        case LONE_POSITIONS -> {} // It holds no handle.
         case SUSPECTS, WATCHES -> {} // They name zones by their ids, if at all.
         case null -> throw new AssertionError();
       }

@@ -45,7 +45,7 @@ public enum Part {
           case TENTATIVES -> rows.tentatives.write(index, out.bytes);
           case NOTES -> rows.notes.write(index, out.bytes);
           case LONE_POSITIONS -> rows.lonePositions.write(device, out.bytes);
-case WATCHES -> rows.watches.write(index, out.bytes);
+          case WATCHES -> rows.watches.write(index, out.bytes);
           case null -> throw new AssertionError();
         }
       }
@@ -66,7 +66,7 @@ case WATCHES -> rows.watches.write(index, out.bytes);
           case TENTATIVES -> rows.tentatives.read(index, in.bytes());
           case NOTES -> rows.notes.read(index, in.bytes());
           case LONE_POSITIONS -> rows.lonePositions.read(device, in.bytes());
-case WATCHES -> rows.watches.read(index, in.bytes());
+          case WATCHES -> rows.watches.read(index, in.bytes());
           case null -> throw new AssertionError();
         }
       }
@@ -83,7 +83,7 @@ case WATCHES -> rows.watches.read(index, in.bytes());
         case TENTATIVES -> to.tentatives.copy(from.tentatives, fromIndex, index);
         case NOTES -> to.notes.copy(from.notes, fromIndex, index);
         case LONE_POSITIONS -> to.lonePositions.copy(from.lonePositions, fromIndex, index);
-case WATCHES -> {} // A copy raises no notices.
+        case WATCHES -> {} // A copy raises no notices.
         case null -> throw new AssertionError();
       }
     }
@@ -98,7 +98,7 @@ case WATCHES -> {} // A copy raises no notices.
         case TENTATIVES -> rows.tentatives.drop(index);
         case NOTES -> rows.notes.clear(index);
         case LONE_POSITIONS -> rows.lonePositions.drop(index);
-case WATCHES -> rows.watches.forget(index);
+        case WATCHES -> rows.watches.forget(index);
         case null -> throw new AssertionError();
       }
     }
