@@ -68,6 +68,12 @@
                   </excludes>
                 </filter>
                 <filter>
+                  <artifact>org.apache.ratis:ratis-common</artifact>
+                  <excludes>
+                    <exclude>**/PureJavaCrc32C.class</exclude>
+                  </excludes>
+                </filter>
+                <filter>
                   <!-- The server module has its own. -->
                   <artifact>org.apache.kafka:kafka-clients</artifact>
                   <excludes>

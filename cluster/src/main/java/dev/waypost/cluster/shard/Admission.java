@@ -139,7 +139,8 @@ final class Admission {
     lookedNanos = nowNanos;
     behindAtNanos = nowNanos;
     shortAtNanos = nowNanos;
-    warmingAtNanos = nowNanos;
+    // Its heirs come first, and their orders may be yet to come.
+    warmingAtNanos = nowNanos + BETWEEN_TRIALS.toNanos();
     resumesAtNanos = nowNanos;
   }
 
@@ -161,7 +162,7 @@ final class Admission {
           .follow(replica, calm, stepNanos, nowNanos);
     }
     List<Replica> warming = judging.stream().filter(r -> !judgeOf(r).caughtUp).toList();
-    warmingAtNanos = warming.isEmpty() ? warmingAtNanos : nowNanos;
+    warmingAtNanos += warming.isEmpty() ? 0 : Math.max(0, nowNanos - warmingAtNanos);
 
     // The newest checkpoint leaves the least to judge again.
     List<Replica> asked =

@@ -43,6 +43,7 @@ public final class Followers {
   private final Surroundings node;
   private final Voter self;
   private final Takeover takeover;
+  private final HeadStart headStart;
   private final long startNanos;
 
   /// When each follower last had no more to do than a takeover has time for.
@@ -71,6 +72,7 @@ public final class Followers {
     this.self = self;
     progress = machine.progress();
     startNanos = now;
+    headStart = new HeadStart(now);
     takeover = new Takeover(node.cores().speed(), progress, now);
     couldFailOverNanos = now;
     lookedNanos = now;
@@ -133,7 +135,7 @@ public final class Followers {
     if (runUp != null) {
       runUp.look(shipping.savedStamp(), seen, now);
     }
-    orderCheckpoint(seen, now);
+    orderCheckpoint(seen, headStart.isWanted(heirsLagMicros(present, seen), now), now);
     if (now - repeatedNanos >= REPEAT.toNanos()) {
       repeatedNanos = now;
       compareDigests(group, crew.voters());
@@ -197,7 +199,19 @@ public final class Followers {
         && Report.of(follower).judges();
   }
 
-  private void orderCheckpoint(List<Seen> seen, long now) {
+  /// See [HeadStart#isWanted].
+  private long heirsLagMicros(List<Follower> present, List<Seen> seen) {
+    for (int i = 0; i < seen.size(); i++) {
+      if (seen.get(i).precedes() && seen.get(i).judges()) {
+        Report heir = Report.of(present.get(i));
+        long from = Math.max(heir.reachedStamp(), shipping.savedStamp());
+        return takeover.isWithinLimit(heir) ? 0 : Math.max(0, progress.stamp() - from);
+      }
+    }
+    return -1;
+  }
+
+  private void orderCheckpoint(List<Seen> seen, boolean forHeir, long now) {
     Checkpoints checkpoints = machine.checkpoints();
     boolean beforeSplit = runUp != null && runUp.wantsCheckpoint(checkpoints.savedStamp());
     CheckpointTurns turns = node.cores().checkpoints();
@@ -206,8 +220,12 @@ public final class Followers {
     if (!writes
         && (beforeSplit
             || shipping.savedStamp() <= restartStamp
+            || forHeir
             || (checkpoints.isWanted()
                 && turns.mayBegin(shard.group(), node.cores().isLiveLate(), now)))) {
+      if (forHeir) {
+        headStart.onOrdered();
+      }
       boolean audit = seen.stream().anyMatch(Seen::judges);
       ordering = shard.log(new Command.Checkpoint(beforeSplit || checkpoints.cuts(), audit));
     }
