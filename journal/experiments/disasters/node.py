@@ -35,7 +35,7 @@ def metrics() -> dict[str, float]:
     except OSError:
         return {}
     return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in lines if line[:1] != "#" and "operator=" not in line)
-            if re.match("waypost_(shard|positions|devices|credit|election)", name) and "bucket" not in name}
+            if re.match("waypost_(shard|positions|credit|engine_(devices|held)|visits_reviews_due)", name) and "bucket" not in name}
 
 
 def sample() -> None:

@@ -47,16 +47,19 @@ with tempfile.TemporaryDirectory() as folder:
                             env={**os.environ, "WAYPOST_JAVA_OPTS": f"-Xms{heap} -Xmx{heap}"}, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
         time.sleep(15)
-        began = time.time()
+        began, shown = time.time(), 0
         for turn in range(int(minutes) * 12):
             time.sleep(max(0, began + 5 * turn - time.time()))
+            if time.time() - began > 60 * int(minutes):
+                break
             for gateway in range(3):
                 millis = int(1000 * (began + 5 * turn - 12 * gateway))
                 for first in range(0, DEVICES, BATCH):
                     call("/v1/positions", "\n".join(
                         f'{{"operator":"acme","device":"d{i}","seq":{1 + turn + 1000 * gateway},"time":{millis},"lat":{52 + i / 1e4:.5f},"lon":{21 + (turn - 2.4 * gateway) / 1e3:.5f}}}'
                         for i in range(first, first + BATCH)))
-            if turn % 20 == 1:
+            if time.time() - began >= 100 * shown:
+                shown += 1
                 show()
         show()
     finally:
