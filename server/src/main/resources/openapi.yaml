@@ -22,6 +22,7 @@ tags:
   - { name: alerts, description: "The log of enters, exits and lingers." }
   - { name: zones, description: "Zones, their revisions and the progress of edits." }
   - { name: devices, description: Where devices are now. }
+  - { name: groups, description: Groups of devices. }
   - { name: visits, description: "Stays in zones, with their dwell." }
   - { name: sinks, description: Delivery of alerts to webhooks and Kafka. }
   - { name: keys, description: Keys and their scopes. }
@@ -101,6 +102,8 @@ paths:
           in: query
           schema: { type: array, items: { type: string, enum: [enter, exit, linger, speeding, silent, resumed] } }
           description: Repeated, or with commas. With none, the first three.
+        - { name: hours, in: query, schema: { type: string, enum: [in, out] }, description: "Only alerts in, or out of, opening hours. A zone with none, or a doubtful time, passes both." }
+        - $ref: "#/components/parameters/group"
         - { name: format, in: query, schema: { type: string, enum: [json, sse] }, description: Overrides `Accept`. }
         - { name: Last-Event-ID, in: header, schema: { type: string }, description: Overrides `cursor` for events. }
         - $ref: "#/components/parameters/include"
@@ -231,6 +234,8 @@ paths:
       summary: Who is in a zone
       security: [key: [read]]
       parameters:
+        - $ref: "#/components/parameters/group"
+        - $ref: "#/components/parameters/allOperators"
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/operator"
         - $ref: "#/components/parameters/format"
@@ -274,6 +279,7 @@ paths:
       summary: The devices in a box, or nearest to a point
       security: [key: [read]]
       parameters:
+        - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/operator"
         - $ref: "#/components/parameters/bbox"
         - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 10000, default: 1000 } }
@@ -324,13 +330,16 @@ paths:
       security: [key: [read]]
       parameters:
         - $ref: "#/components/parameters/operator"
-        - { name: zone, in: query, schema: { type: string }, description: "One that never existed gets 404, but a deleted one does not." }
-        - { name: episode, in: query, schema: { type: string }, description: Only this visit. It is found much sooner with its device or zone. }
-        - { name: tag, in: query, schema: { type: array, items: { type: string } }, description: Only zones that had one of these when the stay ended. }
+        - $ref: "#/components/parameters/visitZone"
+        - $ref: "#/components/parameters/episode"
+        - $ref: "#/components/parameters/visitTag"
+        - $ref: "#/components/parameters/minDwell"
+        - $ref: "#/components/parameters/exitedFrom"
+        - $ref: "#/components/parameters/exitedTo"
+        - $ref: "#/components/parameters/joinGap"
+        - $ref: "#/components/parameters/group"
+        - $ref: "#/components/parameters/allOperators"
         - { name: recomputation, in: query, schema: { type: string }, description: "List what this recomputation would change instead, each visit with its `change`." }
-        - { name: min_dwell_s, in: query, schema: { type: integer, format: int64, minimum: 0 } }
-        - { name: exited_from, in: query, schema: { type: string }, description: "Only stays that ended at this time or date, or later." }
-        - { name: exited_to, in: query, schema: { type: string }, description: Only stays that ended before this time or date. }
         - $ref: "#/components/parameters/device"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -346,6 +355,38 @@ paths:
             Next-Cursor: { $ref: "#/components/headers/NextCursor" }
             Complete-From: { $ref: "#/components/headers/CompleteFrom" }
           content: { application/json: { schema: { $ref: "#/components/schemas/VisitPage" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/visits/totals:
+    get:
+      operationId: totalVisits
+      tags: [visits]
+      summary: Add up the closed visits that the same filters list
+      security: [key: [read]]
+      parameters:
+        - $ref: "#/components/parameters/operator"
+        - { name: by, in: query, required: true, schema: { type: string }, description: "`zone`, `device` or `property.NAME`." }
+        - { name: free_s, in: query, schema: { type: integer, format: int64, minimum: 0, default: 0 }, description: What `over_s` leaves out of each visit. }
+        - { name: hours, in: query, schema: { type: string, enum: [in, out] }, description: "For `over_s`, count only the time in, or out of, opening hours. A zone with none counts whole." }
+        - $ref: "#/components/parameters/visitZone"
+        - $ref: "#/components/parameters/episode"
+        - $ref: "#/components/parameters/visitTag"
+        - $ref: "#/components/parameters/minDwell"
+        - $ref: "#/components/parameters/exitedFrom"
+        - $ref: "#/components/parameters/exitedTo"
+        - $ref: "#/components/parameters/joinGap"
+        - $ref: "#/components/parameters/group"
+        - $ref: "#/components/parameters/allOperators"
+        - $ref: "#/components/parameters/device"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/partial"
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: One row for each operator and key, in their order.
+          headers:
+            Complete-From: { $ref: "#/components/headers/CompleteFrom" }
+          content: { application/json: { schema: { $ref: "#/components/schemas/TotalList" } } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/visits/changes:
     get:
@@ -676,6 +717,70 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/MalformedList" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/groups:
+    get:
+      operationId: listGroups
+      tags: [groups]
+      summary: List groups of devices, with their sizes
+      security: [key: [read]]
+      parameters:
+        - $ref: "#/components/parameters/operator"
+      responses:
+        "200":
+          description: The groups.
+          content: { application/json: { schema: { $ref: "#/components/schemas/GroupList" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/groups/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+      - $ref: "#/components/parameters/operator"
+    get:
+      operationId: getGroup
+      tags: [groups]
+      summary: One group, with its devices
+      security: [key: [read]]
+      responses:
+        "200": { $ref: "#/components/responses/Group" }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      operationId: putGroup
+      tags: [groups]
+      summary: "Make a group, or replace all of its devices"
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/GroupRequest" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Group" }
+        "202": { $ref: "#/components/responses/GroupNotYetInForce" }
+        default: { $ref: "#/components/responses/Problem" }
+    patch:
+      operationId: patchGroup
+      tags: [groups]
+      summary: Add and remove devices
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/GroupChanges" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Group" }
+        "202": { $ref: "#/components/responses/GroupNotYetInForce" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: deleteGroup
+      tags: [groups]
+      summary: Delete a group. One that a sink uses gets 409
+      security: [key: [manage]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200": { $ref: "#/components/responses/Group" }
+        "202": { $ref: "#/components/responses/GroupNotYetInForce" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/sinks:
     post:
       operationId: addSink
@@ -683,6 +788,7 @@ paths:
       summary: Add a sink. The key needs `read` too, and a Kafka sink the admin key
       security: [key: [manage]]
       parameters:
+        - $ref: "#/components/parameters/allOperators"
         - $ref: "#/components/parameters/operator"
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
@@ -1124,6 +1230,15 @@ components:
   securitySchemes:
     key: { type: http, scheme: bearer }
   parameters:
+    visitZone: { name: zone, in: query, schema: { type: string }, description: "One that never existed gets 404, but a deleted one does not." }
+    episode: { name: episode, in: query, schema: { type: string }, description: Only this visit. It is found much sooner with its device or zone. }
+    visitTag: { name: tag, in: query, schema: { type: array, items: { type: string } }, description: Only zones that had one of these when the stay ended. }
+    minDwell: { name: min_dwell_s, in: query, schema: { type: integer, format: int64, minimum: 0 } }
+    exitedFrom: { name: exited_from, in: query, schema: { type: string }, description: "Only stays that ended at this time or date, or later." }
+    exitedTo: { name: exited_to, in: query, schema: { type: string }, description: Only stays that ended before this time or date. }
+    joinGap: { name: join_gap_s, in: query, schema: { type: integer, format: int64, minimum: 0, maximum: 2678400 }, description: "Joins one device's visits to one zone that are at most so far apart, before the filters of time and dwell." }
+    group: { name: group, in: query, schema: { type: array, items: { type: string } }, description: "Only the devices of these groups. The feed goes by the members when each alert was logged, and other lists by today's." }
+    allOperators: { name: all_operators, in: query, schema: { type: boolean }, description: "Covers every operator, later ones too. Needs the admin key." }
     operator: { name: operator, in: query, schema: { type: string }, description: "Whom the admin key acts for. Saving positions, zones, a key, a sink or a source makes a new one. Anything else gets 404 if it has never been used." }
     id: { name: id, in: path, required: true, schema: { type: string } }
     name: { name: name, in: path, required: true, schema: { type: string } }
@@ -1155,6 +1270,12 @@ components:
     Object:
       description: A JSON object.
       content: { application/json: { schema: { type: object, additionalProperties: true } } }
+    Group:
+      description: The group. Only `GET` gives its devices.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Group" } } }
+    GroupNotYetInForce:
+      description: "The change is saved, but some shard has yet to go by it."
+      content: { application/json: { schema: { $ref: "#/components/schemas/Group" } } }
     Sink:
       description: The sink.
       content: { application/json: { schema: { $ref: "#/components/schemas/Sink" } } }
@@ -1330,6 +1451,10 @@ components:
         exit_margin_m: { type: number, format: double }
         crossings: { type: boolean }
         linger_when_silent: { type: boolean }
+        opening_hours:
+          description: 'Such as `{"timezone": "Europe/Warsaw", "weekly": ["mon-fri 07:00-17:00"], "closed": ["2026-12-25"]}`. Release 0.5.0 may have kept any value here.'
+        locked:
+          description: If true, only the admin key may change or delete the zone. Release 0.5.0 may have kept any value here.
         effective_at: { $ref: "#/components/schemas/Time" }
         effective_until:
           description: The time, as in `effective_at`, at which the zone is deleted. An edit that leaves it out keeps it. Release 0.3.0 may have kept any value here.
@@ -1468,6 +1593,7 @@ components:
         reason: { type: string, enum: [no_messages, no_fix], description: "Of a silence, in its `silent` and its `resumed`." }
         silent_since: { $ref: "#/components/schemas/Time" }
         zones: { type: array, items: { type: string }, description: "The first 1,000 zones that the device was in when it fell silent." }
+        in_hours: { type: boolean, description: "Whether `time` is in the opening hours of `revision`. Absent if that has none." }
         noise_m: { type: integer, format: int64, description: "An exit's margin was the wider of this and the zone's." }
         first_seen: { type: boolean, description: Present only if true. }
         presumed: { type: boolean, description: Present only if true. }
@@ -1497,6 +1623,8 @@ components:
         last_inside_at: { $ref: "#/components/schemas/Time" }
         dwell_s: { type: number, format: double }
         unobserved_s: { type: number, format: double }
+        in_hours_s: { type: number, format: double, description: How much of the dwell was in opening hours. Absent if the zone has none. }
+        episodes: { type: array, items: { type: string }, description: "With `join_gap_s`, those of the visits that were joined." }
         amended: { type: boolean, description: Late positions have made it other than its alerts say. }
         late: { type: boolean }
         presumed: { type: boolean }
@@ -1626,6 +1754,44 @@ components:
         visits: { type: array, items: { $ref: "#/components/schemas/Visit" } }
         next: { $ref: "#/components/schemas/Next" }
         complete_from: { $ref: "#/components/schemas/CompleteFrom" }
+    Total:
+      type: object
+      required: [operator, key, visits, dwell_s, in_hours_s, over_s, unobserved_s]
+      properties:
+        operator: { type: string }
+        key: { type: [string, "null"], description: Null for the zones that lack the property. }
+        visits: { type: integer, format: int64 }
+        dwell_s: { type: number, format: double }
+        in_hours_s: { type: number, format: double }
+        over_s: { type: number, format: double }
+        unobserved_s: { type: number, format: double }
+    TotalList:
+      type: object
+      required: [totals]
+      properties:
+        totals: { type: array, items: { $ref: "#/components/schemas/Total" } }
+        complete_from: { $ref: "#/components/schemas/CompleteFrom" }
+    Group:
+      type: object
+      required: [operator, name, size]
+      properties:
+        operator: { type: string }
+        name: { type: string }
+        size: { type: integer, format: int64 }
+        devices: { type: array, items: { type: string } }
+    GroupList:
+      type: object
+      required: [groups]
+      properties: { groups: { type: array, items: { $ref: "#/components/schemas/Group" } } }
+    GroupRequest:
+      type: object
+      required: [devices]
+      properties: { devices: { type: array, items: { type: string } } }
+    GroupChanges:
+      type: object
+      properties:
+        add: { type: array, items: { type: string } }
+        remove: { type: array, items: { type: string } }
     SinkRequest:
       type: object
       properties:
@@ -1647,6 +1813,9 @@ components:
         zones: { type: array, items: { type: string } }
         tags: { type: array, items: { type: string } }
         devices: { type: array, items: { type: string } }
+        groups: { type: array, items: { type: string }, description: Only devices that were in one of these when the alert was logged. }
+        hours: { type: string, enum: [in, out], description: As on the feed. }
+        all_operators: { type: boolean, description: The same as the parameter. }
         include: { type: array, items: { type: string, enum: [zone] }, description: Adds `zone_properties` to each alert. }
         from: { type: string, description: "A feed cursor, a time, `start`, or by default `now`." }
     Sink:
@@ -1669,6 +1838,9 @@ components:
         zones: { type: array, items: { type: string } }
         tags: { type: array, items: { type: string } }
         devices: { type: array, items: { type: string } }
+        groups: { type: array, items: { type: string } }
+        hours: { type: string, enum: [in, out] }
+        all_operators: { type: boolean, description: "Present only if true, and `operator` is then empty." }
         include: { type: array, items: { type: string } }
         paused: { type: string, description: Why nothing is being sent. }
         status: { $ref: "#/components/schemas/SinkStatus" }
@@ -1851,7 +2023,7 @@ components:
         set: { type: boolean, description: An administrator has set it. }
     LimitChanges:
       type: object
-      propertyNames: { type: string, enum: [devices, open_pairs, held_positions, open_gaps, late_positions, zones, zone_bytes, zone_dates, readers] }
+      propertyNames: { type: string, enum: [devices, open_pairs, held_positions, open_gaps, late_positions, zones, zone_bytes, zone_dates, group_devices, grouped_devices, readers] }
       additionalProperties: { type: [integer, "null"], format: int64, minimum: 0 }
     AdminKey:
       type: object

@@ -43,6 +43,7 @@ export async function showAlert(view, alert) {
     element("p", {}, explain(alert, zone, ruling)),
     facts({
       Time: moment(alert.time),
+      "Opening hours": hoursOf(alert),
       Device: link(alert.device, { device: alert.device }),
       Zone: link(zone.properties.name ?? alert.zone, { zone: alert.zone }),
       Revision: `${alert.revision}${before?.geometry ? `, with ${before.revision} dashed` : ""}`,
@@ -79,6 +80,7 @@ async function showSilence(view, alert, zones) {
     facts({
       Time: moment(alert.time),
       Device: link(alert.device, { device: alert.device }),
+      "Opening hours": hoursOf(alert),
       "Silent since": moment(since),
       "Was in": zones.length > 0 ? element("div", {}, ...links) : "no zone",
       Position: `seq ${alert.seq}`,
@@ -90,6 +92,11 @@ async function showSilence(view, alert, zones) {
   const { places } = await patiently(signal, () => track(query, signal));
   view.highlight(signal, view.trackLayer(places), spot(alert));
   view.reveal(latLng(alert).toBounds(300));
+}
+
+/** @param {Alert} alert */
+function hoursOf({ in_hours: isIn }) {
+  return isIn === undefined ? undefined : isIn ? "in hours" : "out of hours";
 }
 
 /** @param {Alert} alert */

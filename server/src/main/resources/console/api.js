@@ -8,6 +8,8 @@ const MAX_TRACK_PLACES = 200_000;
 
 /** A node that is frozen or cut off neither answers nor hangs up. */
 const ANSWER_MILLIS = 10_000;
+/** They come only once all their visits have been read. */
+const TOTALS_MILLIS = 300_000;
 const FOR_NO_OPERATOR = /^(cluster|operators|keys\/self|\.\.)/;
 
 export const session = { key: "", operator: "", admin: false, manages: false, strict: false };
@@ -32,13 +34,13 @@ export function isRefusal(error, status) {
  */
 async function request(path, query, init, read) {
   const url = new URL(`../v1/${path}`, location.href);
-  const operator = FOR_NO_OPERATOR.test(path) ? undefined : session.operator;
+  const operator = FOR_NO_OPERATOR.test(path) || query.all_operators ? undefined : session.operator;
   for (const [name, value] of Object.entries({ operator, ...query })) {
     if (value !== undefined && value !== "") url.searchParams.set(name, String(value));
   }
   const headers = { Authorization: `Bearer ${session.key}`, ...init.headers };
   const silence = new AbortController();
-  const timer = setTimeout(() => silence.abort(), ANSWER_MILLIS);
+  const timer = setTimeout(() => silence.abort(), path === "visits/totals" ? TOTALS_MILLIS : ANSWER_MILLIS);
   const signal = AbortSignal.any(init.signal ? [init.signal, silence.signal] : [silence.signal]);
   try {
     const answer = await fetch(url, { ...init, headers, signal, cache: "no-store" });
@@ -81,7 +83,7 @@ export function verbatimZoneAt(id, revision) {
 /** Saves an answer as a CSV file, once all of it has come. @param {string} path @param {Query} query */
 export async function download(path, query) {
   const file = await request(path, { ...query, format: "csv" }, {}, (answer) => answer.blob());
-  const name = [path, query.zone, query.device].filter(Boolean).join("-");
+  const name = [path.replace("/", "-"), query.zone, query.device].filter(Boolean).join("-");
   const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(file), download: `${name}.csv` });
   link.click();
   setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
@@ -130,6 +132,11 @@ export function zonePath(id) {
 /** @param {string} id */
 export function devicePath(id) {
   return `devices/${segment(id)}`;
+}
+
+/** @param {string} name */
+export function groupPath(name) {
+  return `groups/${segment(name)}`;
 }
 
 /** @param {string} id @param {number} revision @param {AbortSignal} signal @returns {Promise<Zone>} */

@@ -144,7 +144,7 @@ function sinkTable(sinks) {
     .toSorted((a, b) => (b.status?.lag_s ?? 0) - (a.status?.lag_s ?? 0))
 
     .map((sink) => [
-      sink.operator,
+      sink.operator || "every operator",
       sink.type,
       sink.url ?? sink.topic,
       lagOf(sink),

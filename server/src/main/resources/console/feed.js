@@ -3,7 +3,7 @@
 
 import { badge } from "./alert-panel.js";
 import { isRefusal, json } from "./api.js";
-import { button, byId, element } from "./dom.js";
+import { button, byId, element, inputById } from "./dom.js";
 import { keepCurrent } from "./live.js";
 import { go } from "./route.js";
 import { moment } from "./words.js";
@@ -18,11 +18,15 @@ const LOOK_BACK_MILLIS = [1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e12];
 const HALVINGS = 20;
 const BURST_PAGES = 10;
 
+/** As they were when the list began, since a group's name may be half typed. */
+let filters = { hours: "", group: "" };
+
 /** @typedef {{alerts: Alert[], cursor: string, caught_up: boolean}} Page */
 
 /** @param {import("./map.js").MapView} view @param {AbortSignal} signal */
 export function followAlerts(view, signal) {
   const [list, state] = [byId("alerts"), byId("feed-state")];
+  filters = { hours: inputById("feed-hours").value, group: inputById("feed-group").value.trim() };
   list.replaceChildren();
   state.textContent = "loading";
   /** @type {string | undefined} */
@@ -115,7 +119,7 @@ async function filledUp(last, burst, signal) {
 
 /** @param {string | undefined} cursor @param {number} wait @param {AbortSignal} signal @returns {Promise<Page>} */
 function read(cursor, wait, signal) {
-  return json("alerts", { cursor, limit: PAGE_ALERTS, wait, types: ALL_TYPES }, { signal });
+  return json("alerts", { cursor, limit: PAGE_ALERTS, wait, types: ALL_TYPES, ...filters }, { signal });
 }
 
 /** @param {AbortSignal} signal */
@@ -135,7 +139,7 @@ function byTime(alerts) {
 
 /** @param {Alert} alert */
 function row(alert) {
-  const zone = ` ${alert.zone ?? ""}${alert.cause === "zone_edit" ? " (edit)" : ""}`;
+  const zone = ` ${alert.zone ?? ""}${alert.cause === "zone_edit" ? " (edit)" : ""}${alert.in_hours === false ? " (out of hours)" : ""}`;
   const open = button(badge(alert), () => go({}, alert));
   open.append(
     element("span", { className: "what" }, alert.device, element("span", { className: "quiet" }, zone)),

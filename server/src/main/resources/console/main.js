@@ -8,6 +8,7 @@ import { attempt, byId, element, inputById, isAbort, notify, onSubmit, reasonFor
 import { announceErasure, noticeErasures } from "./erased.js";
 import { followErasure, showErasureForm } from "./erasure-panel.js";
 import { followAlerts } from "./feed.js";
+import { showGroups } from "./groups.js";
 import { keepCurrent, patiently } from "./live.js";
 import { followMalformed } from "./malformed.js";
 import { MapView } from "./map.js";
@@ -32,7 +33,7 @@ import { clock } from "./words.js";
 import { drawZone } from "./zone-editor.js";
 import { showZone } from "./zone-panel.js";
 
-const PAGES = /** @type {const} */ (["map", "visits", "malformed", "cluster"]);
+const PAGES = /** @type {const} */ (["map", "visits", "groups", "malformed", "cluster"]);
 const OPERATOR_PAUSE_MILLIS = 30_000;
 const ERASURES_PAUSE_MILLIS = 2000;
 
@@ -115,6 +116,7 @@ async function show(view, route) {
   if (page === "map") view.moveTo(route.map);
   if (followed !== `${route.operator} ${route.clock}`) await choose(view, route, signal);
   if (page === "visits") return showVisits(route, signal);
+  if (page === "groups") return showGroups(route, signal);
   if (page === "malformed") return followMalformed(signal);
   try {
     await fillPanel(view, route, openedAlert());
@@ -133,7 +135,7 @@ function fillPanel(view, route, alert) {
   if (route.erasure && session.manages) return followErasure(route.erase ?? "", route.erasure);
   if (route.erase && session.manages) return showErasureForm(route.erase, route);
   if (route.episode) return showVisit(view, route);
-  if (route.zone) return showZone(view, route.zone, route.revision);
+  if (route.zone) return showZone(view, route.zone, route.revision, Boolean(route.all));
   if (route.device) return showDevice(view, route.device);
   if (route.point) return showZonesAt(view, route.point);
   if (route.find) return showMatches(route.find);
@@ -167,6 +169,8 @@ function followUnerased(view, signal) {
     listWork = new AbortController();
     followAlerts(view, AbortSignal.any([signal, listWork.signal]));
   };
+  byId("feed-filters").onchange = restart;
+  inputById("feed-group").value = "";
   restart();
   let hadChanged = false;
   void keepCurrent(byId("feed-state"), ERASURES_PAUSE_MILLIS, signal, async () => {

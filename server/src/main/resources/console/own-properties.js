@@ -15,6 +15,8 @@ const KNOWN = [
   "effective_at",
   "effective_until",
   "only_devices",
+  "opening_hours",
+  "locked",
 ];
 const MAX_SHOWN = 50;
 const MAX_CHARS = 500;

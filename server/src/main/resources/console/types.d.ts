@@ -23,6 +23,8 @@ interface ZoneProperties {
   effective_at?: string;
   effective_until?: string;
   only_devices?: string[] | string;
+  opening_hours?: string | { timezone?: string; weekly?: string[]; closed?: string[] } | null;
+  locked?: boolean;
   [other: string]: unknown;
 }
 
@@ -69,6 +71,7 @@ interface Alert extends Place {
   dwell_s?: number;
   unobserved_s?: number;
   noise_m?: number;
+  in_hours?: boolean;
   doubtful_s?: number;
   doubtful_time?: boolean;
   speed_mps?: number;
@@ -82,6 +85,7 @@ interface Alert extends Place {
 }
 
 interface Stay {
+  operator: string;
   device: string;
   zone: string;
   episode: string;
@@ -96,6 +100,8 @@ interface Visit extends Stay {
   unobserved_s: number;
   doubtful_s?: number;
   doubtful_time?: boolean;
+  in_hours_s?: number;
+  episodes?: string[];
   amended: boolean;
   late: boolean;
   presumed: boolean;
@@ -157,6 +163,12 @@ type Route = Partial<
     | "first"
     | "last"
     | "period"
+    | "group"
+    | "join"
+    | "by"
+    | "free"
+    | "hours"
+    | "all"
     | "recomputation",
     string
   >

@@ -43,6 +43,7 @@ export function remarks(visit) {
   const version = visit.version > 1 ? `version ${visit.version}` : "";
   return [
     ...flags,
+    visit.episodes && visit.episodes.length > 1 && `${visit.episodes.length} joined`,
     visit.doubtful_time && "doubtful time",
     visit.doubtful_s && "may be longer",
     cause[visit.exit_cause ?? "movement"],
@@ -91,6 +92,7 @@ async function fill(view, body, { zone = "", device = "", episode }, signal, mov
       "Last seen inside": moment(visit.last_inside_at),
       Exited: moment(visit.exited_at) ?? `not by ${moment(Date.now())}`,
       Dwell: duration(visit.dwell_s) + (visit.dwell_s < 60 ? "" : ` (${visit.dwell_s} s)`),
+      "In opening hours": duration(visit.in_hours_s),
       Unobserved: duration(visit.unobserved_s),
       ...doubts(visit),
       Remarks: remarks(visit) || undefined,

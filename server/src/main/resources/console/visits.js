@@ -7,6 +7,7 @@ import { patiently } from "./live.js";
 import { actions, link } from "./panel.js";
 import { recompute, showRecomputation } from "./recomputing.js";
 import { go, typedInto } from "./route.js";
+import { showTotals } from "./totals.js";
 import { remarks, viewOf } from "./visit-panel.js";
 import { clock, count, duration, moment, startOf } from "./words.js";
 
@@ -23,16 +24,31 @@ export async function showVisits(route, signal) {
     element("option", { value: "" }, "overlap these days"),
     element("option", { value: "exit", selected: route.period === "exit" }, "ended on these days"),
   );
+  const hours = element(
+    "select",
+    { name: "hours" },
+    ...Object.entries({ "": "all time", in: "time in hours", out: "time out of hours" }).map(([value, label]) =>
+      element("option", { value, selected: route.hours === value }, label),
+    ),
+  );
+  const minutes = { type: "number", min: "0", step: "any" };
+  const all = element("input", { name: "all", type: "checkbox", value: "true", checked: Boolean(route.all) });
   const form = element(
     "form",
     { id: "visit-filters", className: "of-view", autocomplete: "off" },
     field("Zone id", "zone"),
     field("Device id", "device"),
     field("Tag", "tag"),
-    field("Least dwell (min)", "minutes", { type: "number", min: "0", step: "any" }),
+    field("Group", "group"),
+    field("Least dwell (min)", "minutes", minutes),
     field(`First day (${clock.utc ? "UTC" : "local"})`, "first", { type: "date" }),
     field("Last day", "last", { type: "date" }),
     element("label", {}, "Visits that", period),
+    field("Join gaps of up to (min)", "join", minutes),
+    field("Totals by", "by", { placeholder: "zone, device or property.NAME" }),
+    field("Free time in totals (min)", "free", minutes),
+    element("label", {}, "Beyond that, count", hours),
+    session.admin && element("label", { className: "inline" }, all, "Every operator"),
     element("button", { className: "primary" }, "Show"),
   );
   onSubmit(form, () => go({ page: "visits", ...typedInto(form) }));
@@ -40,17 +56,18 @@ export async function showVisits(route, signal) {
   const canRecompute = session.manages && route.first && route.last && !route.recomputation;
   const again = button("Recompute these days", () => recomputeAs({ page: "visits", ...typedInto(form) }, signal));
   byId("visits-page").replaceChildren(form, canRecompute ? actions(again) : "", results);
-  await showUnerased(results, signal, async (showing) =>
-    route.recomputation
-      ? showRecomputation(results, route, showing)
-      : list(results, queryOf(await asMeant(route, showing)), FIRST_VISITS, showing),
-  );
+  await showUnerased(results, signal, async (showing) => {
+    if (route.recomputation) return showRecomputation(results, route, showing);
+    const query = queryOf(route.all ? route : await asMeant(route, showing));
+    if (!route.by) return list(results, query, FIRST_VISITS, showing);
+    await showTotals(results, { ...query, by: route.by, free_s: seconds(route.free), hours: route.hours }, showing);
+  });
 }
 
 /** It must change no visit that the form leaves out. @param {Route} typed @param {AbortSignal} signal */
 async function recomputeAs(typed, signal) {
-  if (typed.tag || typed.minutes) {
-    throw new Refusal(0, "A recomputation goes only by zone, device and days. Clear the tag and the least dwell.");
+  if (typed.tag || typed.minutes || typed.group || typed.join || typed.by || typed.all) {
+    throw new Refusal(0, "A recomputation goes only by zone, device and days. Clear the tag and the other fields.");
   }
   if (!typed.first || !typed.last) throw new Refusal(0, "Choose the first and the last day.");
   const meant = await asMeant(typed, signal);
@@ -82,25 +99,38 @@ async function requireKnown({ zone, device }, signal) {
 }
 
 /** @param {Route} route @returns {import("./api.js").Query} */
-function queryOf({ zone, device, tag, minutes, first, last, period }) {
+function queryOf({ zone, device, tag, group, minutes, join, all, first, last, period }) {
   const [from, to] = [first && startOf(first), last && startOf(last, 1)];
   if (from && to && from >= to) throw new Refusal(0, "The first day is after the last.");
-  // In binary, 60 times 8.3 is a little over 498.
-  const millis = Math.round(60_000 * Number(minutes));
   const days = period === "exit" ? { exited_from: from, exited_to: to } : { from, to };
-  return { zone, device, tag, min_dwell_s: minutes && Math.ceil(millis / 1000), ...days };
+  return {
+    zone,
+    device,
+    tag,
+    group,
+    min_dwell_s: seconds(minutes),
+    join_gap_s: seconds(join),
+    all_operators: all,
+    ...days,
+  };
+}
+
+/** @param {string | undefined} minutes */
+function seconds(minutes) {
+  // In binary, 60 times 8.3 is a little over 498.
+  return minutes && Math.ceil(Math.round(60_000 * Number(minutes)) / 1000);
 }
 
 /** @param {HTMLElement} results @param {import("./api.js").Query} query @param {number} wanted @param {AbortSignal} signal */
 async function list(results, query, wanted, signal) {
   /** @type {{items: Visit[], more: boolean, completeFrom?: string}} */
   const { items, more, completeFrom } = await patiently(signal, () => pages("visits", "visits", query, wanted, signal));
-  if (items.length === 0) await patiently(signal, () => requireKnown(query, signal));
+  if (items.length === 0 && !query.all_operators) await patiently(signal, () => requireKnown(query, signal));
   const rows = items
     .sort((a, b) => Date.parse(b.entered_at) - Date.parse(a.entered_at))
     .map((visit) => [
-      link(moment(visit.entered_at), viewOf(visit)),
-      visit.device,
+      link(moment(visit.entered_at), { ...viewOf(visit), operator: visit.operator }),
+      query.all_operators ? `${visit.operator}: ${visit.device}` : visit.device,
       visit.zone,
       moment(visit.exited_at) ?? "still inside",
       duration(visit.dwell_s),

@@ -9,6 +9,7 @@ import { draft, go } from "./route.js";
 import { DEFAULT_MARGIN_METERS } from "./shapes.js";
 import { Sketch } from "./sketch.js";
 import { randomId } from "./tab.js";
+import { termFields } from "./term-fields.js";
 import { moment } from "./words.js";
 
 /** The properties in the form that decide alerts. */
@@ -75,6 +76,7 @@ export function editZone(view, stored) {
     field("silent_after_s", "the operator's"),
     field("speeding_above_mps", "no limit"),
     ...jobFields(stored, zone.properties),
+    ...termFields(zone.properties),
     actions(element("button", { className: "primary" }, "Save"), button("Cancel", cancel)),
   );
   onSubmit(form, async () => {
@@ -118,20 +120,22 @@ export function editZone(view, stored) {
 
 /** The node speaks of a file's lines and properties, which the form's user never saw. @param {string} detail */
 function inFormsWords(detail) {
-  const cause = detail.replace(/^(line \d+: )?(zone ".*?": )?/, "");
+  const cause = detail
+    .replace(/^(line \d+: )?(zone ".*?": )?/, "")
+    .replace(/^opening_hours(.*); if it is your own.*/, "Opening hours$1");
   return RULES.reduce((text, name) => text.replaceAll(name, LABELS[name]), cause);
 }
 
 /** The stored zone with the user's changes, and no others. @param {Zone} stored @param {Zone} edited */
 async function amended(stored, edited) {
   const { properties } = await verbatimZoneAt(stored.id, stored.revision ?? 0);
-  const changed = ["name", "effective_until", "only_devices", ...RULES].filter(
+  const changed = ["name", "effective_until", "only_devices", "opening_hours", "locked", ...RULES].filter(
     (name) => JSON.stringify(edited.properties[name]) !== JSON.stringify(stored.properties[name]),
   );
   for (const name of changed) properties[name] = edited.properties[name];
   const redrawn = JSON.stringify(edited.geometry) !== JSON.stringify(stored.geometry);
   // What decides alerts governs from now on, unless the zone itself has yet to begin.
-  const ruled = ["only_devices", ...RULES].some((name) => changed.includes(name));
+  const ruled = ["only_devices", "opening_hours", ...RULES].some((name) => changed.includes(name));
   if ((redrawn || ruled) && !isToCome(stored.properties)) delete properties.effective_at;
   return { ...edited, properties };
 }

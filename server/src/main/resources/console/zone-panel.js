@@ -10,6 +10,7 @@ import { actions, link, openPanel } from "./panel.js";
 import { isToCome, lineage } from "./revisions.js";
 import { go } from "./route.js";
 import { boundsOf, EARLIER, marginLayer, ownMarginMeters, SHOWN, zoneLayer } from "./shapes.js";
+import { hoursText } from "./term-fields.js";
 import { viewOf } from "./visit-panel.js";
 import { count, duration, moment } from "./words.js";
 import { editZone } from "./zone-editor.js";
@@ -18,8 +19,11 @@ const FIRST_DEVICES = 50;
 const PAUSE_MILLIS = 1000;
 const ZONE_PAUSE_MILLIS = 3000;
 
-/** @param {import("./map.js").MapView} view @param {string} id @param {string} [wanted] a revision, else the present */
-export async function showZone(view, id, wanted) {
+/**
+ * @param {import("./map.js").MapView} view @param {string} id @param {string} [wanted] a revision, else the present
+ * @param {boolean} [isShared] whether to list every operator's devices in a zone of this id
+ */
+export async function showZone(view, id, wanted, isShared) {
   const { body, signal } = openPanel("Zone ", id);
   let revisions = await patiently(signal, () => revisionsOf(id, signal));
   const [about, progress, inside, history] = [0, 1, 2, 3].map(() => element("div", {}));
@@ -56,7 +60,7 @@ export async function showZone(view, id, wanted) {
     drawn = state;
   });
   followEdits(() => [chosen() ?? revisions].flat(), progress, signal);
-  followOccupants(id, inside, signal);
+  followOccupants(id, Boolean(isShared), inside, signal);
 }
 
 /** Nothing if it has been deleted. @param {string} id @param {AbortSignal} signal @returns {Promise<Zone | undefined>} */
@@ -83,6 +87,8 @@ function describe(zone, present) {
     From: moment(start),
     Until: present && zone.revision === present.revision ? moment(endOf(present)?.toISOString()) : undefined,
     "Only for": devices && (devicesText(devices) || "no device"),
+    "Opening hours": hoursText(zone.properties)?.replaceAll("\n", "; "),
+    Locked: zone.properties.locked === true && "only the admin key may change it",
     Radius: radius && `${radius} m`,
     "Lingers after": duration(linger) ?? "never",
     "Silent after": duration(zone.properties.silent_after_s),
@@ -104,6 +110,7 @@ function controls(view, id, editable) {
   const zone = session.manages && editable;
   return actions(
     button("Visits", () => go({ page: "visits", zone: id })),
+    session.admin && button("Every operator's queue", () => go({ zone: id, all: "true" })),
     zone && button("Edit", () => editZone(view, zone)),
     zone && isScheduled(zone) && button("Keep as it is", () => cancelPending(view, zone)),
     zone && button("Delete", () => remove(view, zone)),
@@ -122,15 +129,19 @@ function historyOf(id, revisions) {
   return element("details", {}, summary, table(["Revision", "Saved"], rows));
 }
 
-/** @param {string} id @param {HTMLElement} inside @param {AbortSignal} signal */
-function followOccupants(id, inside, signal) {
+/** @param {string} id @param {boolean} isShared @param {HTMLElement} inside @param {AbortSignal} signal */
+function followOccupants(id, isShared, inside, signal) {
   let wanted = FIRST_DEVICES;
+  const query = isShared ? { all_operators: "true" } : {};
   void keepCurrent(inside, PAUSE_MILLIS, signal, async () => {
     /** @type {{items: Stay[], more: boolean}} */
-    const { items, more } = await pages(`${zonePath(id)}/devices`, "devices", {}, wanted, signal);
+    const { items, more } = await pages(`${zonePath(id)}/devices`, "devices", query, wanted, signal);
     const rows = items.map((stay) => [
-      link(stay.device, { device: stay.device }),
-      link(moment(stay.entered_at), viewOf(stay)),
+      link(isShared ? `${stay.operator}: ${stay.device}` : stay.device, {
+        operator: stay.operator,
+        device: stay.device,
+      }),
+      link(moment(stay.entered_at), { ...viewOf(stay), operator: stay.operator }),
     ]);
     refill(
       inside,

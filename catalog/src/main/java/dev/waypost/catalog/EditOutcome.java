@@ -17,7 +17,9 @@ public record EditOutcome(
     PRECONDITION_FAILED,
     /// The record named what this generation of the catalog does not have: a stage, handles or a
     /// horizon.
-    INCOMPLETE
+    INCOMPLETE,
+    /// An operator's key would have locked a zone, or edited one that is locked.
+    LOCKED
   }
 
   public boolean applied() {

@@ -166,6 +166,13 @@ final class RecordApplier {
       return pass(Status.INCOMPLETE, 0);
     }
     LongList zones = listed.addresses();
+    boolean isOperators =
+        CatalogRecords.editor(journal.record(address))
+            .filter(editor -> !editor.isAdmin())
+            .isPresent();
+    if (isOperators && Locks.areAmong(zones, revisions, timeMillis)) {
+      return pass(Status.LOCKED, 0);
+    }
     if (expected != CatalogRecords.UNCONDITIONAL && !zones.isEmpty()) {
       Zone zone = ZoneCodec.decode(journal.region().memory(), zones.getLong(0));
       // Overriding commits went by the last revision, whatever its date.

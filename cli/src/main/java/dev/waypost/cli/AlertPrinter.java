@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
+import dev.waypost.model.HourMarks;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,19 +33,18 @@ final class AlertPrinter implements Closeable {
   }
 
   /// Copies the groups, so their buffer may be reused at once.
-  void print(AlertCursor groups) throws IOException {
-    int start = -1;
-    int end = -1;
-    while (groups.next()) {
-      start = start < 0 ? groups.offset() : start;
-      end = groups.offset() + groups.length();
-      if (end - start >= PIECE_BYTES) {
-        add(Arrays.copyOfRange(groups.array(), start, end));
-        start = -1;
+  void print(byte[] groups, HourMarks hours) throws IOException {
+    int start = 0;
+    int first = 0;
+    int alerts = 0;
+    for (AlertCursor group = AlertCursor.over(groups); group.next(); ) {
+      int end = group.offset() + group.length();
+      alerts += group.count();
+      if (end - start >= PIECE_BYTES || end == groups.length) {
+        add(Arrays.copyOfRange(groups, start, end), hours, first);
+        start = end;
+        first = alerts;
       }
-    }
-    if (start >= 0) {
-      add(Arrays.copyOfRange(groups.array(), start, end));
     }
   }
 
@@ -63,8 +63,8 @@ final class AlertPrinter implements Closeable {
     flush();
   }
 
-  private void add(byte[] groups) throws IOException {
-    pending.add(CompletableFuture.supplyAsync(() -> format(groups)));
+  private void add(byte[] groups, HourMarks hours, int first) throws IOException {
+    pending.add(CompletableFuture.supplyAsync(() -> format(groups, hours, first)));
     drainTo(PIECES_AHEAD);
   }
 
@@ -76,14 +76,13 @@ final class AlertPrinter implements Closeable {
     }
   }
 
-  private static Lines format(byte[] groups) {
+  private static Lines format(byte[] groups, HourMarks hours, int first) {
     var text = new ByteArrayOutputStream(16 * groups.length);
     int count = 0;
     try (JsonGenerator json = AlertJson.generator(text)) {
       for (AlertCursor group = AlertCursor.over(groups); group.next(); ) {
         for (Alert alert : group.alerts()) {
-          AlertJson.writeLine(alert, json);
-          count++;
+          AlertJson.writeLine(hours.mark(first + count++, alert), json);
         }
       }
     } catch (IOException e) {

@@ -2,8 +2,8 @@ package dev.waypost.cli;
 
 import dev.waypost.client.AlertFeed;
 import dev.waypost.client.AlertPage;
+import dev.waypost.client.HttpApi;
 import dev.waypost.client.WaypostClient;
-import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertTypes;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -20,6 +20,8 @@ final class AlertsCommand implements Callable<Integer> {
   @Mixin private FeedFlags flags;
   @Mixin private IncludeOption include;
   @Mixin private TypesOption types;
+  @Mixin private HoursOption hours;
+  @Mixin private GroupOption groups;
   @Mixin private OperatorOption operator;
   @Mixin private ClusterOptions cluster;
 
@@ -27,7 +29,9 @@ final class AlertsCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (include.value() != null) {
       // The binary feed is the log as it is stored.
-      new HttpFeed("/v1/alerts", "alerts", "alert", types.value())
+      String path =
+          HttpApi.path("/v1/alerts", "types", types.value(), "hours", hours.filter().label());
+      new HttpFeed(HttpApi.repeating(path, "group", groups.names()), "alerts", "alert")
           .print(flags, operator, include, cluster);
       return 0;
     }
@@ -35,12 +39,14 @@ final class AlertsCommand implements Callable<Integer> {
         AlertFeed feed =
             client
                 .alerts(operator.name(), flags.startFor(operator, client))
-                .only(types.or(AlertTypes.USUAL));
+                .only(types.or(AlertTypes.USUAL))
+                .during(hours.filter())
+                .ofGroups(groups.names());
         AlertPrinter out = new AlertPrinter(Output.open())) {
       AlertPage page;
       do {
         page = feed.next(flags.patience());
-        out.print(AlertCursor.over(page.bytes()));
+        out.print(page.bytes(), page.hours());
         out.flush();
       } while (flags.passed(page.cursor(), page.caughtUp()));
       FeedFlags.report(out.printed(), "alert", page.cursor());

@@ -30,7 +30,12 @@ final class Answers {
   }
 
   static void put(HttpApi http, String path, Object body) throws IOException {
-    http.send("PUT", path, "application/json", JSON.writeValueAsBytes(body));
+    send(http, "PUT", path, body);
+  }
+
+  static HttpApi.Response send(HttpApi http, String method, String path, Object body)
+      throws IOException {
+    return http.send(method, path, "application/json", JSON.writeValueAsBytes(body));
   }
 
   /// Prints an answer of any length as it arrives, and returns whether it has more than one line,

@@ -31,6 +31,7 @@ final class DevicesCommand {
   @Command(description = "Print each device's last place as a line of JSON.")
   void list(
       @ArgGroup(exclusive = false) @Nullable Near near,
+      @Mixin GroupOption groups,
       @Mixin OperatorOption operator,
       @Mixin ClusterOptions cluster)
       throws IOException {
@@ -41,7 +42,7 @@ final class DevicesCommand {
       do {
         String path =
             HttpApi.path(
-                "/v1/devices",
+                HttpApi.repeating("/v1/devices", "group", groups.names()),
                 "operator",
                 operator.name(),
                 "near",
@@ -61,6 +62,26 @@ final class DevicesCommand {
     if (!any) {
       operator.explainNothingFound(cluster);
     }
+  }
+
+  @Command(description = "Print the open visits of a zone as CSV, the longest stay first.")
+  void inside(
+      @Parameters(paramLabel = "ZONE") String zone,
+      @Mixin GroupOption groups,
+      @Mixin AllOperatorsOption all,
+      @Mixin OperatorOption operator,
+      @Mixin ClusterOptions cluster)
+      throws IOException {
+    String path =
+        HttpApi.path(
+            "/v1/zones/" + HttpApi.escape(zone) + "/devices",
+            "format",
+            "csv",
+            "operator",
+            operator.name(),
+            "all_operators",
+            all.value());
+    Answers.copy(cluster, HttpApi.repeating(path, "group", groups.names()));
   }
 
   @Command(

@@ -5,14 +5,13 @@ import dev.waypost.client.HttpApi;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
 
 /// A feed that is read in pages of JSON.
 ///
+/// @param path with any parameters that narrow it
 /// @param member the list in each page
 /// @param noun one of its items
-/// @param types of alerts, if not the usual ones
-record HttpFeed(String path, String member, String noun, @Nullable String types) {
+record HttpFeed(String path, String member, String noun) {
   /// Prints each item as a line.
   void print(FeedFlags feed, OperatorOption operator, IncludeOption include, ClusterOptions cluster)
       throws IOException, InterruptedException {
@@ -30,8 +29,6 @@ record HttpFeed(String path, String member, String noun, @Nullable String types)
                 operator.name(),
                 "include",
                 include.value(),
-                "types",
-                types,
                 "cursor",
                 cursor,
                 "limit",

@@ -43,6 +43,7 @@ public final class Main {
           RecomputeCommand.class,
           SinksCommand.class,
           DevicesCommand.class,
+          GroupsCommand.class,
           ErasuresCommand.class,
           LimitsCommand.class,
           RetentionCommand.class,

@@ -21,15 +21,16 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Tuning;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.legacy.LegacyEngine;
-import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertTypes;
 import dev.waypost.model.AlertWriter;
+import dev.waypost.model.HourMarks;
 import dev.waypost.model.Outcome;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.record.GuessNotes;
 import dev.waypost.record.Unjudged;
+import dev.waypost.server.sink.ZoneHours;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -122,6 +123,8 @@ final class ReplayCommand implements Callable<Integer> {
   /// Whether the positions are a cluster's, which come device by device.
   private boolean exported;
 
+  private boolean hasHours;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     InputFile.read(zones, this::load);
@@ -178,6 +181,7 @@ final class ReplayCommand implements Callable<Integer> {
 
   private void add(ZoneReader.Entry entry, LongList untimed) {
     Zone zone = entry.zone();
+    hasHours |= zone.rules().terms().openingHours() != null;
     if (zoneOperators.add(zone.operator()) && (strict || !numbers.tuning().equals(Tuning.NONE))) {
       catalog.configure(numbers.tuning().applyTo(new OperatorSettings(zone.operator(), strict)));
     }
@@ -192,6 +196,7 @@ final class ReplayCommand implements Callable<Integer> {
   private long judge(InputFile file, Replay replay, OutputStream sink) throws IOException {
     var options = PositionOptions.actingFor(operator.name()).asFile((_, _) -> false);
     AlertWriter alerts = new AlertWriter();
+    var hours = ZoneHours.in(catalog.catalog());
     AlertTypes wanted = types.or(AlertTypes.ALL);
     try (PositionReader reader = positionFlags.open(file, options, times.times());
         BatchesAhead batches = readAhead(reader, replay);
@@ -199,7 +204,8 @@ final class ReplayCommand implements Callable<Integer> {
         AlertPrinter out = new AlertPrinter(sink)) {
       IORunnable drain =
           () -> {
-            out.print(AlertCursor.over(wanted.keep(alerts.toByteArray())));
+            byte[] groups = wanted.keep(alerts.toByteArray());
+            out.print(groups, hasHours ? hours.marksOf(groups) : HourMarks.NONE);
             alerts.clear();
           };
       IOConsumer<byte[]> judge =

@@ -8,6 +8,8 @@ import dev.waypost.record.LocalRecord;
 import dev.waypost.record.Unjudged;
 import dev.waypost.server.api.ExitCauses;
 import dev.waypost.server.api.ShownVisit;
+import dev.waypost.server.api.VisitShower;
+import dev.waypost.server.sink.ZoneHours;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,12 +22,12 @@ import java.util.List;
 final class ReplayedVisits implements Closeable {
   private final Path folder;
   private final LocalRecord record;
-  private final ExitCauses causes;
+  private final VisitShower shower;
 
   ReplayedVisits(ZoneCatalog zones, Replay replay) throws IOException {
     folder = Files.createTempDirectory("waypost-replay");
     record = new LocalRecord(zones, replay::engine, folder);
-    causes = ExitCauses.of(zones.revisions());
+    shower = new VisitShower(ExitCauses.of(zones.revisions()), ZoneHours.in(zones));
     replay.setListener(record);
   }
 
@@ -35,7 +37,7 @@ final class ReplayedVisits implements Closeable {
     try (output) {
       var csv = new CsvWriter(output);
       ShownVisit.writeHeader(csv);
-      record.forEachVisit((operator, visit) -> ShownVisit.of(operator, visit, causes).writeTo(csv));
+      record.forEachVisit((operator, visit) -> shower.show(operator, visit).writeTo(csv));
       csv.flush();
     }
     return unjudged;

@@ -3,6 +3,7 @@ package dev.waypost.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.HttpApi;
 import dev.waypost.formats.value.TypedIds;
+import dev.waypost.model.HoursFilter;
 import dev.waypost.model.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,6 +66,9 @@ final class SinksCommand {
         description = FROM_HELP + " Default: now.")
     private String from;
 
+    @Mixin private GroupOption groups;
+    @Mixin private HoursOption hours;
+    @Mixin private AllOperatorsOption all;
     @Mixin private IncludeOption include;
     @Mixin private OperatorOption operator;
     @Mixin private ClusterOptions cluster;
@@ -73,16 +77,28 @@ final class SinksCommand {
       settings.putAll(
           Map.of("types", types, "causes", causes, "zones", zones, "tags", tags, "from", from));
       settings.put("devices", TypedIds.bothSpellings(devices));
+      if (!groups.names().isEmpty()) {
+        settings.put("groups", groups.names());
+      }
+      if (hours.filter() != HoursFilter.ANY) {
+        settings.put("hours", hours.filter().label());
+      }
       if (include.value() != null) {
         settings.put("include", List.of(include.value()));
       }
       try (var client = cluster.connect()) {
         JsonNode added =
             Answers.post(
-                client.http(), HttpApi.path("/v1/sinks", "operator", operator.name()), settings);
+                client.http(),
+                HttpApi.path(
+                    "/v1/sinks", "operator", operator.name(), "all_operators", all.value()),
+                settings);
         System.err.printf(
-            "Added sink %s, for the alerts of operator '%s'.%n",
-            added.required("id").asText(), added.required("operator").asText());
+            "Added sink %s, for the alerts of %s.%n",
+            added.required("id").asText(),
+            all.isGiven()
+                ? "every operator"
+                : "operator '" + added.required("operator").asText() + "'");
         return added;
       }
     }

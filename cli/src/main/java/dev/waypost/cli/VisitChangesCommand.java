@@ -19,8 +19,7 @@ final class VisitChangesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    new HttpFeed("/v1/visits/changes", "visits", "change", null)
-        .print(feed, operator, include, cluster);
+    new HttpFeed("/v1/visits/changes", "visits", "change").print(feed, operator, include, cluster);
     return 0;
   }
 }

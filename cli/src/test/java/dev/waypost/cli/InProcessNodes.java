@@ -2,12 +2,15 @@ package dev.waypost.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
+import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.Node;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.joining.NodeConfig;
@@ -39,6 +42,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +155,24 @@ final class InProcessNodes implements AutoCloseable {
 
   WaypostClient client(Duration patience) {
     return WaypostClient.connect(ClientOptions.of(url, secret.adminKey()).withPatience(patience));
+  }
+
+  /// With a new key of an operator.
+  WaypostClient clientOf(String operator) throws IOException {
+    String key =
+        JSON.readTree(client.http().post("/v1/keys?operator=" + operator, "{}"))
+            .required("key")
+            .asText();
+    var own = WaypostClient.connect(ClientOptions.of(url, key));
+    parts.push(own);
+    return own;
+  }
+
+  static void assertRefused(int status, String cause, ThrowingCallable request) {
+    assertThatThrownBy(request)
+        .hasMessageContaining(cause)
+        .isInstanceOfSatisfying(
+            WaypostException.class, e -> assertThat(e.status()).isEqualTo(status));
   }
 
   /// A request of the operator `acme`. The body may have single quotes for double ones.

@@ -14,6 +14,7 @@ import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.server.sink.SinkNetworks;
 import dev.waypost.server.sink.Sinks;
 import dev.waypost.server.sink.ZoneDetails;
+import dev.waypost.server.sink.ZoneHours;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +32,8 @@ class StoppingSinksTest {
         Node node = Node.start(folder, NodeConfig.of(address, List.of(), JoinSecret.random()))) {
       await().until(() -> !node.shards().local().isEmpty());
       Shard shard = node.shards().local().iterator().next();
-      var sinks = new Sinks(node, vertx, SinkNetworks.PUBLIC_ONLY, ZoneDetails.NONE);
+      var sinks =
+          new Sinks(node, vertx, SinkNetworks.PUBLIC_ONLY, ZoneDetails.NONE, ZoneHours.in(node));
       assertThat(sinks.undelivered(shard)).isEmpty();
 
       sinks.close();

@@ -1,8 +1,13 @@
 package dev.waypost.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.waypost.client.protocol.BinaryAddress;
 import dev.waypost.client.protocol.Message;
+import dev.waypost.client.protocol.Message.Narrowing;
 import dev.waypost.model.AlertTypes;
+import dev.waypost.model.HourMarks;
+import dev.waypost.model.HoursFilter;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +34,7 @@ public final class AlertFeed implements AutoCloseable {
   private List<BinaryAddress> best = List.of();
   private long chosenNanos;
   private AlertTypes types = AlertTypes.USUAL;
+  private @Nullable Narrowing narrowing;
 
   AlertFeed(
       ClientOptions options, @Nullable String operator, SlotRange slots, @Nullable String cursor) {
@@ -45,10 +51,25 @@ public final class AlertFeed implements AutoCloseable {
     return this;
   }
 
+  /// Has later alerts say whether they were in their zones' opening hours, and later pages hold
+  /// only those that pass. Returns this feed.
+  public AlertFeed during(HoursFilter hours) {
+    narrowing = new Narrowing(hours, requireNonNullElse(narrowing, Narrowing.NONE).groups());
+    return this;
+  }
+
+  /// Has later pages hold only the alerts of devices that were in one of these groups when the
+  /// alert was logged. With none it holds every device's. Returns this feed.
+  public AlertFeed ofGroups(List<String> groups) {
+    narrowing =
+        new Narrowing(requireNonNullElse(narrowing, Narrowing.NONE).hours(), List.copyOf(groups));
+    return this;
+  }
+
   /// Returns the alerts after the last page, or an empty page if none comes within `wait`. A node
   /// waits a minute at most.
   ///
-  /// @throws WaypostException with status 404 if the operator has never been used, or 410 if
+  /// @throws WaypostException with status 404 if the operator or a group is unknown, or 410 if
   ///   retention has passed the cursor or it lies beyond what a restore brought back
   public AlertPage next(Duration wait) {
     if ("now".equals(cursor) && wait.isPositive()) {
@@ -65,10 +86,17 @@ public final class AlertFeed implements AutoCloseable {
       Duration first = left;
       Message.Alerts alerts =
           Retries.run(options, () -> read(attempts.incrementAndGet() == 1 ? first : Duration.ZERO));
+      if (alerts.hours() == null && narrowing != null && !narrowing.groups().isEmpty()) {
+        throw new WaypostException(404, "no group exists until every node has been upgraded");
+      }
       cursor = alerts.cursor();
       left = wait.minusNanos(System.nanoTime() - startNanos);
       if (attempts.get() == 1 || alerts.groups().length > 0 || !left.isPositive()) {
-        return new AlertPage(alerts.groups(), alerts.cursor(), alerts.caughtUp());
+        return new AlertPage(
+            alerts.groups(),
+            alerts.cursor(),
+            alerts.caughtUp(),
+            requireNonNullElse(alerts.hours(), HourMarks.NONE));
       }
     }
   }
@@ -118,7 +146,12 @@ public final class AlertFeed implements AutoCloseable {
   private Message.Alerts read(Duration wait) {
     var request =
         new Message.ReadAlerts(
-            operator, slots, cursor, Math.clamp(wait.toMillis(), 0, Integer.MAX_VALUE), types);
+            operator,
+            slots,
+            cursor,
+            Math.clamp(wait.toMillis(), 0, Integer.MAX_VALUE),
+            types,
+            narrowing);
     Connection node = connection != null && !isTimeToLeave(connection) ? connection : choose();
     connection = null;
     var answer = node.request(request, Message.Alerts.class);

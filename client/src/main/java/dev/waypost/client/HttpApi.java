@@ -14,6 +14,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +50,7 @@ public final class HttpApi {
 
   /// Returns `path` with a query of names and values in turn. A null value is left out.
   public static String path(String path, @Nullable String... namesAndValues) {
-    var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    var query = new StringJoiner("&", path.contains("?") ? "&" : "?", "").setEmptyValue("");
     for (int i = 0; i < namesAndValues.length; i += 2) {
       String value = namesAndValues[i + 1];
       if (value != null) {
@@ -57,6 +58,11 @@ public final class HttpApi {
       }
     }
     return path + query;
+  }
+
+  /// A path with one more parameter, once for each value.
+  public static String repeating(String path, String name, List<String> values) {
+    return values.stream().reduce(path, (before, value) -> path(before, name, value));
   }
 
   /// Returns `text` as one segment of a path, such as a zone's id.

@@ -45,6 +45,12 @@ public record Alert(
   /// The position's time leapt far, and no later one had borne it out.
   public static final int DOUBTFUL_TIME = 64;
 
+  /// Its zone has opening hours, and was open. Readers work that out: it is never logged.
+  public static final int IN_HOURS = 1 << 16;
+
+  /// The same, and it was closed.
+  public static final int OUT_OF_HOURS = 2 * IN_HOURS;
+
   /// The order of one position's alerts. The exit from a zone that was passed over follows its
   /// enter.
   public static final Comparator<Alert> WITHIN_POSITION =
@@ -156,6 +162,33 @@ public record Alert(
         noiseMeters,
         doubtfulMillis,
         null);
+  }
+
+  /// With more flags.
+  public Alert with(int more) {
+    return more == 0
+        ? this
+        : new Alert(
+            type,
+            operator,
+            device,
+            zone,
+            revision,
+            episode,
+            epoch,
+            seq,
+            decidedSeq,
+            timeMillis,
+            latE7,
+            lonE7,
+            flags | more,
+            enteredAtMillis,
+            lastInsideAtMillis,
+            unobservedMillis,
+            noiseMeters,
+            doubtfulMillis,
+            notice,
+            trace);
   }
 
   /// False for an alert about the device alone.

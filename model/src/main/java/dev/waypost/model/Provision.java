@@ -182,6 +182,9 @@ public enum Provision {
   /// Waits run by the entries' stamps, less the time that saved rows say they stood.
   WAITS_FOLLOW_STAMPS(Rules.V6),
 
+  /// Zones may have opening hours and locks, shards log groups' members, and sinks use all those.
+  HOURS_GROUPS_AND_SHARED_SITES(Rules.V6),
+
   /// A shard notes what a recomputation left unjudged when it was applied.
   OMISSIONS_ARE_NOTED(Rules.V6),
 

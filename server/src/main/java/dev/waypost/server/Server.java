@@ -4,7 +4,9 @@ import dev.waypost.cluster.Node;
 import dev.waypost.cluster.catalog.EditRescue;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.PauseWatch;
+import dev.waypost.cluster.group.GroupKeeper;
 import dev.waypost.cluster.identity.NotRestored;
+import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.rescue.LostErasures;
 import dev.waypost.cluster.upkeep.Upkeep;
@@ -18,18 +20,22 @@ import dev.waypost.server.api.Console;
 import dev.waypost.server.api.DevicesApi;
 import dev.waypost.server.api.EditsApi;
 import dev.waypost.server.api.ExitCauses;
+import dev.waypost.server.api.GroupsApi;
 import dev.waypost.server.api.HealthApi;
-import dev.waypost.server.api.HistoryApi;
 import dev.waypost.server.api.HistoryUpload;
 import dev.waypost.server.api.KeysApi;
 import dev.waypost.server.api.KnownNames;
 import dev.waypost.server.api.LimitsApi;
 import dev.waypost.server.api.OperatorsApi;
 import dev.waypost.server.api.PageCursors;
+import dev.waypost.server.api.PositionsApi;
 import dev.waypost.server.api.RecomputationsApi;
+import dev.waypost.server.api.StayQueries;
 import dev.waypost.server.api.StorageApi;
 import dev.waypost.server.api.UploadApi;
 import dev.waypost.server.api.VisitChangesApi;
+import dev.waypost.server.api.VisitShower;
+import dev.waypost.server.api.VisitsApi;
 import dev.waypost.server.api.ZoneEditsApi;
 import dev.waypost.server.api.ZoneUploads;
 import dev.waypost.server.api.ZonesApi;
@@ -56,6 +62,7 @@ import dev.waypost.server.mqtt.MqttService;
 import dev.waypost.server.sink.CatalogDetails;
 import dev.waypost.server.sink.Sinks;
 import dev.waypost.server.sink.SinksApi;
+import dev.waypost.server.sink.ZoneHours;
 import dev.waypost.server.source.KafkaSources;
 import dev.waypost.server.source.SourcesApi;
 import dev.waypost.server.tracker.TrackerApi;
@@ -96,6 +103,7 @@ public final class Server implements AutoCloseable {
   private final Sinks sinks;
   private final Upkeep upkeep;
   private final Chore rescuing;
+  private final List<Chore> grouping;
   private final OperatorRemoval operatorRemoval;
 
   private Server(Node node, ServerOptions options, Porch porch) {
@@ -117,7 +125,15 @@ public final class Server implements AutoCloseable {
     var details = new CatalogDetails(node);
     var names = new KnownNames(edits, node.queries(), OperatorRows::hasAny);
     var cursors = new PageCursors(node.control());
-    var alerts = new AlertsApi(node.feed(), node.shares().readers(), details, names);
+    var hours = ZoneHours.in(node);
+    var shower = new VisitShower(ExitCauses.of(node.catalog()), hours);
+    var alerts =
+        new AlertsApi(node.feed(), node.shares().readers(), details, hours, names, node.control());
+    var groups = new GroupKeeper(node.shards(), node.control());
+    grouping =
+        List.of(
+            new Chore("follow groups of devices", Duration.ofSeconds(1), groups::followAll),
+            new Chore("tidy groups of devices", Duration.ofMinutes(1), groups::tidy));
     ingest = new Ingest(shards, budget, credit);
     ticking =
         new Chore(
@@ -155,7 +171,7 @@ public final class Server implements AutoCloseable {
             node.shards()::hearsOfOutage,
             malformed,
             registry);
-    sinks = new Sinks(node, vertx, options.sinkNetworks(), details);
+    sinks = new Sinks(node, vertx, options.sinkNetworks(), details, hours);
     upkeep =
         new Upkeep(
             node.shards(),
@@ -187,26 +203,23 @@ public final class Server implements AutoCloseable {
     zoneUploads = new ZoneUploads(node.catalog(), node.shares(), node.usage());
     new ZoneEditsApi(edits, zoneUploads, node.control(), new SlowEdits(credit)).addTo(routes);
     new EditsApi(edits, node.queries(), names).addTo(routes);
-    new DevicesApi(node.queries(), node.shares().readers(), cursors).addTo(routes);
-    var recomputations = new RecomputationsApi(node.recomputations(), node.control(), edits, names);
+    new DevicesApi(node.queries(), node.shares().readers(), cursors, node.control()).addTo(routes);
+    var recomputations =
+        new RecomputationsApi(node.recomputations(), node.control(), edits, names, shower);
     recomputations.addTo(routes);
-    new HistoryApi(
-            node.queries(),
-            edits,
-            node.shares().readers(),
+    Readers readers = node.shares().readers();
+    new PositionsApi(node.queries(), edits, readers, node.stateFolder(), cursors).addTo(routes);
+    new VisitsApi(
+            new StayQueries(node.queries(), edits, names),
+            shower,
+            readers,
             node.stateFolder(),
             details,
             recomputations,
-            names,
             cursors)
         .addTo(routes);
-    new VisitChangesApi(
-            node.feed(),
-            node.control(),
-            node.shares().readers(),
-            details,
-            ExitCauses.of(edits.catalog()))
-        .addTo(routes);
+    new VisitChangesApi(node.feed(), node.control(), readers, details, shower).addTo(routes);
+    new GroupsApi(node.control(), groups, node.shares().limits()).addTo(routes);
     new TrackerApi(ingest, node.catalog()::agreedMillis, node.stateFolder(), malformed, registry)
         .addTo(routes);
     new MalformedApi(malformedCopies).addTo(routes);
@@ -214,11 +227,14 @@ public final class Server implements AutoCloseable {
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
     new StorageApi(node).addTo(routes);
     new BackupAgeApi(node.control(), System::currentTimeMillis, registry).addTo(routes);
-    new ErasuresApi(node, operatorRemoval, names).addTo(routes);
+    new ErasuresApi(node, operatorRemoval, names, groups).addTo(routes);
     node.erasures()
         .attach(
-            order -> sinks.readAgain(order.operator(), order.device()),
-            List.of(malformedCopies::erase));
+            order -> {
+              sinks.readAgain(order.operator(), order.device());
+              groups.forget(order);
+            },
+            List.of(malformedCopies::erase, groups::erase));
     new ClusterApi(node.admin()).addTo(routes);
     new ActivityApi(node, shards.saving()).addTo(routes);
     new OperatorsApi(edits, keys, node.queries(), node.control(), names).addTo(routes);
@@ -260,6 +276,7 @@ public final class Server implements AutoCloseable {
   @Override
   public void close() {
     rescuing.stop();
+    grouping.forEach(Chore::stop);
     upkeep.close();
     sinks.close();
     sources.close();

@@ -159,10 +159,10 @@ public final class TestNodes implements AutoCloseable {
         new BinaryService(
             keys,
             shards,
-            (operator, _, cursor, wait, _) -> {
+            (operator, request, wait) -> {
               lastFeedNode = node;
               onAlertWait.accept(wait);
-              return new Message.Alerts(operator + ">" + cursor, true, new byte[0]);
+              return new Message.Alerts(operator + ">" + request.cursor(), true, new byte[0], null);
             },
             budget,
             credit,

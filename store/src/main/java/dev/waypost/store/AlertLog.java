@@ -58,6 +58,10 @@ public final class AlertLog {
     /// Takes the group's items from `from` up to but not including `to`, which is greater.
     void take(AlertCursor group, int from, int to);
 
+    default AlertSieve sieve() {
+      return AlertSieve.ALL;
+    }
+
     boolean isFull();
 
     byte[] groups();
@@ -90,12 +94,19 @@ public final class AlertLog {
   private static final class Alerts implements Gatherer {
     private final ByteWriter out = new ByteWriter();
     private final AlertTypes types;
+    private final AlertSieve sieve;
 
     /// The alerts of the group that was last counted.
     private int count;
 
-    Alerts(AlertTypes types) {
+    Alerts(AlertTypes types, AlertSieve sieve) {
       this.types = types;
+      this.sieve = sieve;
+    }
+
+    @Override
+    public AlertSieve sieve() {
+      return sieve;
     }
 
     @Override
@@ -164,19 +175,21 @@ public final class AlertLog {
   public Page read(
       @Nullable String operator, SlotRange slots, AlertPlace from, long throughStamp, int limit)
       throws IOException {
-    return read(operator, AlertTypes.ALL, slots, from, throughStamp, limit);
+    return read(operator, AlertTypes.ALL, AlertSieve.ALL, slots, from, throughStamp, limit);
   }
 
-  /// The same, without the groups that plainly have none of some types.
+  /// The same, without the groups that plainly have none of some types, or that a sieve stops.
   public Page read(
       @Nullable String operator,
       AlertTypes types,
+      AlertSieve sieve,
       SlotRange slots,
       AlertPlace from,
       long throughStamp,
       int limit)
       throws IOException {
-    return read(operator, AlertKeys.of(types), slots, from, throughStamp, limit, new Alerts(types));
+    return read(
+        operator, AlertKeys.of(types), slots, from, throughStamp, limit, new Alerts(types, sieve));
   }
 
   /// The same for any kind of item.
@@ -561,7 +574,7 @@ public final class AlertLog {
               ? Math.min(items.holes().itemsBefore(record, from.alert()), count)
               : 0;
       int take = items.isFull() ? 0 : Math.min(count - skip, limit - alerts);
-      if (take > 0) {
+      if (take > 0 && items.sieve().keeps(record.stamp(), group)) {
         items.take(group, skip, skip + take);
       }
       alerts += take;

@@ -26,6 +26,10 @@ public record Selection(
     return new Selection(operator, null, null, Long.MIN_VALUE, Long.MAX_VALUE, false, null, null);
   }
 
+  public Selection withOperator(String name) {
+    return new Selection(name, device, zone, fromMillis, toMillis, events, episode, null);
+  }
+
   public Selection withDevice(@Nullable String id) {
     return new Selection(operator, id, zone, fromMillis, toMillis, events, episode, zoneKeys);
   }

@@ -230,7 +230,10 @@ class AlertIndexTest {
     AlertLog.Page page;
     AlertPlace from = AlertPlace.START;
     do {
-      page = history.alerts().read(operator, types, SlotRange.ALL, from, Long.MAX_VALUE, 7);
+      page =
+          history
+              .alerts()
+              .read(operator, types, AlertSieve.ALL, SlotRange.ALL, from, Long.MAX_VALUE, 7);
       read.addAll(AlertCursor.over(page.groups()).drain());
       from = page.next();
     } while (!page.complete());

@@ -6,6 +6,7 @@ import dev.waypost.client.protocol.Message.GetLayout;
 import dev.waypost.client.protocol.Message.Heartbeat;
 import dev.waypost.client.protocol.Message.Hello;
 import dev.waypost.client.protocol.Message.Layout;
+import dev.waypost.client.protocol.Message.Narrowing;
 import dev.waypost.client.protocol.Message.ReadAlerts;
 import dev.waypost.client.protocol.Message.Refused;
 import dev.waypost.client.protocol.Message.Saved;
@@ -14,12 +15,15 @@ import dev.waypost.client.protocol.Message.Welcome;
 import dev.waypost.model.AlertTypes;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.HourMarks;
+import dev.waypost.model.HoursFilter;
 import dev.waypost.model.MalformedException;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A message on the wire. An answer repeats its request's number; 0 answers no request.
@@ -79,15 +83,24 @@ public record Frame(long request, Message message) {
               SlotRange slots,
               String cursor,
               int waitMillis,
-              AlertTypes types) -> {
+              AlertTypes types,
+              Narrowing narrowing) -> {
         slots.writeTo(out.u8(READ_ALERTS).text(orEmpty(operator)));
         out.text(orEmpty(cursor)).varint(waitMillis);
-        if (!types.equals(AlertTypes.USUAL)) {
+        if (!types.equals(AlertTypes.USUAL) || narrowing != null) {
           out.varint(types.bits());
         }
+        if (narrowing != null) {
+          out.text(orEmpty(narrowing.hours().label())).varint(narrowing.groups().size());
+          narrowing.groups().forEach(out::text);
+        }
       }
-      case Alerts(String cursor, boolean caughtUp, byte[] groups) ->
-          out.u8(ALERTS).text(cursor).bool(caughtUp).blob(groups);
+      case Alerts(String cursor, boolean caughtUp, byte[] groups, HourMarks hours) -> {
+        out.u8(ALERTS).text(cursor).bool(caughtUp).blob(groups);
+        if (hours != null) {
+          out.blob(hours.bytes());
+        }
+      }
       case Refused(int status, int retryAfterMillis, String reason) ->
           out.u8(REFUSED).varint(status).varint(retryAfterMillis).text(reason);
       case Heartbeat() -> out.u8(HEARTBEAT);
@@ -116,13 +129,21 @@ public record Frame(long request, Message message) {
                   SlotRange.readFrom(in),
                   orNull(in.text()),
                   in.count(),
-                  in.hasMore() ? new AlertTypes(in.count()) : AlertTypes.USUAL);
-          case ALERTS -> new Alerts(in.text(), in.bool(), in.blob());
+                  in.hasMore() ? new AlertTypes(in.count()) : AlertTypes.USUAL,
+                  in.hasMore() ? readNarrowing(in) : null);
+          case ALERTS ->
+              new Alerts(
+                  in.text(), in.bool(), in.blob(), in.hasMore() ? new HourMarks(in.blob()) : null);
           case REFUSED -> new Refused(in.count(), in.count(), in.text());
           case HEARTBEAT -> new Heartbeat();
           default -> throw new MalformedException("no message has type " + type);
         };
     return new Frame(request, message);
+  }
+
+  private static Narrowing readNarrowing(ByteReader in) {
+    HoursFilter hours = HoursFilter.named(orNull(in.text()));
+    return new Narrowing(hours, Stream.generate(in::text).limit(in.count()).toList());
   }
 
   private static Append readAppend(ByteReader in) {

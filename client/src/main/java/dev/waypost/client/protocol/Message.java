@@ -1,6 +1,8 @@
 package dev.waypost.client.protocol;
 
 import dev.waypost.model.AlertTypes;
+import dev.waypost.model.HourMarks;
+import dev.waypost.model.HoursFilter;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
@@ -65,16 +67,27 @@ public sealed interface Message {
       SlotRange slots,
       @Nullable String cursor,
       int waitMillis,
-      AlertTypes types)
+      AlertTypes types,
+      @Nullable Narrowing narrowing)
       implements Message {
     public ReadAlerts(
         @Nullable String operator, SlotRange slots, @Nullable String cursor, int waitMillis) {
-      this(operator, slots, cursor, waitMillis, AlertTypes.USUAL);
+      this(operator, slots, cursor, waitMillis, AlertTypes.USUAL, null);
     }
   }
 
+  /// What a reader wants of opening hours and of groups of devices.
+  ///
+  /// @param groups none for all devices
+  record Narrowing(HoursFilter hours, List<String> groups) {
+    public static final Narrowing NONE = new Narrowing(HoursFilter.ANY, List.of());
+  }
+
   /// Alert groups as stored, and the cursor that follows them.
-  record Alerts(String cursor, boolean caughtUp, byte[] groups) implements Message {}
+  ///
+  /// @param hours given if the request had a [Narrowing], unless the node is of release 0.5.0
+  record Alerts(String cursor, boolean caughtUp, byte[] groups, @Nullable HourMarks hours)
+      implements Message {}
 
   /// May answer any request. `status` is the HTTP status of the same meaning.
   record Refused(int status, int retryAfterMillis, String reason) implements Message {}

@@ -15,6 +15,11 @@ public final class CountedRows {
 
   private CountedRows() {}
 
+  /// Has a change fail if anything has been added to a set since a view.
+  public static void expectNoneAdded(ControlView seen, String set, Change change) {
+    change.ifUnchanged(seen, TABLE, set);
+  }
+
   /// Commits what `addition` makes of the newest view. It throws if the set is full, and may be
   /// called more than once.
   public static void add(Control control, String set, Function<ControlView, Change> addition) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.route.Shards.Freshness;
+import dev.waypost.cluster.shard.Memberships;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
@@ -101,11 +102,11 @@ final class ShardFeeds {
     for (Subject.Kind kind : Subject.Kind.values()) {
       shards.serveVisits(
           kind.question,
-          (history, visits, bytes) -> {
+          (history, visits, members, bytes) -> {
             Request request = Request.fromBytes(kind, bytes);
             String reader =
                 Objects.requireNonNullElse(request.operator(), MemoryBudget.NO_OPERATOR);
-            return turns.runBrief(reader, () -> answer(history, visits, request));
+            return turns.runBrief(reader, () -> answer(history, visits, members, request));
           });
     }
     ShardWatch.serve(shards);
@@ -190,7 +191,8 @@ final class ShardFeeds {
     return shards.tick(slot, timeout);
   }
 
-  static byte[] answer(ShardHistory history, VisitLog visits, Request request) throws IOException {
+  static byte[] answer(ShardHistory history, VisitLog visits, Memberships members, Request request)
+      throws IOException {
     long last = history.lastStamp();
     long through = last > request.horizonStamp() ? last : Math.min(last, request.throughStamp());
     SlotRange slots = request.slots().endingBy(history.slots().to());
@@ -202,6 +204,7 @@ final class ShardFeeds {
                   .read(
                       request.operator(),
                       request.subject().types(),
+                      members.sieve(request.subject().groups()),
                       slots,
                       request.from(),
                       through,

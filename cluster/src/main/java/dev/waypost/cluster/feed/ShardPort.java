@@ -3,6 +3,7 @@ package dev.waypost.cluster.feed;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.route.Shards.Freshness;
+import dev.waypost.cluster.shard.Memberships;
 import dev.waypost.cluster.upkeep.KeptAmendments;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.ShardHistory;
@@ -21,7 +22,8 @@ interface ShardPort {
 
   @FunctionalInterface
   interface VisitsHandler {
-    byte[] answer(ShardHistory history, VisitLog visits, byte[] question) throws Exception;
+    byte[] answer(ShardHistory history, VisitLog visits, Memberships members, byte[] question)
+        throws Exception;
   }
 
   @FunctionalInterface
@@ -39,7 +41,10 @@ interface ShardPort {
   /// The same, for a question about visits, of which a shard may know more than its history does,
   /// or about alerts. No deposed owner answers it, since the next may have erased them.
   default void serveVisits(String name, VisitsHandler handler) {
-    serve(name, (history, question) -> handler.answer(history, history.visits(), question));
+    serve(
+        name,
+        (history, question) ->
+            handler.answer(history, history.visits(), Memberships.NONE, question));
   }
 
   /// As [#serve], for a question that is parked for a while.
@@ -88,7 +93,11 @@ interface ShardPort {
             name,
             Freshness.UNOPPOSED,
             (shard, question) ->
-                handler.answer(shard.history(), KeptAmendments.visitsOf(shard), question));
+                handler.answer(
+                    shard.history(),
+                    KeptAmendments.visitsOf(shard),
+                    new Memberships(shard.notes()),
+                    question));
       }
 
       // A question that asks only for what is committed gets the `least` freshness.

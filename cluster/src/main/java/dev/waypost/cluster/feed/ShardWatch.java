@@ -5,6 +5,7 @@ import dev.waypost.cluster.feed.ShardFeeds.Request;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.route.Shards.Freshness;
+import dev.waypost.cluster.shard.Memberships;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
@@ -110,7 +111,8 @@ final class ShardWatch {
     long parkedNanos = System.nanoTime() - cameNanos;
     byte[] page =
         withPage && isUnopposed.getAsBoolean()
-            ? ShardFeeds.answer(history, history.visits(), read(history.slots(), after, last))
+            ? ShardFeeds.answer(
+                history, history.visits(), Memberships.NONE, read(history.slots(), after, last))
             : null;
     return new Bulletin(last, true, alerted, page, parkedNanos).toBytes();
   }

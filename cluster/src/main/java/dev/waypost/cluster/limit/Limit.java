@@ -15,6 +15,8 @@ public enum Limit {
   ZONES(25_000_000, "zones"),
   ZONE_BYTES(16L << 30, "bytes of zone revisions"),
   ZONE_DATES(100_000, "different seconds at which zone revisions are yet to take effect"),
+  GROUP_DEVICES(100_000, "devices in one group"),
+  GROUPED_DEVICES(500_000, "devices in all groups together"),
   READERS(1_000, "exports, queries and feed readers on one node");
 
   private final String key = name().toLowerCase(Locale.ROOT);

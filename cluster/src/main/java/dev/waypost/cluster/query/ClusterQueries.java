@@ -192,6 +192,16 @@ public final class ClusterQueries {
         .orElse(selection);
   }
 
+  /// The same, joined into stays across gaps of up to this length.
+  public JoinedStays stays(Selection selection, long gapMillis) {
+    return new JoinedStays(
+        (some, slots, cursor, limit) ->
+            joined(Walk.page(scatter, VisitSteps.ALL, Tokens.VISITS, some, slots, cursor, limit)),
+        scatter.shards().ranges(),
+        selection,
+        gapMillis);
+  }
+
   public Presumptions presumptions() {
     return presumptions;
   }

@@ -16,7 +16,11 @@ public enum Tokens {
   VISITS(3, "cursor of visits"),
   OCCUPANTS(4, "cursor of a zone's devices"),
   DEVICES(5, "cursor of devices"),
-  DIFFERENCES(6, "cursor of a recomputation's visits");
+  DIFFERENCES(6, "cursor of a recomputation's visits"),
+  JOINED(7, "cursor of joined visits"),
+  OPERATORS(8, "cursor of all operators' visits"),
+  QUEUE(9, "cursor of a shared zone's devices"),
+  MEMBERS(10, "cursor of a group's devices");
 
   /// Also the version: a new layout takes a new code.
   private final int code;

@@ -65,9 +65,21 @@ final class Walk {
       Selection selection,
       @Nullable String cursor,
       int limit) {
+    return page(scatter, method, tokens, selection, slotsOf(selection), cursor, limit);
+  }
+
+  /// The same, for the devices in some slots.
+  static <S extends Step> Page<List<S>> page(
+      Scatter scatter,
+      Method<Question, S> method,
+      Tokens tokens,
+      Selection selection,
+      SlotRange slots,
+      @Nullable String cursor,
+      int limit) {
     Deque<Leg> legs =
         cursor == null
-            ? new ArrayDeque<>(List.of(new Leg(slotsOf(selection), new byte[0])))
+            ? new ArrayDeque<>(List.of(new Leg(slots, new byte[0])))
             : tokens.read(cursor, Walk::readLegs);
     List<S> steps = steps(scatter, method, selection, null, legs, limit);
     return new Page<>(
@@ -128,7 +140,7 @@ final class Walk {
     return steps;
   }
 
-  private static SlotRange slotsOf(Selection selection) {
+  static SlotRange slotsOf(Selection selection) {
     if (selection.device() == null || selection.operator().equals(Selection.ALL_OPERATORS)) {
       return SlotRange.ALL;
     }

@@ -26,6 +26,9 @@ public sealed interface Command {
   /// A null value deletes the note.
   record Note(String key, byte @Nullable [] value) implements Command {}
 
+  /// Devices join or leave a group: see [Memberships]. Only rules 6 and later have it.
+  record Members(String pageKey, boolean join, List<String> devices) implements Command {}
+
   /// A null operator means all of them.
   record Reclassify(@Nullable String operator, long editVersion) implements Command {}
 
@@ -96,6 +99,10 @@ public sealed interface Command {
           out.u8(3).text(edit.operator == null ? "" : edit.operator).varint(edit.editVersion);
       case Piece piece ->
           out.u8(40).text(piece.id).varint(piece.number).varint(piece.count).blob(piece.bytes);
+      case Members members -> {
+        out.u8(71).text(members.pageKey).bool(members.join).varint(members.devices.size());
+        members.devices.forEach(out::text);
+      }
       case Import imported -> out.u8(50).blob(imported.rows);
       case Recompute(Claims.Offer offer) -> offer.verdict().writeTo(out.u8(51).i64(offer.token()));
       case Apply apply -> out.u8(52).blob(apply.note.toBytes());
@@ -131,6 +138,8 @@ public sealed interface Command {
   static Command readFrom(ByteReader in) {
     return switch (in.u8()) {
       case 0 -> new Nothing();
+      case 71 ->
+          new Members(in.text(), in.bool(), Stream.generate(in::text).limit(in.count()).toList());
       case 1 -> new Note(in.text(), null);
       case 2 -> new Note(in.text(), in.blob());
       case 3 -> {

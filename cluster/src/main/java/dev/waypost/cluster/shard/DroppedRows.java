@@ -255,6 +255,7 @@ public final class DroppedRows {
             Command.Split _ -> {}
         case Command.Correct _, Command.Answer _, Command.RuleOut _, Command.Recompute _ -> {}
         case Command.Note _,
+            Command.Members _,
             Command.Piece _,
             Command.Meter _,
             Command.Refused _,

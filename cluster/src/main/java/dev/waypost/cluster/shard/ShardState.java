@@ -312,6 +312,8 @@ public final class ShardState {
     for (Command command : entry.commands()) {
       if (command instanceof Command.Note note) {
         notes.compute(note.key(), (_, _) -> note.value());
+      } else if (command instanceof Command.Members members) {
+        new Memberships(notes).apply(stamp, members);
       } else if (command instanceof Command.Retain retain) {
         needsCheckpoint |= history.retain(++stamp, retain.retention());
       } else if (command instanceof Command.Cut) {

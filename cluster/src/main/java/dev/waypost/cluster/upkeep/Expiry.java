@@ -13,6 +13,7 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.store.Packing;
 import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
+import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +45,7 @@ public final class Expiry {
   @FunctionalInterface
   public interface Undelivered {
     /// For each operator with a sink, the first stamp in this shard that one has yet to receive. It
-    /// throws if it cannot tell.
+    /// throws if it cannot tell. Sinks for all operators are under [Selection#ALL_OPERATORS].
     Map<String, Long> in(Shard shard) throws IOException;
   }
 
@@ -234,8 +235,26 @@ public final class Expiry {
 
   private Retention withSinks(Shard shard, Retention order) throws IOException {
     Map<String, Long> behind = new HashMap<>(undelivered.in(shard));
-    behind.values().removeIf(stamp -> stamp > order.alertsThroughStamp());
-    return new Retention(
-        order.positionsThroughStamp(), order.alertsThroughStamp(), order.cutBeforeStamp(), behind);
+    Long forAll = behind.remove(Selection.ALL_OPERATORS);
+    long through =
+        forAll == null
+            ? order.alertsThroughStamp()
+            : sparing(shard, forAll, order.alertsThroughStamp());
+    behind.values().removeIf(stamp -> stamp > through);
+    return new Retention(order.positionsThroughStamp(), through, order.cutBeforeStamp(), behind);
+  }
+
+  /// How far alerts may expire while a sink for all operators awaits those from a stamp on. They
+  /// stay whole for as long as they fit one spool. Then they go, and no operator is refused.
+  private long sparing(Shard shard, long firstStamp, long throughStamp) {
+    ShardHistory history = shard.history();
+    long awaitedBytes =
+        history.segmentsThrough(ALERTS, throughStamp).stream()
+            .filter(id -> id.lastStamp() >= firstStamp)
+            .mapToLong(history::sizeBytes)
+            .sum();
+    return awaitedBytes > RetentionPolicy.in(control.view()).spoolQuotaBytes() * shareOf(shard)
+        ? throughStamp
+        : Math.min(throughStamp, through(history, ALERTS, firstStamp - 1));
   }
 }

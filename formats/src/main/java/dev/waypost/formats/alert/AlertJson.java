@@ -109,6 +109,9 @@ public final class AlertJson {
     flag("late", alert.has(Alert.LATE), json);
     flag("crossed", alert.has(Alert.CROSSED), json);
     flag("doubtful_time", alert.has(Alert.DOUBTFUL_TIME), json);
+    if (alert.has(Alert.IN_HOURS | Alert.OUT_OF_HOURS)) {
+      json.writeBooleanField("in_hours", alert.has(Alert.IN_HOURS));
+    }
     if (zoneProperties != null) {
       json.writeFieldName("zone_properties");
       json.writeRawValue(zoneProperties);

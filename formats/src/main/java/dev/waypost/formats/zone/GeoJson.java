@@ -23,8 +23,6 @@ import org.locationtech.jts.geom.Polygon;
 /// Writes zones as GeoJSON Features that [ZoneReader] reads back to the same zones. Rings are wound
 /// as RFC 7946 asks.
 public final class GeoJson {
-  static final String BEFORE_JOBS = "before_job_zones";
-
   private GeoJson() {}
 
   /// A generator for [#writeLine]. Closing it flushes `out` and leaves it open.
@@ -53,7 +51,7 @@ public final class GeoJson {
     if (entry.naming() != null) {
       json.writeStringField(ZoneIds.BY_SHAPE, entry.naming().byShape());
     }
-    markIfBeforeJobs(entry.zone(), json);
+    markPlainData(entry.zone(), json);
     writeMembers(entry.zone(), Math.max(1, entry.revision()), json);
     json.writeEndObject();
     json.writeRaw('\n');
@@ -66,15 +64,10 @@ public final class GeoJson {
     json.writeEndObject();
   }
 
-  /// For a revision in a history. If it has a rule such as `only_devices` as plain data, as release
-  /// 0.3.0 kept them, this adds a member that has them read back as plain data.
-  public static void markIfBeforeJobs(Zone zone, JsonGenerator json) throws IOException {
-    if (!zone.propertiesJson().equals(Zone.NO_PROPERTIES)
-        && KeptProperties.of(zone)
-            .propertyStream()
-            .anyMatch(
-                each -> ZoneProperties.OF_JOBS.contains(ZoneField.NAMES.field(each.getKey())))) {
-      json.writeBooleanField(BEFORE_JOBS, true);
+  /// For a revision in a history. See [LaterRules].
+  public static void markPlainData(Zone zone, JsonGenerator json) throws IOException {
+    for (LaterRules rules : LaterRules.plainIn(zone)) {
+      json.writeBooleanField(rules.mark, true);
     }
   }
 
@@ -138,6 +131,13 @@ public final class GeoJson {
     }
     if (rules.speedingAboveMps() != null) {
       writeNumber(ZoneField.SPEEDING_ABOVE_MPS, rules.speedingAboveMps(), json);
+    }
+    if (rules.terms().openingHours() != null) {
+      json.writeFieldName(ZoneField.OPENING_HOURS.label());
+      json.writeRawValue(rules.terms().openingHours());
+    }
+    if (rules.terms().locked()) {
+      json.writeBooleanField(ZoneField.LOCKED.label(), true);
     }
     if (zone.effectiveAtMillis() != null) {
       json.writeStringField(

@@ -101,8 +101,8 @@ final class GeoJsonDrafts implements ZoneDraft.Source {
         draft.revision = json.getIntValue();
       } else if (name.equals(ZoneIds.BY_SHAPE) && value == JsonToken.VALUE_STRING) {
         draft.idByShape = json.getText();
-      } else if (name.equals(GeoJson.BEFORE_JOBS) && value == JsonToken.VALUE_TRUE) {
-        draft.beforeJobs = true;
+      } else if (value == JsonToken.VALUE_TRUE && !LaterRules.markedBy(name).isEmpty()) {
+        draft.plain.addAll(LaterRules.markedBy(name));
       } else if (name.equals("edited_at") && value == JsonToken.VALUE_STRING) {
         draft.editedAt = json.getText();
       } else if (name.equals("pending") && value == JsonToken.START_ARRAY && !inPending) {

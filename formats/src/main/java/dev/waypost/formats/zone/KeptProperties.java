@@ -24,8 +24,12 @@ public final class KeptProperties {
   private KeptProperties() {}
 
   public static JsonNode of(Zone zone) {
+    return of(zone.propertiesJson());
+  }
+
+  public static JsonNode of(String json) {
     try {
-      return MAPPER.readTree(zone.propertiesJson());
+      return MAPPER.readTree(json);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

@@ -54,7 +54,8 @@ final class MisspeltRules {
           new Lookalikes("silen(?:t|ce)after" + TIME_UNIT, ZoneField.SILENT_AFTER_S),
           new Lookalikes(
               "speeding(?:above|over)(?:mps|kmh|kph|mph)?|speedlimitmps",
-              ZoneField.SPEEDING_ABOVE_MPS));
+              ZoneField.SPEEDING_ABOVE_MPS),
+          new Lookalikes("(?:open|business|working|operating)hours", ZoneField.OPENING_HOURS));
 
   private final FieldNames<ZoneField> names;
   private final Set<String> seen = new HashSet<>();

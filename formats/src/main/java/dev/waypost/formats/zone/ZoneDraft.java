@@ -7,6 +7,8 @@ import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.text.Xml;
 import dev.waypost.geo.shape.Shape;
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Geometry;
 
@@ -62,8 +64,8 @@ final class ZoneDraft {
   @Nullable String editedAt;
   boolean pending;
 
-  /// See [GeoJson#markIfBeforeJobs].
-  boolean beforeJobs;
+  /// The [LaterRules] whose names are plain data here.
+  final Set<ZoneField> plain = EnumSet.noneOf(ZoneField.class);
 
   ZoneDraft(long line) {
     this.line = line;

@@ -22,6 +22,8 @@ public enum ZoneField implements FieldNames.Field {
   ONLY_DEVICES("onlydevices"),
   SILENT_AFTER_S("silentafters"),
   SPEEDING_ABOVE_MPS("speedingabovemps"),
+  OPENING_HOURS("openinghours"),
+  LOCKED("locked"),
   /// In CSV only, like [#LAT] and [#LON].
   GEOMETRY(
       "wkt geometry geom thegeom wktgeom geometrywkt geomwkt geojson shape polygon multipolygon boundary"),

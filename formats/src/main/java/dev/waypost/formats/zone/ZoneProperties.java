@@ -15,6 +15,7 @@ import dev.waypost.formats.value.Slice;
 import dev.waypost.formats.value.TimeReader;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.geo.zone.ZoneTerms;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -41,15 +42,9 @@ final class ZoneProperties {
           ZoneField.EFFECTIVE_UNTIL,
           ZoneField.ONLY_DEVICES,
           ZoneField.SILENT_AFTER_S,
-          ZoneField.SPEEDING_ABOVE_MPS);
-
-  /// The rules that came with job zones, whose names were plain data until then.
-  static final Set<ZoneField> OF_JOBS =
-      EnumSet.of(
-          ZoneField.EFFECTIVE_UNTIL,
-          ZoneField.ONLY_DEVICES,
-          ZoneField.SILENT_AFTER_S,
-          ZoneField.SPEEDING_ABOVE_MPS);
+          ZoneField.SPEEDING_ABOVE_MPS,
+          ZoneField.OPENING_HOURS,
+          ZoneField.LOCKED);
 
   /// Words for an empty cell that a person might also write for a job with no truck yet.
   private static final Pattern NOBODY = Pattern.compile("(?i)none|unknown|\\?{1,2}");
@@ -68,9 +63,7 @@ final class ZoneProperties {
       }
     }
     names.choose(present).forEach((field, index) -> keys.put(field, present.get(index)));
-    if (draft.beforeJobs) {
-      keys.keySet().removeAll(OF_JOBS);
-    }
+    keys.keySet().removeAll(draft.plain);
   }
 
   /// The zone's own value, else the default; null if there is neither.
@@ -109,7 +102,15 @@ final class ZoneProperties {
         Boolean.TRUE.equals(flag(ZoneField.LINGER_WHEN_SILENT)),
         onlyDevices(),
         silentSeconds == null ? null : Math.round(silentSeconds * 1000),
-        number(ZoneField.SPEEDING_ABOVE_MPS));
+        number(ZoneField.SPEEDING_ABOVE_MPS),
+        terms());
+  }
+
+  private ZoneTerms terms() {
+    String hours = text(ZoneField.OPENING_HOURS);
+    return new ZoneTerms(
+        hours == null || Numbers.isMissing(hours) ? null : HoursReader.read(hours).json(),
+        Boolean.TRUE.equals(flag(ZoneField.LOCKED)));
   }
 
   /// An empty array is a zone for no device, and an empty cell one for all.
@@ -248,7 +249,7 @@ final class ZoneProperties {
     for (var property : kept.properties()) {
       String name = property.getKey();
       ZoneField field = ZoneField.NAMES.field(name);
-      boolean plain = draft.beforeJobs && OF_JOBS.contains(field);
+      boolean plain = draft.plain.contains(field);
       if ((ALWAYS_ACTED_ON.contains(field) && !plain) || name.equals(ZoneField.RADIUS_M.label())) {
         lookalikes.add(name);
       }

@@ -19,6 +19,7 @@ import dev.waypost.model.DeviceKey;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Every revision of every zone, by handle. Safe to read from any thread.
 ///
@@ -306,6 +307,12 @@ public final class Revisions {
   public double speedingAboveMps(int revision) {
     MemorySegment memory = memoryOf(revision);
     return ZoneCodec.speedingAboveMps(memory, recordIn(memory, revision));
+  }
+
+  /// See [ZoneTerms#openingHours].
+  public @Nullable String openingHours(int revision) {
+    MemorySegment memory = memoryOf(revision);
+    return ZoneCodec.openingHours(memory, recordIn(memory, revision));
   }
 
   /// NaN for the default margin.

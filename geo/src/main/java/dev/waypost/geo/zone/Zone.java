@@ -29,7 +29,7 @@ public record Zone(
     checkName("operator", operator);
     checkName("zone id", id);
     if (shape == null) {
-      rules = rules.withOnlyDevices(null);
+      rules = rules.withOnlyDevices(null).withTerms(ZoneTerms.NONE);
       effectiveUntilMillis =
           Objects.equals(effectiveAtMillis, effectiveUntilMillis) ? effectiveUntilMillis : null;
     } else if (effectiveAtMillis != null

@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
 /// ```
 /// length:4  flags:1  id length:2  operator length:2
 /// linger:8  margin:8  effective at:8      each only if its flag is set
-/// id  shape (unless deleted)  operator  devices (if flagged)  properties (empty for none)  limits (if flagged)
+/// id  shape (unless deleted)  operator  devices (if flagged)  properties (empty for none)
+/// hours (if flagged)  limits (if flagged)
 /// devices   count:1, and for each its length less one:1 and its id
+/// hours     their JSON, then its length:4
 /// limits    silent after:8  speeding above:8, each -1 for none
 /// ```
 public final class ZoneCodec {
@@ -46,6 +48,10 @@ public final class ZoneCodec {
   /// The flag of the limits, in the operator's length, as the flags' own byte is full. Release
   /// 0.3.0 cannot read it.
   private static final int HAS_LIMITS = 1 << 14;
+
+  // The same for the [ZoneTerms]. Release 0.5.0 cannot read them.
+  private static final int HAS_HOURS = 1 << 13;
+  private static final int LOCKED = 1 << 12;
 
   private static final int LIMITS_BYTES = 16;
   private static final int FLAGS = 4;
@@ -76,6 +82,12 @@ public final class ZoneCodec {
     byte[] operator = zone.operator().getBytes(UTF_8);
     String json = zone.propertiesJson();
     byte[] properties = (json.equals(Zone.NO_PROPERTIES) ? "" : json).getBytes(UTF_8);
+    String openingHours = rules.terms().openingHours();
+    byte[] hours = openingHours == null ? null : openingHours.getBytes(UTF_8);
+    int moreFlags =
+        (rules.hasLimits() ? HAS_LIMITS : 0)
+            | (hours != null ? HAS_HOURS : 0)
+            | (rules.terms().locked() ? LOCKED : 0);
     int length =
         offset(flags, DELETED)
             + id.length
@@ -83,11 +95,11 @@ public final class ZoneCodec {
             + operator.length
             + devices.length
             + properties.length
+            + (hours == null ? 0 : hours.length + Integer.BYTES)
             + (rules.hasLimits() ? LIMITS_BYTES : 0);
     ByteBuffer out = ByteBuffer.allocate(length).order(Layouts.ORDER);
     out.putInt(length).put((byte) flags);
-    out.putShort((short) id.length)
-        .putShort((short) (operator.length | (rules.hasLimits() ? HAS_LIMITS : 0)));
+    out.putShort((short) id.length).putShort((short) (operator.length | moreFlags));
     if (rules.lingerMillis() != null) {
       out.putLong(rules.lingerMillis());
     }
@@ -98,6 +110,9 @@ public final class ZoneCodec {
       out.putLong(zone.effectiveAtMillis());
     }
     out.put(id).put(shape).put(operator).put(devices).put(properties);
+    if (hours != null) {
+      out.put(hours).putInt(hours.length);
+    }
     if (rules.hasLimits()) {
       out.putLong(requireNonNullElse(rules.silentAfterMillis(), -1L));
       out.putDouble(requireNonNullElse(rules.speedingAboveMps(), -1.0));
@@ -124,7 +139,7 @@ public final class ZoneCodec {
     long properties = operator + operatorLength(memory, record);
     List<byte[]> devices = namesDevices(flags) ? devices(memory, record) : null;
     properties += devices == null ? 0 : 1 + devices.stream().mapToInt(id -> 1 + id.length).sum();
-    long end = record + length(memory, record) - (hasLimits(memory, record) ? LIMITS_BYTES : 0);
+    long end = hoursAddress(memory, record);
     long silentAfter = silentAfterMillis(memory, record);
     double speedingAbove = speedingAboveMps(memory, record);
     ZoneRules rules =
@@ -135,7 +150,8 @@ public final class ZoneCodec {
             (flags & LINGER_WHEN_SILENT) != 0,
             devices == null ? null : devices.stream().map(id -> new String(id, UTF_8)).toList(),
             silentAfter < 0 ? null : silentAfter,
-            speedingAbove < 0 ? null : speedingAbove);
+            speedingAbove < 0 ? null : speedingAbove,
+            new ZoneTerms(openingHours(memory, record), isLocked(memory, record)));
     return new Zone(
         operator(memory, record),
         id(memory, record),
@@ -220,7 +236,37 @@ public final class ZoneCodec {
   }
 
   private static boolean hasLimits(MemorySegment memory, long record) {
-    return (memory.get(SHORT, record + OPERATOR_LENGTH) & HAS_LIMITS) != 0;
+    return hasMore(memory, record, HAS_LIMITS);
+  }
+
+  private static boolean hasMore(MemorySegment memory, long record, int flag) {
+    return (memory.get(SHORT, record + OPERATOR_LENGTH) & flag) != 0;
+  }
+
+  public static boolean isLocked(MemorySegment memory, long record) {
+    return hasMore(memory, record, LOCKED);
+  }
+
+  static @Nullable String openingHours(MemorySegment memory, long record) {
+    return hasMore(memory, record, HAS_HOURS)
+        ? new String(
+            bytes(
+                memory,
+                hoursAddress(memory, record),
+                limitsAddress(memory, record) - Integer.BYTES),
+            UTF_8)
+        : null;
+  }
+
+  private static long hoursAddress(MemorySegment memory, long record) {
+    long end = limitsAddress(memory, record);
+    return hasMore(memory, record, HAS_HOURS)
+        ? end - Integer.BYTES - memory.get(INT, end - Integer.BYTES)
+        : end;
+  }
+
+  private static long limitsAddress(MemorySegment memory, long record) {
+    return record + length(memory, record) - (hasLimits(memory, record) ? LIMITS_BYTES : 0);
   }
 
   /// -1 for none.
@@ -270,7 +316,7 @@ public final class ZoneCodec {
     return memory.get(SHORT, record + ID_LENGTH);
   }
 
-  static String id(MemorySegment memory, long record) {
+  public static String id(MemorySegment memory, long record) {
     return new String(
         bytes(memory, idAddress(memory, record), shapeAddress(memory, record)), UTF_8);
   }
@@ -335,7 +381,7 @@ public final class ZoneCodec {
   }
 
   private static int operatorLength(MemorySegment memory, long record) {
-    return memory.get(SHORT, record + OPERATOR_LENGTH) & ~HAS_LIMITS;
+    return memory.get(SHORT, record + OPERATOR_LENGTH) & ~(HAS_LIMITS | HAS_HOURS | LOCKED);
   }
 
   /// The offset that follows the optional fields whose flags are below `flag`.

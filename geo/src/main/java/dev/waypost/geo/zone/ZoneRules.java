@@ -4,7 +4,7 @@ import dev.waypost.geo.shape.InvalidZoneException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// The properties of a zone that change its alerts. Null means that the author left one out.
+/// The properties of a zone that we act on. Null means that the author left one out.
 ///
 /// @param lingerMillis no linger without it
 /// @param exitMarginMeters replaces the default margin
@@ -20,7 +20,8 @@ public record ZoneRules(
     boolean lingerWhenSilent,
     @Nullable List<String> onlyDevices,
     @Nullable Long silentAfterMillis,
-    @Nullable Double speedingAboveMps) {
+    @Nullable Double speedingAboveMps,
+    ZoneTerms terms) {
   public static final ZoneRules DEFAULT = new ZoneRules(null, null, null, false, null, null, null);
   public static final long MAX_LINGER_MILLIS = 10 * 366 * 86_400_000L;
   public static final int MAX_EXIT_MARGIN_METERS = 100_000;
@@ -57,6 +58,26 @@ public record ZoneRules(
     }
   }
 
+  /// With no terms.
+  public ZoneRules(
+      @Nullable Long lingerMillis,
+      @Nullable Double exitMarginMeters,
+      @Nullable Boolean crossings,
+      boolean lingerWhenSilent,
+      @Nullable List<String> onlyDevices,
+      @Nullable Long silentAfterMillis,
+      @Nullable Double speedingAboveMps) {
+    this(
+        lingerMillis,
+        exitMarginMeters,
+        crossings,
+        lingerWhenSilent,
+        onlyDevices,
+        silentAfterMillis,
+        speedingAboveMps,
+        ZoneTerms.NONE);
+  }
+
   public ZoneRules withLingerMillis(long millis) {
     return new ZoneRules(
         millis,
@@ -65,7 +86,8 @@ public record ZoneRules(
         lingerWhenSilent,
         onlyDevices,
         silentAfterMillis,
-        speedingAboveMps);
+        speedingAboveMps,
+        terms);
   }
 
   public ZoneRules withExitMarginMeters(double meters) {
@@ -76,7 +98,8 @@ public record ZoneRules(
         lingerWhenSilent,
         onlyDevices,
         silentAfterMillis,
-        speedingAboveMps);
+        speedingAboveMps,
+        terms);
   }
 
   public ZoneRules withCrossings(boolean on) {
@@ -87,7 +110,8 @@ public record ZoneRules(
         lingerWhenSilent,
         onlyDevices,
         silentAfterMillis,
-        speedingAboveMps);
+        speedingAboveMps,
+        terms);
   }
 
   public ZoneRules withLingerWhenSilent(boolean on) {
@@ -98,7 +122,8 @@ public record ZoneRules(
         on,
         onlyDevices,
         silentAfterMillis,
-        speedingAboveMps);
+        speedingAboveMps,
+        terms);
   }
 
   public ZoneRules withOnlyDevices(@Nullable List<String> ids) {
@@ -109,7 +134,8 @@ public record ZoneRules(
         lingerWhenSilent,
         ids,
         silentAfterMillis,
-        speedingAboveMps);
+        speedingAboveMps,
+        terms);
   }
 
   public ZoneRules withSilentAfterMillis(long millis) {
@@ -120,7 +146,8 @@ public record ZoneRules(
         lingerWhenSilent,
         onlyDevices,
         millis,
-        speedingAboveMps);
+        speedingAboveMps,
+        terms);
   }
 
   public ZoneRules withSpeedingAboveMps(double speed) {
@@ -131,7 +158,20 @@ public record ZoneRules(
         lingerWhenSilent,
         onlyDevices,
         silentAfterMillis,
-        speed);
+        speed,
+        terms);
+  }
+
+  public ZoneRules withTerms(ZoneTerms given) {
+    return new ZoneRules(
+        lingerMillis,
+        exitMarginMeters,
+        crossings,
+        lingerWhenSilent,
+        onlyDevices,
+        silentAfterMillis,
+        speedingAboveMps,
+        given);
   }
 
   /// Whether it limits silence or speed.

@@ -4,9 +4,12 @@ import static dev.waypost.server.api.FeedPolls.KEEP_ALIVE_SECONDS;
 import static dev.waypost.server.api.FeedPolls.blocking;
 import static dev.waypost.server.api.FeedPolls.resolve;
 import static io.vertx.core.http.HttpMethod.GET;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.waypost.client.protocol.Message;
+import dev.waypost.client.protocol.Message.Narrowing;
+import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.cluster.feed.FeedPage;
@@ -18,6 +21,7 @@ import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertTypes;
+import dev.waypost.model.HoursFilter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.binary.BinaryService;
@@ -26,6 +30,7 @@ import dev.waypost.server.http.ResponseStream;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.ZoneDetails;
+import dev.waypost.server.sink.ZoneHours;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -34,7 +39,13 @@ import org.jspecify.annotations.Nullable;
 
 /// The alert log for its three kinds of reader: polling, server-sent events and the binary
 /// protocol.
-public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones, KnownNames names)
+public record AlertsApi(
+    Feed feed,
+    Readers readers,
+    ZoneDetails zones,
+    ZoneHours hours,
+    KnownNames names,
+    Control control)
     implements BinaryService.AlertSource {
   private static final int DEFAULT_PAGE = 1_000;
 
@@ -66,20 +77,26 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones, KnownName
   }
 
   @Override
-  public Message.Alerts read(
-      @Nullable String operator,
-      SlotRange slots,
-      @Nullable String cursor,
-      Duration wait,
-      AlertTypes types) {
+  public Message.Alerts read(@Nullable String operator, Message.ReadAlerts request, Duration wait) {
+    Narrowing narrowing = requireNonNullElse(request.narrowing(), Narrowing.NONE);
     if (operator != null) {
       names.requireOperator(operator);
     }
+    // Names of groups repeat across operators.
+    if (operator == null && !narrowing.groups().isEmpty()) {
+      throw Problem.badRequest("a group belongs to one operator, so name that too");
+    }
     try (var reader = readers.openFeed(operator, BYTES_PER_ALERT)) {
       FeedRoom room = reader.pages(BINARY_PAGE, BYTES_PER_ALERT);
-      var wanted = new WantedAlerts(operator, slots, Set.of(), types);
-      FeedPage page = read(wanted, _ -> {}, resolve(feed, cursor, slots), room, wait);
-      return new Message.Alerts(page.cursor().toString(), page.caughtUp(), page.groups());
+      var wanted =
+          new WantedAlerts(operator, request.slots(), Set.of(), request.types(), narrowing);
+      FeedPage page =
+          read(wanted, _ -> {}, resolve(feed, request.cursor(), request.slots()), room, wait);
+      return new Message.Alerts(
+          page.cursor().toString(),
+          page.caughtUp(),
+          page.groups(),
+          request.narrowing() == null ? null : hours.marksOf(page.groups()));
     }
   }
 
@@ -92,7 +109,7 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones, KnownName
       json.writeArrayFieldStart("alerts");
       for (var group = AlertCursor.over(page.groups()); group.next(); ) {
         for (Alert alert : group.tracedAlerts()) {
-          AlertJson.write(alert, details.of(alert), json);
+          AlertJson.write(hours.mark(alert), details.of(alert), json);
         }
       }
       json.writeEndArray();
@@ -130,14 +147,14 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones, KnownName
   }
 
   /// The cursor rides on a page's last event, or alone if the page is empty.
-  private static void writeEvents(FeedPage page, ZoneDetails details, JsonGenerator json)
+  private void writeEvents(FeedPage page, ZoneDetails details, JsonGenerator json)
       throws IOException {
     String separator = "";
     for (var group = AlertCursor.over(page.groups()); group.next(); ) {
       for (Alert alert : group.tracedAlerts()) {
         json.writeRaw(separator);
         json.writeRaw("data: ");
-        AlertJson.write(alert, details.of(alert), json);
+        AlertJson.write(hours.mark(alert), details.of(alert), json);
         json.writeRaw('\n');
         separator = "\n";
       }
@@ -158,10 +175,14 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones, KnownName
 
   private FeedPage read(Call call, Reader reader, FeedCursor from, int limit, int waitSeconds) {
     Set<String> devices = Set.copyOf(Params.ids(call, "device"));
-    // Device ids repeat across operators.
-    String operator = devices.isEmpty() ? call.operatorOrAll() : call.operator();
+    var narrowing =
+        new Narrowing(HoursFilter.named(call.param("hours")), Params.ids(call, "group"));
+    // Ids of devices and names of groups repeat across operators.
+    String operator =
+        devices.isEmpty() && narrowing.groups().isEmpty() ? call.operatorOrAll() : call.operator();
     var wanted =
-        new WantedAlerts(operator, SlotRange.ALL, devices, AlertTypes.named(call.params("types")));
+        new WantedAlerts(
+            operator, SlotRange.ALL, devices, AlertTypes.named(call.params("types")), narrowing);
     FeedRoom room = reader.pages(limit, BYTES_PER_ALERT);
     return read(wanted, reader::hold, from, room, Duration.ofSeconds(waitSeconds));
   }
@@ -172,6 +193,9 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones, KnownName
   /// @param held is told the bytes of each page
   private FeedPage read(
       WantedAlerts wanted, IntConsumer held, FeedCursor from, FeedRoom room, Duration wait) {
+    if (wanted.operator() != null) {
+      NamedGroups.requireKnown(control, wanted.operator(), wanted.narrowing().groups());
+    }
     long endNanos =
         System.nanoTime()
             + (wait.isPositive() ? wait : Duration.ofSeconds(KEEP_ALIVE_SECONDS)).toNanos();
@@ -183,14 +207,14 @@ public record AlertsApi(Feed feed, Readers readers, ZoneDetails zones, KnownName
           blocking(
               () ->
                   feed.read(
-                      Subject.alerts(wanted.types()),
+                      Subject.alerts(wanted.types()).ofGroups(wanted.narrowing().groups()),
                       wanted.operator(),
                       wanted.slots(),
                       cursor,
                       room,
                       left));
       held.accept(page.groups().length);
-      FeedPage kept = wanted.among(page);
+      FeedPage kept = wanted.among(page, hours);
       boolean atEnd = page.alerts() == 0 || (page.caughtUp() && !wait.isPositive());
       if (kept.alerts() > 0 || atEnd || System.nanoTime() - endNanos > 0) {
         return kept;

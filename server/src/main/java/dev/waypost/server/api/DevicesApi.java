@@ -3,6 +3,7 @@ package dev.waypost.server.api;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 
+import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.query.ClusterQueries;
 import dev.waypost.cluster.query.Page;
@@ -25,7 +26,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// The present: where devices are and what they wait for.
-public record DevicesApi(ClusterQueries queries, Readers readers, PageCursors cursors) {
+public record DevicesApi(
+    ClusterQueries queries, Readers readers, PageCursors cursors, Control control) {
   private static final String JSON = "application/json";
   private static final int DEFAULT_LIMIT = 1_000;
   private static final int MAX_LIMIT = 10_000;
@@ -154,21 +156,26 @@ public record DevicesApi(ClusterQueries queries, Readers readers, PageCursors cu
     }
     int limit = call.intParam("limit", USUAL_NEAREST, 1, MOST_NEAREST);
     try (var reader = readers.open(call.operator(), queries.nearest().heapBytes(limit))) {
-      List<Place> places =
-          queries.nearest().find(call.operator(), point.westE7(), point.southE7(), limit).stream()
-              .map(Place::near)
-              .toList();
+      NamedGroups groups = NamedGroups.in(call, control);
+      List<NearestScan.Found> found =
+          groups.names().isEmpty()
+              ? queries.nearest().find(call.operator(), point.westE7(), point.southE7(), limit)
+              : new GroupPlaces(queries, groups).nearest(point.westE7(), point.southE7(), limit);
+      List<Place> places = found.stream().map(Place::near).toList();
       ApiJson.MAPPER.writeValue(reader.paced(call.stream(JSON)), new Places(places, false, null));
     }
   }
 
   private void inBox(Call call) throws IOException {
     int limit = limit(call);
-    List<Bounds> boxes = Params.boxes(call);
+    List<Bounds> boxes = call.param("bbox") == null ? List.of(WORLD) : Params.boxes(call);
+    NamedGroups groups = NamedGroups.in(call, control);
     String operator = call.operator();
     Pager.Query<List<DevicePlace>> query =
         (cursor, wanted) ->
-            queries.devicesIn(operator, boxes.isEmpty() ? List.of(WORLD) : boxes, cursor, wanted);
+            groups.names().isEmpty()
+                ? queries.devicesIn(operator, boxes, cursor, wanted)
+                : new GroupPlaces(queries, groups).inBoxes(boxes, cursor, wanted);
     try (var pager =
         new Pager<>(
             readers,

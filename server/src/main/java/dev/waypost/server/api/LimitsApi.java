@@ -4,6 +4,8 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PATCH;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.LimitVerdict;
 import dev.waypost.cluster.limit.OperatorLimits;
@@ -36,8 +38,9 @@ public record LimitsApi(Shares shares, UsageWatch usage, KnownNames names) {
   private void show(Call call) {
     String operator = operator(call);
     names.requireOperator(operator);
-    shares.limits().control().refresh();
-    Map<Limit, Long> used = usage.of(operator);
+    ControlView view = shares.limits().control().refresh();
+    Map<Limit, Long> used = new HashMap<>(usage.of(operator));
+    used.put(Limit.GROUPED_DEVICES, new DeviceGroups(view, operator).sizeOfAll());
     Map<String, Shown> shown = new LinkedHashMap<>();
     for (Limit limit : Limit.values()) {
       boolean set = shares.limits().set(operator).containsKey(limit.key());

@@ -38,7 +38,7 @@ public final class Params {
   }
 
   /// False if it is absent.
-  static boolean flag(Call call, String name) {
+  public static boolean flag(Call call, String name) {
     String text = call.param(name);
     if (text != null && !text.matches("true|false")) {
       throw Problem.badRequest(name + " must be true or false");

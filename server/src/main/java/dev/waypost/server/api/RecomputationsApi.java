@@ -8,6 +8,7 @@ import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.query.Page;
+import dev.waypost.cluster.query.Stay;
 import dev.waypost.cluster.recompute.Job;
 import dev.waypost.cluster.recompute.KeptPast;
 import dev.waypost.cluster.recompute.Recomputations;
@@ -30,7 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /// Judging a past period again, showing what that would change, and applying it.
 public record RecomputationsApi(
-    Recomputations recomputations, Control control, CatalogAccess edits, KnownNames names) {
+    Recomputations recomputations,
+    Control control,
+    CatalogAccess edits,
+    KnownNames names,
+    VisitShower shower) {
   private static final int MOST_ORDER_BYTES = 32 << 10;
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MOST_POLLS = 50;
@@ -143,14 +148,13 @@ public record RecomputationsApi(
     if (job.state() != Job.State.DONE) {
       throw new Problem(409, "only a recomputation that is done has differences to show");
     }
-    ExitCauses causes = ExitCauses.of(edits.catalog());
     return (cursor, limit) -> {
       Page<List<Difference>> page =
           recomputations.differences().page(job, selection, cursor, limit);
       return new Page<>(
           page.items().stream()
-              .filter(each -> filter.accepts(each.visit()))
-              .map(each -> ShownVisit.of(selection.operator(), each, causes))
+              .filter(each -> filter.accepts(Stay.of(selection.operator(), each.visit())))
+              .map(each -> shower.show(selection.operator(), each))
               .toList(),
           page.cursor());
     };

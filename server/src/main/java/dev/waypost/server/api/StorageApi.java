@@ -17,6 +17,7 @@ import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.cluster.doubt.SuspendedKeys;
 import dev.waypost.cluster.feed.Restores;
+import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.NodeId;
@@ -147,6 +148,8 @@ public record StorageApi(Node node) {
             DoubtedErasures.TABLE,
             ErasedZones.TABLE,
             SeenOperators.TABLE,
+            DeviceGroups.HEADS,
+            DeviceGroups.PAGES,
             Restores.TABLE)
         .forEach(table -> tables.put(table.name(), view.list(table)));
     tables.put(Recomputations.TABLE_NAME, Recomputations.forBackup(view));

@@ -24,7 +24,7 @@ import java.util.List;
 
 /// The feed of visits: each one when it closes, and again whenever it changes.
 public record VisitChangesApi(
-    Feed feed, Control control, Readers readers, ZoneDetails zones, ExitCauses causes) {
+    Feed feed, Control control, Readers readers, ZoneDetails zones, VisitShower shower) {
   private static final int DEFAULT_PAGE = 1_000;
   private static final int MAX_PAGE = 30_000;
 
@@ -69,6 +69,6 @@ public record VisitChangesApi(
     Visit visit = change.visit();
     return change.kind() == Correction.Kind.ERASED
         ? new Erased(change.operator(), visit.device(), visit.episode(), visit.version(), true)
-        : DetailedVisit.of(List.of(ShownVisit.of(change, causes)), details).getFirst();
+        : DetailedVisit.of(List.of(shower.show(change)), details).getFirst();
   }
 }

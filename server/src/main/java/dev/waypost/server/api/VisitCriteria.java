@@ -3,19 +3,19 @@ package dev.waypost.server.api;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.waypost.catalog.SavedZones;
+import dev.waypost.cluster.query.Stay;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.sink.ZoneTags;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
-import dev.waypost.store.ZoneKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// What `/v1/visits` picks by, beyond the [Selection] that shards apply.
 final class VisitCriteria {
-  private final String operator;
+  private final NamedGroups groups;
   private final @Nullable ZoneTags zoneTags;
-  private final @Nullable ZoneKeys zoneKeys;
+  private final TaggedZones tagged;
   private final List<String> tags;
   private final long nowMillis;
   private final long minDwellMillis;
@@ -23,12 +23,12 @@ final class VisitCriteria {
   private final @Nullable Long exitedToMillis;
 
   VisitCriteria(Call call, CatalogAccess edits) {
-    operator = call.operator();
+    groups = NamedGroups.in(call, edits.control());
     tags = Params.ids(call, "tag");
     SavedZones saved = tags.isEmpty() ? null : edits.saved();
     zoneTags =
         saved == null ? null : new ZoneTags((owner, zone, _) -> saved.revisions(owner, zone));
-    zoneKeys = saved == null ? null : edits.tagged().of(operator, tags);
+    tagged = edits.tagged();
     nowMillis = saved == null ? 0 : saved.timeMillis();
     minDwellMillis = 1000L * call.intParam("min_dwell_s", 0, 0, Integer.MAX_VALUE);
     Params.requireInOrder(call, "exited_from", "exited_to");
@@ -41,7 +41,12 @@ final class VisitCriteria {
   Selection narrow(Selection selection) {
     boolean always =
         selection.fromMillis() == Long.MIN_VALUE && selection.toMillis() == Long.MAX_VALUE;
-    return (always ? selection.between(exitedFrom(), exitedTo()) : selection).among(zoneKeys);
+    return always ? selection.between(exitedFrom(), exitedTo()) : selection;
+  }
+
+  /// Lets shards pass over the zones of the selection's operator that never had a wanted tag.
+  Selection amongTagged(Selection selection) {
+    return tags.isEmpty() ? selection : selection.among(tagged.of(selection.operator(), tags));
   }
 
   /// The part of a narrowed selection in which a wanted stay can have ended.
@@ -49,14 +54,15 @@ final class VisitCriteria {
     return selection.between(Math.max(selection.fromMillis(), exitedFrom()), selection.toMillis());
   }
 
-  boolean accepts(Visit visit) {
-    return visit.dwellMillis() >= minDwellMillis
-        && hasWantedExit(visit.exitedAtMillis())
-        && (zoneTags == null || hasWantedTag(visit, zoneTags));
+  boolean accepts(Stay stay) {
+    return stay.dwellMillis() >= minDwellMillis
+        && hasWantedExit(stay.last().exitedAtMillis())
+        && groups.admit(stay.last().device())
+        && (zoneTags == null || hasWantedTag(stay.operator(), stay.last(), zoneTags));
   }
 
   /// An open visit keeps an older revision for as long as its device is silent.
-  private boolean hasWantedTag(Visit visit, ZoneTags known) {
+  private boolean hasWantedTag(String operator, Visit visit, ZoneTags known) {
     int revision =
         visit.exitedAtMillis() == null
             ? known.revisionAt(operator, visit.zone(), nowMillis, visit.revision())

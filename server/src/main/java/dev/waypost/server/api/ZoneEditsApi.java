@@ -11,11 +11,13 @@ import dev.waypost.catalog.SavedZones;
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.catalog.RefusedEditException;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.geo.EditRules;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRevision;
+import dev.waypost.model.Provision;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
@@ -102,7 +104,10 @@ public record ZoneEditsApi(
 
   private void saveMany(Call call, boolean counted) {
     try (ZoneUploads.Upload upload = uploads.read(call, options(call), counted)) {
-      answer(call, save(call, upload.zones, null, counted), null, upload.warnings);
+      requireKnownToAll(upload);
+      EditOutcome outcome = save(call, upload.zones, null, counted);
+      requireUnlocked(outcome, upload.locked);
+      answer(call, outcome, null, upload.warnings);
     }
   }
 
@@ -113,7 +118,25 @@ public record ZoneEditsApi(
         throw Problem.badRequest(
             "PUT takes one zone, not %d; POST /v1/zones takes many".formatted(upload.features));
       }
+      requireKnownToAll(upload);
       editOne(call, upload.first, upload.zones, upload.warnings, counted);
+    }
+  }
+
+  private void requireKnownToAll(ZoneUploads.Upload upload) {
+    if (upload.hasTerms
+        && !Level.rules(control.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)) {
+      throw new Problem(
+          409,
+          "opening_hours and locked can be set once every node has been upgraded; if one is your own property, give --property opening_hours= or --property locked=");
+    }
+  }
+
+  private static void requireUnlocked(EditOutcome outcome, @Nullable String zone) {
+    if (outcome.status() == EditOutcome.Status.LOCKED) {
+      throw Problem.forbidden(
+          "%s is locked, or would be, and only the admin key may lock a zone or edit one that is; if locked is your own property, give --property locked="
+              .formatted(zone == null ? "one of these zones" : "zone '" + zone + "'"));
     }
   }
 
@@ -209,6 +232,7 @@ public record ZoneEditsApi(
   }
 
   private void finish(Call call, Zone zone, EditOutcome outcome, List<String> warnings) {
+    requireUnlocked(outcome, zone.id());
     if (outcome.status() == EditOutcome.Status.PRECONDITION_FAILED) {
       throw mismatch(call, outcome.currentRevision());
     }

@@ -86,7 +86,7 @@ public record ZonesApi(CatalogAccess edits, Readers readers, Path stagingFolder)
           json.writeStringField("effective_at", TimeReader.format(effectiveAt));
         }
       } else {
-        GeoJson.markIfBeforeJobs(revision.zone(), json);
+        GeoJson.markPlainData(revision.zone(), json);
         writeMembers(revision);
       }
       json.writeEndObject();

@@ -1,5 +1,6 @@
 package dev.waypost.server.auth;
 
+import dev.waypost.catalog.Editor;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.peer.JoinSecret;
@@ -27,6 +28,6 @@ public record AdminKey(long serial) {
   }
 
   public Caller holder() {
-    return new Caller("admin-" + Long.toHexString(serial), null, Caller.ADMIN.scopes());
+    return new Caller(Editor.ADMIN + "-" + Long.toHexString(serial), null, Caller.ADMIN.scopes());
   }
 }

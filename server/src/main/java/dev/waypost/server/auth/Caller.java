@@ -1,5 +1,6 @@
 package dev.waypost.server.auth;
 
+import dev.waypost.catalog.Editor;
 import dev.waypost.model.Ids;
 import dev.waypost.server.problem.Problem;
 import java.util.Objects;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 ///   read
 public record Caller(
     String keyId, @Nullable String operator, Set<Scope> scopes, boolean ignoresOperator) {
-  public static final Caller ADMIN = new Caller("admin", null, Set.of(Scope.values()));
+  public static final Caller ADMIN = new Caller(Editor.ADMIN, null, Set.of(Scope.values()));
 
   public Caller(String keyId, @Nullable String operator, Set<Scope> scopes) {
     this(keyId, operator, scopes, false);

@@ -1,8 +1,6 @@
 package dev.waypost.server.binary;
 
 import dev.waypost.client.protocol.Message;
-import dev.waypost.model.AlertTypes;
-import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Authenticator;
 import dev.waypost.server.http.Budget;
 import dev.waypost.server.ingest.Credit;
@@ -23,12 +21,8 @@ public record BinaryService(
 
   /// Reads a page of the alert log, blocking up to `wait` for its first alert.
   public interface AlertSource {
-    Message.Alerts read(
-        @Nullable String operator,
-        SlotRange slots,
-        @Nullable String cursor,
-        Duration wait,
-        AlertTypes types);
+    /// `operator` and `wait` take the place of the request's own.
+    Message.Alerts read(@Nullable String operator, Message.ReadAlerts request, Duration wait);
   }
 
   /// Serves a new connection. Called on its event loop.

@@ -357,8 +357,7 @@ final class Session {
     return blocking(
         () -> {
           try {
-            Message.Alerts page =
-                service.alerts().read(whose, read.slots(), read.cursor(), wait, read.types());
+            Message.Alerts page = service.alerts().read(whose, read, wait);
             service.keys().checkLive(asker);
             service.budget().take(asker, page.groups().length);
             return page;

@@ -5,6 +5,7 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.recompute.Recomputations;
 import dev.waypost.model.Erasure;
@@ -21,8 +22,8 @@ public record OperatorRows(Control control, Erasure order) {
     private static final long serialVersionUID = 1;
   }
 
-  /// Revokes its keys, and removes its recomputations, sinks, sources and limits. It looks again
-  /// until there are none, since a key can add more until it is revoked.
+  /// Revokes its keys, and removes its recomputations, sinks, groups, sources and limits. It looks
+  /// again until there are none, since a key can add more until it is revoked.
   public void removeAll() {
     for (ControlView view = control.refresh();
         !removalIn(view, order.operator()).isEmpty();
@@ -72,6 +73,7 @@ public record OperatorRows(Control control, Erasure order) {
         .forEach(key -> removal.put(Keys.TABLE, key.id(), key.asRevoked()));
     Recomputations.removeAllOf(operator, view, removal);
     Sinks.removeAllOf(operator, view, removal);
+    new DeviceGroups(view, operator).erase(null, removal);
     SourcesApi.removeAllOf(operator, view, removal);
     if (view.get(OperatorLimits.TABLE, operator).isPresent()) {
       removal.delete(OperatorLimits.TABLE, operator);

@@ -261,6 +261,11 @@ public final class Call implements Request {
     return ApiJson.read(json, type);
   }
 
+  /// The same for one that may be as long as any request.
+  public <T> T largeBody(Class<T> type) {
+    return parse(() -> ApiJson.read(body(), type)).join();
+  }
+
   /// Runs `parser`, which reads [#body()]: at once if that is small, else in its operator's turn at
   /// the node's [Parsers].
   public <T> CompletableFuture<T> parse(Supplier<T> parser) {

@@ -4,6 +4,9 @@ import dev.waypost.model.Alert;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// One sink on one node: its [Destination] and its counts, which its [SinkLane]s share.
@@ -27,25 +30,29 @@ final class Outlet implements AutoCloseable {
   private final PageRoom room;
   private final Destination destination;
   private final ZoneTags tags;
-  private final Runnable onGone;
+  private final UnaryOperator<Alert> hours;
+  private final Consumer<String> pauser;
   private final AtomicBoolean pausing = new AtomicBoolean();
   private final AtomicLong delivered = new AtomicLong();
   private final AtomicLong failures = new AtomicLong();
 
-  /// `onGone` pauses the sink, when its receiver asks for nothing more.
+  /// @param hours see [ZoneHours#mark]
+  /// @param pauser pauses the sink, for a reason
   Outlet(
       Sink sink,
       Destination destination,
       ZoneTags tags,
+      UnaryOperator<Alert> hours,
       ZoneDetails details,
       PageRoom room,
-      Runnable onGone) {
+      Consumer<String> pauser) {
     this.details = details;
     this.room = room;
     this.sink = sink;
     this.destination = destination;
     this.tags = tags;
-    this.onGone = onGone;
+    this.hours = hours;
+    this.pauser = pauser;
   }
 
   Sink sink() {
@@ -68,8 +75,9 @@ final class Outlet implements AutoCloseable {
     return destination.requestAlerts();
   }
 
-  boolean wants(Alert alert) {
-    return sink.filter().accepts(alert, tags);
+  /// Those of some alerts that it wants, as they are to be sent.
+  Stream<Alert> wanted(List<Alert> alerts) {
+    return alerts.stream().map(hours).filter(alert -> sink.filter().accepts(alert, tags));
   }
 
   /// About how much heap an alert takes while it is being sent, with its JSON and the copies of
@@ -93,8 +101,8 @@ final class Outlet implements AutoCloseable {
           public void failed(Backoff.Failure failure) {
             failures.incrementAndGet();
             listener.failed(failure);
-            if (failure.isGone() && pausing.compareAndSet(false, true)) {
-              Thread.startVirtualThread(Outlet.this::pause);
+            if (failure.isGone()) {
+              pause("the endpoint answered 410 Gone");
             }
           }
 
@@ -111,11 +119,17 @@ final class Outlet implements AutoCloseable {
         });
   }
 
-  private void pause() {
-    try {
-      onGone.run();
-    } finally {
-      pausing.set(false);
+  /// Does not wait for that.
+  void pause(String because) {
+    if (pausing.compareAndSet(false, true)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              pauser.accept(because);
+            } finally {
+              pausing.set(false);
+            }
+          });
     }
   }
 

@@ -93,7 +93,7 @@ final class PageDelivery implements AutoCloseable {
       AlertLog.Page page = source.read(Math.clamp(fitting, 1, limit));
       List<Alert> wanted = new ArrayList<>();
       for (AlertCursor group = AlertCursor.over(page.groups()); group.next(); ) {
-        group.tracedAlerts().stream().filter(outlet::wants).forEach(wanted::add);
+        outlet.wanted(group.tracedAlerts()).forEach(wanted::add);
       }
       long needed =
           BYTES_PER_STORED_BYTE * page.groups().length

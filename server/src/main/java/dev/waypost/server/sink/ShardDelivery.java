@@ -8,6 +8,7 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.sink.SavedPlaces.Standing;
 import dev.waypost.store.SegmentId;
+import dev.waypost.store.Selection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -164,6 +165,11 @@ final class ShardDelivery {
       synchronized (this) {
         for (String operator : alerted.orElse(byOperator.keySet())) {
           byOperator.getOrDefault(operator, List.of()).forEach(lane -> wake(lane, toldStamp));
+        }
+        if (alerted.isPresent() && !alerted.get().isEmpty()) {
+          byOperator
+              .getOrDefault(Selection.ALL_OPERATORS, List.of())
+              .forEach(lane -> wake(lane, toldStamp));
         }
         toldStamp = through;
       }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 record ShownSink(
     String id,
     String operator,
+    @Nullable Boolean allOperators,
     String type,
     @Nullable URI url,
     @Nullable Integer batch,
@@ -28,6 +29,8 @@ record ShownSink(
     Set<String> zones,
     Set<String> tags,
     Set<String> devices,
+    Set<String> groups,
+    @Nullable String hours,
     Set<String> include,
     @Nullable String paused,
     @Nullable Status status) {
@@ -42,6 +45,7 @@ record ShownSink(
     return new ShownSink(
         sink.id(),
         sink.operator(),
+        sink.onlyOperator() == null ? true : null,
         webhook != null ? "webhook" : "kafka",
         webhook != null ? webhook.url() : null,
         webhook != null && webhook.batch() > 0 ? webhook.batch() : null,
@@ -56,6 +60,8 @@ record ShownSink(
         filter.zones(),
         filter.tags(),
         filter.devices(),
+        filter.groups(),
+        filter.hours(),
         sink.includesZone() ? Set.of("zone") : Set.of(),
         sink.pausedBecause(),
         status == null

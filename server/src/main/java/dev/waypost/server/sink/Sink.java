@@ -2,10 +2,12 @@ package dev.waypost.server.sink;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.store.Selection;
 import org.jspecify.annotations.Nullable;
 
 /// Where one operator's alerts go. It has a `webhook` or a `kafka`, not both.
 ///
+/// @param operator [Selection#ALL_OPERATORS] for everyone's
 /// @param includesZone whether alerts go with their [ZoneDetails]
 /// @param from the feed cursor at which delivery began
 /// @param generation rises with each redelivery, which makes all earlier progress void
@@ -34,6 +36,11 @@ record Sink(
       @Nullable String username,
       @Nullable String password,
       @Nullable String compression) {}
+
+  /// Null if it is for all operators.
+  @Nullable String onlyOperator() {
+    return operator.equals(Selection.ALL_OPERATORS) ? null : operator;
+  }
 
   Sink paused(@Nullable String because) {
     return new Sink(id, operator, webhook, kafka, filter, includesZone, from, generation, because);

@@ -2,10 +2,13 @@ package dev.waypost.server.sink;
 
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.shard.Memberships;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.model.AlertTypes;
 import dev.waypost.server.sink.SavedPlaces.Standing;
 import dev.waypost.store.AlertLog;
 import dev.waypost.store.AlertPlace;
+import dev.waypost.store.AlertSieve;
 import dev.waypost.store.DamagedSegmentException;
 import java.io.IOException;
 import java.time.Duration;
@@ -175,6 +178,10 @@ final class SinkLane {
         // What has expired had been delivered, or is from before a redelivery was asked for.
         AlertLog.Page page = pages.next(limit -> read(shard, sink(), run, limit));
         pass(run, page);
+        if (page.expired() && sink().onlyOperator() == null) {
+          outlet.pause(
+              "it fell more than a spool behind, and retention dropped alerts that it had not had");
+        }
         if (page.alerts() > 0) {
           onMoved.accept(sink().id());
         }
@@ -201,9 +208,17 @@ final class SinkLane {
 
   private static AlertLog.Page read(Shard shard, Sink sink, FeedCursor.Run run, int limit)
       throws IOException {
+    AlertSieve members = new Memberships(shard.notes()).sieve(sink.filter().groups());
     return shard
         .history()
         .alerts()
-        .read(sink.operator(), run.slots(), run.place(), Long.MAX_VALUE, limit);
+        .read(
+            sink.onlyOperator(),
+            AlertTypes.ALL,
+            members,
+            run.slots(),
+            run.place(),
+            Long.MAX_VALUE,
+            limit);
   }
 }

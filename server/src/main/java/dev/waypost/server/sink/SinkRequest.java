@@ -3,6 +3,7 @@ package dev.waypost.server.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.waypost.model.HoursFilter;
 import dev.waypost.model.Ids;
 import dev.waypost.server.problem.Problem;
 import java.io.ByteArrayInputStream;
@@ -39,6 +40,9 @@ record SinkRequest(
     @Nullable List<@Nullable String> zones,
     @Nullable List<@Nullable String> tags,
     @Nullable List<@Nullable String> devices,
+    @Nullable List<@Nullable String> groups,
+    @Nullable String hours,
+    @Nullable Boolean allOperators,
     @Nullable List<@Nullable String> include,
     @Nullable String from) {
   private static final int MAX_BATCH = 1000;
@@ -66,7 +70,9 @@ record SinkRequest(
             choices("causes", causes, List.of("movement", "zone_edit", "retired")),
             values("zones", zones),
             values("tags", tags),
-            values("devices", devices));
+            values("devices", devices),
+            values("groups", groups),
+            HoursFilter.named(hours).label());
     return new Sink(
         id,
         operator,

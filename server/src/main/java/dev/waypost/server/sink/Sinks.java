@@ -7,10 +7,14 @@ import dev.waypost.cluster.Node;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.CountedRows;
+import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.SavedPlaces.Standing;
 import dev.waypost.server.sink.ShardDelivery.Owned;
+import dev.waypost.store.Selection;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.time.Duration;
@@ -51,13 +55,16 @@ public final class Sinks implements AutoCloseable {
   private final Semaphore spareBatches = KafkaWindow.spareFor(Runtime.getRuntime().maxMemory());
   private final ZoneTags tags;
   private final ZoneDetails details;
+  private final ZoneHours hours;
   private final Map<String, Outlet> outlets = new HashMap<>();
   private final Map<Owned, ShardDelivery> deliveries = new ConcurrentHashMap<>();
   private ControlView followed = ControlView.EMPTY;
   private boolean closed;
 
-  public Sinks(Node node, Vertx vertx, SinkNetworks networks, ZoneDetails details) {
+  public Sinks(
+      Node node, Vertx vertx, SinkNetworks networks, ZoneDetails details, ZoneHours hours) {
     this.details = details;
+    this.hours = hours;
     this.node = node;
     clients = new WebhookClients(vertx);
     this.networks = networks;
@@ -86,6 +93,22 @@ public final class Sinks implements AutoCloseable {
     view.ofOperator(Sink.TABLE, operator).forEach(sink -> change.delete(Sink.TABLE, sink.id()));
   }
 
+  /// See [CountedRows].
+  static String setOf(String operator) {
+    return "sinks of " + operator;
+  }
+
+  /// Refuses to let a group go that a sink uses, and has the change fail if one comes to.
+  public static void requireNoneUses(DeviceGroups groups, String name, Change change) {
+    for (Sink sink : groups.view().ofOperator(Sink.TABLE, groups.operator())) {
+      if (sink.filter().groups().contains(name)) {
+        throw new Problem(
+            409, "sink '%s' uses group '%s'; remove the sink first".formatted(sink.id(), name));
+      }
+    }
+    CountedRows.expectNoneAdded(groups.view(), setOf(groups.operator()), change);
+  }
+
   /// Has an operator's sinks drop the pages in hand and read them again, if they have an alert of
   /// this device.
   ///
@@ -93,7 +116,9 @@ public final class Sinks implements AutoCloseable {
   public synchronized void readAgain(String operator, @Nullable String device) {
     reconcile();
     List<String> holding = new ArrayList<>();
-    for (Sink sink : followed.ofOperator(Sink.TABLE, operator)) {
+    List<Sink> all = new ArrayList<>(followed.ofOperator(Sink.TABLE, operator));
+    all.addAll(followed.ofOperator(Sink.TABLE, Selection.ALL_OPERATORS));
+    for (Sink sink : all) {
       if (device == null
           || deliveries.values().stream().anyMatch(each -> !each.disown(sink.id(), device))) {
         holding.add(sink.id());
@@ -238,23 +263,21 @@ public final class Sinks implements AutoCloseable {
         sink,
         sink.includesZone() ? new InPortions(destination, wanted) : destination,
         tags,
+        hours::mark,
         wanted,
         room,
-        () -> pauseGone(sink));
+        because -> pause(sink, because));
   }
 
-  private void pauseGone(Sink sink) {
+  private void pause(Sink sink, String because) {
     try {
       node.control()
           .update(
               Sink.TABLE,
               sink.id(),
-              row ->
-                  row.map(
-                      now ->
-                          now.equals(sink) ? now.paused("the endpoint answered 410 Gone") : now));
+              row -> row.map(now -> now.equals(sink) ? now.paused(because) : now));
     } catch (ControlUnavailableException e) {
-      LOG.info("Sink {} is gone, and cannot be paused yet: {}", sink.id(), e.getMessage());
+      LOG.info("Sink {} cannot be paused yet: {}", sink.id(), e.getMessage());
     }
   }
 

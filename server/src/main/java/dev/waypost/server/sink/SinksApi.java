@@ -13,13 +13,17 @@ import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
+import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.model.Provision;
+import dev.waypost.server.api.NamedGroups;
+import dev.waypost.server.api.Params;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.auth.SeenOperators;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
+import dev.waypost.store.Selection;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -71,7 +75,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
         && !Level.rules(control.view()).has(Provision.SINKS_CHOOSE_COMPRESSION)) {
       throw new Problem(409, "compression can be chosen once every node has been upgraded");
     }
-    String operator = call.operator();
+    String operator = operatorOf(call, request);
     Sink sink =
         request.toSink(
             HexFormat.of()
@@ -80,12 +84,29 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
             operator,
             readableCursor(operator, requireNonNullElse(request.from(), "now")),
             networks);
+    if ((sink.onlyOperator() == null || sink.filter().hours() != null)
+        && !Level.rules(control.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)) {
+      throw new Problem(
+          409, "hours and all_operators can be used once every node has been upgraded");
+    }
     CountedRows.add(
-        new RequestControl(control, call), "sinks of " + operator, view -> addition(view, sink));
+        new RequestControl(control, call), Sinks.setOf(operator), view -> addition(view, sink));
     // Another copy of the request may have chosen the secret, or a later request changed it.
     Sink saved = control.view().get(Sink.TABLE, sink.id()).orElse(sink);
     boolean withSecret = saved.webhook() != null && saved.webhook().secretFrom() == null;
     call.header("Cache-Control", "no-store").json(201, shown(saved, withSecret, null));
+  }
+
+  private static String operatorOf(Call call, SinkRequest request) {
+    if (!Params.flag(call, "all_operators") && !Boolean.TRUE.equals(request.allOperators())) {
+      return call.operator();
+    }
+    call.caller().require(Scope.ADMIN);
+    if (call.operatorOrAll() != null
+        || !requireNonNullElse(request.groups(), List.of()).isEmpty()) {
+      throw Problem.badRequest("all_operators does not go with operator or groups");
+    }
+    return Selection.ALL_OPERATORS;
   }
 
   private static Change addition(ControlView view, Sink sink) {
@@ -95,13 +116,19 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
     if (sinksOf(view, sink.operator()).size() >= MAX_PER_OPERATOR) {
       throw new Problem(409, "an operator may have " + MAX_PER_OPERATOR + " sinks at most");
     }
-    return new Change().put(Sink.TABLE, sink.id(), sink);
+    var change = new Change();
+    var groups = new DeviceGroups(view, sink.operator());
+    for (String name : sink.filter().groups()) {
+      NamedGroups.require(groups, name);
+      change.ifUnchanged(view, DeviceGroups.HEADS, groups.headKey(name));
+    }
+    return change.put(Sink.TABLE, sink.id(), sink);
   }
 
   private void remove(Call call) {
     Change removal = new Change().delete(Sink.TABLE, call.pathParam("id"));
     Optional<Sink> sink = lookUp(call);
-    sink.ifPresent(found -> SeenOperators.note(found.operator(), removal));
+    sink.map(Sink::onlyOperator).ifPresent(operator -> SeenOperators.note(operator, removal));
     if (!new RequestControl(control, call)
         .commit(sink.isPresent() ? removal : removal.onlyAsRepeat())) {
       throw noSuchSink(call);
@@ -187,7 +214,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
   /// Refuses a cursor that has expired, as the feed does.
   private String readableCursor(String operator, String text) throws InterruptedException {
     FeedCursor cursor = feed.resolve(text);
-    feed.read(operator, cursor, 1, Duration.ZERO);
+    feed.read(operator.equals(Selection.ALL_OPERATORS) ? null : operator, cursor, 1, Duration.ZERO);
     return cursor.toString();
   }
 

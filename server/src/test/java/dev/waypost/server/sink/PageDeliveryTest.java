@@ -175,15 +175,17 @@ class PageDeliveryTest {
             .await()
             .actualPort();
     var webhook = new Webhook(URI.create("http://127.0.0.1:" + port), batch, concurrency);
-    var filter = new AlertFilter(Set.of("speeding"), Set.of(), Set.of(), Set.of(), Set.of());
+    var filter =
+        new AlertFilter(Set.of("speeding"), Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), null);
     var networks = new SinkNetworks(List.of("loopback"));
     return new Outlet(
         new Sink("id", operator, webhook, null, filter, false, "start", 0, null),
         new WebhookDestination(webhook, networks, clients, () -> 0, ZoneDetails.NONE),
         new ZoneTags((_, _, _) -> List.of()),
+        alert -> alert,
         ZoneDetails.NONE,
         room,
-        () -> {});
+        _ -> {});
   }
 
   /// Delivers so many alerts, each of another device, and tells the size of each page that it

@@ -1,0 +1,165 @@
+package dev.waypost.cli;
+
+import static dev.waypost.cli.InProcessNodes.assertRefused;
+import static dev.waypost.cli.InProcessNodes.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.waypost.client.AlertFeed;
+import dev.waypost.client.HttpApi;
+import dev.waypost.model.Alert;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Groups of devices, through HTTP and the Java client's feed.
+class GroupsTest {
+  @TempDir Path folder;
+  private InProcessNodes nodes;
+
+  @BeforeEach
+  void start() throws Exception {
+    nodes = new InProcessNodes(folder, 1);
+    nodes.putZone("yard", "'name': 'Yard'");
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+  }
+
+  @Test
+  void theFeedGoesByTheMembersThenAndOtherListsByTodays() throws IOException {
+    nodes.call("PUT", "groups/parked", "{'devices': ['early', 'both', 'never-seen']}");
+    nodes.call("PUT", "groups/other", "{'devices': ['both', 'stranger']}");
+    for (String device : List.of("early", "late", "both", "stranger")) {
+      nodes.park(device);
+    }
+    await().until(() -> devices("alerts").size() == 4);
+    nodes.call("PATCH", "groups/parked", "{'add': ['late'], 'remove': ['early']}");
+    nodes.call("DELETE", "zones/yard", "");
+    await().until(() -> devices("alerts").size() == 8);
+
+    assertThat(devices("alerts?group=parked&types=enter"))
+        .containsExactlyInAnyOrder("early", "both");
+    assertThat(devices("alerts?group=parked&types=exit")).containsExactlyInAnyOrder("late", "both");
+    assertThat(devices("alerts?group=parked&group=other")).hasSize(6);
+    for (String list : List.of("visits?", "devices?", "devices?near=21,52&")) {
+      assertThat(devices(list + "group=parked")).containsExactlyInAnyOrder("late", "both");
+    }
+    try (AlertFeed feed = nodes.client().alerts("acme", null).ofGroups(List.of("parked"))) {
+      assertThat(feed.next(Duration.ZERO).alerts())
+          .extracting(Alert::device)
+          .containsExactlyInAnyOrder("early", "late", "both", "both");
+    }
+  }
+
+  @Test
+  void pagesOfOneAlertLoseNoneAmongStrangers() throws IOException {
+    nodes.call("PUT", "groups/few", "{'devices': ['van-7', 'van-150', 'van-299']}");
+    nodes.call("POST", "positions", "device,seq,lat,lon\n" + ids(300, "van-%d,1,52,21", "\n"));
+    await().until(() -> devices("alerts").size() == 300);
+
+    List<String> seen = new ArrayList<>();
+    JsonNode page = nodes.get("alerts?group=few&limit=1");
+    for (; ; page = nodes.get("alerts?group=few&limit=1&cursor=" + page.path("cursor").asText())) {
+      seen.addAll(page.findValuesAsText("device"));
+      if (page.path("caught_up").asBoolean()) {
+        break;
+      }
+    }
+    assertThat(seen).containsExactlyInAnyOrder("van-7", "van-150", "van-299");
+    assertThat(devices("zones/yard/devices?group=few")).hasSameElementsAs(seen);
+  }
+
+  @Test
+  void aGroupHoldsAHundredThousandDevices() throws IOException {
+    nodes.call("PUT", "groups/all", "{'devices': [" + ids(100_000, "'35693803%07d'", ",") + "]}");
+    assertThat(nodes.get("groups/all").path("devices")).hasSize(100_000);
+    assertRefused(403, "100,000", () -> nodes.call("PATCH", "groups/all", "{'add': ['one more']}"));
+    nodes.park("356938030099999");
+    nodes.park("stranger");
+    await().until(() -> devices("alerts").size() == 2);
+    assertThat(devices("alerts?group=all")).containsExactly("356938030099999");
+  }
+
+  @Test
+  void mistakesAreRefusedByName() throws IOException {
+    nodes.call("PUT", "groups/parked", "{'devices': []}");
+    for (String path : List.of("alerts", "visits", "devices", "zones/yard/devices")) {
+      assertRefused(404, "no group 'praked'", () -> nodes.get(path + "?group=praked"));
+    }
+    assertRefused(404, "praked", () -> nodes.call("PATCH", "groups/praked", "{'add': ['a']}"));
+    assertRefused(
+        404,
+        "praked",
+        () -> nodes.call("POST", "sinks", nodes.unusedWebhook(", 'groups': ['praked']")));
+    assertRefused(400, "devices must be a list", () -> nodes.call("PUT", "groups/parked", "{}"));
+    assertRefused(
+        400, "both", () -> nodes.call("PATCH", "groups/parked", "{'add': ['a'], 'remove': ['a']}"));
+    assertRefused(400, "an id in add", () -> nodes.call("PATCH", "groups/parked", "{'add': ['']}"));
+    try (AlertFeed feed = nodes.client().alerts("acme", null).ofGroups(List.of("praked"))) {
+      assertRefused(404, "praked", () -> feed.next(Duration.ZERO));
+    }
+  }
+
+  @Test
+  void aGroupStaysWhileASinkUsesIt() throws IOException {
+    nodes.call("PUT", "groups/parked", "{'devices': ['a']}");
+    String sink =
+        nodes
+            .call("POST", "sinks", nodes.unusedWebhook(", 'groups': ['parked']"))
+            .path("id")
+            .asText();
+    assertRefused(409, sink, () -> nodes.call("DELETE", "groups/parked", ""));
+    nodes.call("DELETE", "sinks/" + sink, "");
+    nodes.call("DELETE", "groups/parked", "");
+    assertThat(nodes.get("groups").path("groups")).isEmpty();
+  }
+
+  @Test
+  void anotherOperatorSeesNothingOfIt() throws IOException {
+    nodes.call("PUT", "groups/parked", "{'devices': ['a']}");
+    HttpApi rival = nodes.clientOf("rival").http();
+    assertThat(rival.get("/v1/groups")).doesNotContain("parked");
+    assertRefused(404, "parked", () -> rival.get("/v1/groups/parked"));
+    assertRefused(403, "", () -> rival.get("/v1/groups/parked?operator=acme"));
+  }
+
+  @Test
+  void erasingAWholeDeviceLeavesNoTraceOfItsMembership() throws IOException {
+    nodes.call("PUT", "groups/staff", "{'devices': ['anna', 'jan']}");
+    nodes.park("anna");
+    nodes.park("jan");
+    erase("{'device': 'jan', 'from': '2020-01-01', 'to': '2020-01-02'}");
+    erase("{'device': 'anna'}");
+
+    assertThat(nodes.get("groups/staff").path("devices").valueStream().map(JsonNode::asText))
+        .containsExactly("jan");
+    assertThat(nodes.ownerOf("anna").notes().keySet())
+        .noneMatch(key -> key.startsWith("member") && key.contains("anna"));
+  }
+
+  private void erase(String body) throws IOException {
+    String id = nodes.call("POST", "erasures", body).path("id").asText();
+    await().until(() -> nodes.get("erasures/" + id).path("state").asText().equals("done"));
+  }
+
+  private List<String> devices(String path) throws IOException {
+    return nodes.get(path).findValuesAsText("device");
+  }
+
+  private static String ids(int count, String pattern, String between) {
+    return IntStream.range(0, count)
+        .mapToObj(pattern::formatted)
+        .collect(Collectors.joining(between));
+  }
+}

@@ -1,0 +1,260 @@
+package dev.waypost.cluster.group;
+
+import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.peer.Method;
+import dev.waypost.cluster.query.Scatter;
+import dev.waypost.cluster.query.UnansweredException;
+import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.cluster.route.Shards;
+import dev.waypost.cluster.shard.Command;
+import dev.waypost.cluster.shard.Memberships;
+import dev.waypost.cluster.shard.Memberships.Member;
+import dev.waypost.cluster.shard.Ownership;
+import dev.waypost.cluster.shard.Shard;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.Erasure;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/// Has the shards that this node owns log each change of the [DeviceGroups], as [Memberships].
+/// Calls block.
+public final class GroupKeeper {
+  private static final Method<Long, Boolean> FOLLOW =
+      new Method<>("groups.follow/1", Long.class, Boolean.class);
+
+  /// Long enough to outlast a shard's failover.
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private static final int DEVICES_PER_COMMAND = 200;
+
+  /// In one shard, an operator's former members beyond so many are forgotten, the earliest first.
+  private static final int MOST_FORMER_MEMBERS = 50_000;
+
+  /// How far one shard has followed, under one owner.
+  private static final class Following {
+    final Ownership owner;
+
+    /// Null if its notes may differ from the tables anywhere.
+    @Nullable ControlView view;
+
+    Following(Ownership owner) {
+      this.owner = owner;
+    }
+  }
+
+  private final Shards shards;
+  private final Control control;
+  private final Scatter scatter;
+  private final Map<Shard, Following> following = new ConcurrentHashMap<>();
+
+  public GroupKeeper(Shards shards, Control control) {
+    this.shards = shards;
+    this.control = control;
+    scatter = new Scatter(shards, PATIENCE);
+    scatter.serve(FOLLOW, this::follow);
+  }
+
+  /// Waits a while for every shard to log what this node's view has, and returns whether they did.
+  public boolean awaitInForce() {
+    try {
+      return !scatter.all(FOLLOW, control.view().version()).contains(false);
+    } catch (UnansweredException _) {
+      return false;
+    }
+  }
+
+  /// To be called every second or so.
+  public void followAll() throws IOException {
+    List<Shard> owned = owned();
+    following.keySet().retainAll(owned);
+    Chore.each(owned, shard -> follow(shard, 0L));
+  }
+
+  private List<Shard> owned() {
+    return shards.local().stream().filter(Shard::isOwner).toList();
+  }
+
+  private boolean follow(Shard shard, Long version) {
+    Ownership owner = shard.owner();
+    if (owner == null) {
+      throw new NotLeaderException("this replica of shard " + shard.slots() + " no longer leads");
+    }
+    Following state =
+        following.compute(
+            shard, (_, old) -> old != null && old.owner.equals(owner) ? old : new Following(owner));
+    synchronized (state) {
+      var memberships = new Memberships(shard.notes());
+      ControlView view = control.view();
+      ControlView before = state.view;
+      if (before == null && version == 0 && isUnused(view, memberships)) {
+        return true;
+      }
+      state.view = null;
+      if (before == null) {
+        // An earlier owner may have known more, and its last entries may not be applied yet.
+        owner.log(new Command.Nothing()).join();
+      }
+      view = before == null || view.version() < version ? control.refresh() : view;
+      Set<String> pages =
+          new TreeSet<>(
+              view.keysThatDifferFrom(
+                  before == null ? ControlView.EMPTY : before, DeviceGroups.PAGES));
+      if (before == null) {
+        memberships.members(null).forEach(member -> pages.add(member.pageKey()));
+      }
+      List<CompletableFuture<Void>> logged = new ArrayList<>();
+      for (String page : pages) {
+        changes(shard, page, view).forEach(change -> logged.add(owner.log(change)));
+      }
+      logged.forEach(CompletableFuture::join);
+      state.view = view;
+      return view.version() >= version;
+    }
+  }
+
+  private static boolean isUnused(ControlView view, Memberships memberships) {
+    return view.list(DeviceGroups.PAGES).isEmpty() && memberships.members(null).isEmpty();
+  }
+
+  private static List<Command.Members> changes(Shard shard, String pageKey, ControlView view) {
+    Set<String> joining = new TreeSet<>();
+    view.get(DeviceGroups.PAGES, pageKey)
+        .ifPresent(
+            page ->
+                page.devices().stream()
+                    .filter(device -> isIn(shard, page.operator(), device))
+                    .forEach(joining::add));
+    List<String> leaving = new ArrayList<>();
+    for (Member member : new Memberships(shard.notes()).members(pageKey)) {
+      if (member.leftStamp() == null && !joining.remove(member.device())) {
+        leaving.add(member.device());
+      }
+    }
+    List<Command.Members> changes = new ArrayList<>();
+    joining.stream()
+        .gather(Gatherers.windowFixed(DEVICES_PER_COMMAND))
+        .forEach(some -> changes.add(new Command.Members(pageKey, true, some)));
+    leaving.stream()
+        .gather(Gatherers.windowFixed(DEVICES_PER_COMMAND))
+        .forEach(some -> changes.add(new Command.Members(pageKey, false, some)));
+    return changes;
+  }
+
+  private static boolean isIn(Shard shard, String operator, String device) {
+    return shard.slots().contains(DeviceKey.slot(operator, device));
+  }
+
+  /// Drops the notes that no alert needs: those of a split's other half, and of former members
+  /// whose alerts have expired. To be called every minute or so.
+  public void tidy() throws IOException {
+    Chore.each(owned(), shard -> drop(shard, () -> needless(shard)));
+  }
+
+  private void drop(Shard shard, Supplier<List<Member>> members) {
+    Following state = following.get(shard);
+    if (state != null) {
+      synchronized (state) {
+        members.get().stream()
+            .map(member -> state.owner.log(new Command.Note(member.noteKey(), null)))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+    }
+  }
+
+  private static List<Member> needless(Shard shard) {
+    List<Member> needless = new ArrayList<>();
+    List<Member> former = new ArrayList<>();
+    for (Member member : new Memberships(shard.notes()).members(null)) {
+      if (!isIn(shard, member.operator(), member.device())) {
+        needless.add(member);
+      } else if (member.leftStamp() != null) {
+        former.add(member);
+      }
+    }
+    former.sort(comparing((Member member) -> requireNonNull(member.leftStamp())).reversed());
+    former.stream()
+        .collect(groupingBy(Member::operator))
+        .forEach(
+            (operator, newestFirst) -> {
+              long oldest = shard.history().alerts().oldest(operator).stamp();
+              long kept =
+                  newestFirst.stream()
+                      .limit(MOST_FORMER_MEMBERS)
+                      .takeWhile(member -> requireNonNull(member.leftStamp()) >= oldest)
+                      .count();
+              needless.addAll(newestFirst.subList((int) kept, newestFirst.size()));
+            });
+    return needless;
+  }
+
+  /// Takes a device that is about to be erased as a whole out of its groups.
+  public void takeOut(Erasure order) {
+    if (order.device() != null && isWhole(order)) {
+      for (Change change = without(order, control.view());
+          !change.isEmpty();
+          change = without(order, control.view())) {
+        var _ = control.commit(change);
+      }
+    }
+  }
+
+  /// Has this node's shards forget that the devices which an erasure takes whole were members.
+  public void forget(Erasure order) {
+    for (Shard shard : owned()) {
+      if (isWhole(order)
+          && order.hasDeviceIn(shard.slots())
+          && !new Memberships(shard.notes()).members(null).isEmpty()) {
+        var _ = follow(shard, control.refresh().version());
+        drop(
+            shard,
+            () ->
+                new Memberships(shard.notes())
+                    .members(null).stream()
+                        .filter(member -> member.leftStamp() != null)
+                        .filter(
+                            member ->
+                                order.names(DeviceKey.of(member.operator(), member.device()), 0))
+                        .toList());
+      }
+    }
+  }
+
+  /// The last step of some erasures. A restore may have brought their devices back into groups.
+  public void erase(List<Erasure> orders) {
+    for (Erasure order : orders) {
+      if (ErasureOrders.isRestored(control.view(), order)) {
+        takeOut(order);
+      }
+      forget(order);
+    }
+  }
+
+  private static boolean isWhole(Erasure order) {
+    return order.fromMillis() == Long.MIN_VALUE && order.toMillis() == Long.MAX_VALUE;
+  }
+
+  private static Change without(Erasure order, ControlView view) {
+    var change = new Change();
+    new DeviceGroups(view, order.operator()).erase(order.device(), change);
+    return change;
+  }
+}

@@ -1,0 +1,52 @@
+# Hours, groups, totals and shared sites are worked out at read time
+
+Subject: Requests, files and sinks. Status: current.
+
+## The problem
+
+Release 0.5.0 needed extra code for its two main uses. A theft page needed a filter by hours and by a changing set of
+trailers. An invoice needed visits joined over a turn outside the gate, which otherwise gave each half a free hour and
+underbilled a generated month by 6.6%. None of this may change the engine, the alert log or an alert's id, and each
+answer must be the same on every node, after a failover and in a redelivery.
+
+## Who was a member when an alert was logged
+
+| Option | Why not, or what it costs |
+|---|---|
+| Today's members | A trailer that is taken out of `parked` just after a theft would lose its page, and a redelivery would differ |
+| Times of joining and leaving in the control tables, held against the alert's stamp | The control group and a shard have different clocks. An alert logged between a change's time and its arrival at a reader would be answered in two ways |
+| A version of the tables in each entry, as zones have | Every entry and checkpoint changes form, and the tables would have to keep their history |
+| **Each shard logs its own devices' changes among its positions** | One note for each member in the shard's checkpoint. Order in one log decides, so there is no clock to trust |
+
+The control tables hold today's members, in 64 pages by slot, so a change of one device rewrites 1/64 of a group.
+`GroupKeeper` compares pages with a shard's notes and logs the difference. A request waits up to 5 s for every shard.
+Splits copy notes, and backups hold them, with no new code.
+
+The store's pages carry no stamps, so the sieve runs in the shard's scan. What it leaves out still counts towards the
+page's limit. Otherwise a reader of a small group would take an empty page for the end of the log.
+
+## Joining
+
+A shard lists visits in the order in which they ended, so one device's lie far apart. Carrying unfinished chains in the
+cursor has no bound. Sorting everything has no bound either. A page therefore reads its shard's period again and keeps
+the devices that come next by hash, which needs memory only for the page. A day's margin is read round the period, and
+the few chains that reach beyond it are read again by device and zone.
+
+## Locks
+
+A check in the HTTP layer races with the admin's locking edit. The catalog's log already says which key made each
+edit, so every replica decides there, in order.
+
+## A sink for all operators
+
+One operator's sink that is stuck keeps its alerts in a spool, and at the spool's limit that operator is refused. A
+platform's sink must refuse nobody. It holds back retention for everyone up to one spool's bytes, and after that loses
+alerts and pauses with the reason. Dropping at once would make a short outage of the receiver lose pages.
+
+## Wrong guesses
+
+- I took the admin key's id for `admin`. That is only the first key's constant in tests: real ones are `admin-SERIAL`,
+  and the first test with a real node had the admin refused its own lock.
+- I had erasure take a device out of its groups and no more. The shard's note of the former member still held its id.
+- The step that ends an erasure also took the device out again, for the sake of restores. It would have undone a
+  user's putting it back in the meantime, so it now does that only for restored orders.

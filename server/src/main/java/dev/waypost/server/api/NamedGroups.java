@@ -1,0 +1,58 @@
+package dev.waypost.server.api;
+
+import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.group.DeviceGroups;
+import dev.waypost.server.http.Call;
+import dev.waypost.server.problem.Problem;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/// The groups that a request names, with today's members.
+///
+/// @param names none for all devices
+public record NamedGroups(DeviceGroups groups, List<String> names) {
+  private static final int MOST_NAMES = 100;
+
+  static NamedGroups in(Call call, Control control) {
+    List<String> names = Params.ids(call, "group");
+    return checked(
+        new DeviceGroups(
+            names.isEmpty() ? control.view() : control.newestInReach(), call.operator()),
+        names);
+  }
+
+  /// Refuses an unknown name. Only then does it ask the control group.
+  static void requireKnown(Control control, String operator, Collection<String> names) {
+    var known = new DeviceGroups(control.view(), operator);
+    var _ =
+        checked(
+            names.stream().allMatch(known::has)
+                ? known
+                : new DeviceGroups(control.refresh(), operator),
+            List.copyOf(names));
+  }
+
+  private static NamedGroups checked(DeviceGroups groups, List<String> names) {
+    if (names.size() > MOST_NAMES) {
+      throw Problem.badRequest("a request may name " + MOST_NAMES + " groups at most");
+    }
+    names.forEach(name -> require(groups, name));
+    return new NamedGroups(groups, names);
+  }
+
+  public static void require(DeviceGroups groups, String name) {
+    if (!groups.has(name)) {
+      throw Problem.notFound("operator '%s' has no group '%s'".formatted(groups.operator(), name));
+    }
+  }
+
+  boolean admit(String device) {
+    return names.isEmpty() || groups.isInAny(names, device);
+  }
+
+  /// In order.
+  Stream<String> members() {
+    return names.stream().flatMap(groups::members).distinct().sorted();
+  }
+}
