@@ -96,10 +96,8 @@ final class Gaps {
     if (filled == null) {
       if (run != null && taken.isAlone()) {
         open(device, run, lower);
-        // With no counter, a lone old position may be live, by a clock that has strayed.
-        boolean together = lower != null && sent.passesUp(lower, run, costs);
-        if (lower != null && run.gap.behindBacklog() && (together || !run.byTime)) {
-          run.gap = narrowed(device, run.gap, Gap.ABOVE, together);
+        if (lower != null && run.gap.behindBacklog()) {
+          run.gap = narrowed(device, run.gap, Gap.ABOVE, sent.passesUp(lower, run, costs));
         }
       }
       return;

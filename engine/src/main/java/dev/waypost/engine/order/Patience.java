@@ -97,7 +97,7 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
     long since = Math.max(start, ledger.filledAt);
     boolean filling = next.gap.kind() == Gap.Kind.FILLING;
     long end;
-    if (next.gap.isLoss(link)) {
+    if (isLoss(front, link)) {
       end = lossStart(next.gap) + SMALL_GAP_WAIT_MILLIS;
     } else if (link.missing() > 0) {
       end =
@@ -142,6 +142,13 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
         && next.gap.kind() != Gap.Kind.FILLING
         && !costs.leapsAtOnce(front, link, next)
         && !(next.byTime && Habits.hadNoFixBetween(device, front.toMillis, next.fromMillis));
+  }
+
+  /// Whether a backlog has lost the few positions after the front. With no counter only times show
+  /// that, so they must be in no doubt.
+  boolean isLoss(Run front, Link link) {
+    Run next = line.getFirst();
+    return next.gap.isLoss(link) && (!next.byTime || Past.arePlain(front, ledger.nearest(), costs));
   }
 
   /// Between two rows that came together there is none that we can have refused.

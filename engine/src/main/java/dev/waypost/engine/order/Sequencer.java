@@ -545,7 +545,7 @@ public final class Sequencer {
     }
     ledger.awaited =
         link.hole() == Link.Hole.OUTAGE
-                || (next.gap.kind() == Gap.Kind.FILLING && !next.gap.isLoss(link))
+                || (next.gap.kind() == Gap.Kind.FILLING && !patience.isLoss(last, link))
             ? Awaited.OUTAGE
             : Awaited.SMALL_GAP;
     return Math.max(patience.deadline(last, link), inquiries.deadline(device, ledger, next, costs));

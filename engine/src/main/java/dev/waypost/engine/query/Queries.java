@@ -281,8 +281,9 @@ public final class Queries implements EngineQuestions {
   }
 
   private Wait gapWait(String reason, long seq, int gaps, @Nullable Long endsIn) {
-    String detail = "the positions between seq %d and %d (gaps open: %d)";
-    return new Wait(reason, detail.formatted(device.seq(), seq, gaps), endsIn);
+    String detail =
+        "the positions between seq %d and %d (gaps open: %d)".formatted(device.seq(), seq, gaps);
+    return new Wait(reason, detail, endsIn);
   }
 
   private long endsIn(long deadline) {
