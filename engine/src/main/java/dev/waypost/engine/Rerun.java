@@ -7,7 +7,6 @@ import dev.waypost.engine.pipeline.Pipeline;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.state.Device;
-import dev.waypost.engine.state.EditLog;
 import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
@@ -33,7 +32,7 @@ public final class Rerun {
   private final ZoneCatalog catalog;
   private final String operator;
   private final String device;
-  private final EditLog edits;
+  private final DeviceEdits edits;
   private final boolean hasTrueClock;
   private final Pipeline pipeline;
   private final Engine engine;
@@ -58,7 +57,7 @@ public final class Rerun {
     edits = index.of(operator, device);
     this.hasTrueClock = hasTrueClock;
     pipeline = new Pipeline(catalog, Spill.HEAP);
-    pipeline.world.edits = edits;
+    pipeline.world.edits = edits.forMovesTo(() -> pipeline.world.version);
     pipeline.world.raisesNotices = false;
     engine = new Engine(pipeline);
     key = DeviceKey.of(operator, device);

@@ -43,7 +43,10 @@ public final class Feed {
   private static final long ISOLATED_NANOS = Duration.ofMillis(500).toNanos();
 
   /// A reader that is woken by signals also looks this often, which keeps the watches going.
-  private static final long LOOK_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LOOK_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /// Or this often, after a failure or in a large cluster, where no signal tells of one.
+  private static final long CLOSE_LOOK_NANOS = Duration.ofMillis(250).toNanos();
 
   /// The shards of a large cluster that may have alerts are polled, with this much of a pause for
   /// each shard.
@@ -65,6 +68,9 @@ public final class Feed {
   private static final long GLANCE_NANOS = 3_000;
 
   private static final int SPARE_RUNS = 512;
+
+  /// No operator has a line feed in its name.
+  private static final String FINDING_THE_END = "\nnow";
 
   private static final String LAST_STAMP = "feed.last-stamp/1";
 
@@ -154,21 +160,22 @@ public final class Feed {
     boolean news = true;
     for (FeedCursor cursor = from; ; ) {
       List<SlotRange> ranges = ranges(slots);
+      String payer = Objects.requireNonNullElse(operator, MemoryBudget.NO_OPERATOR);
       turns.pay(
-          Objects.requireNonNullElse(operator, MemoryBudget.NO_OPERATOR),
-          Math.min(ranges.size(), Pass.WAVE_SHARDS) * (news ? ASK_NANOS : GLANCE_NANOS));
+          payer, Math.min(ranges.size(), Pass.WAVE_SHARDS) * (news ? ASK_NANOS : GLANCE_NANOS));
       CountDownLatch signal = signals.next(operator);
       boolean large = ranges.size() > Pass.WAVE_SHARDS;
       Mode mode = confirmed ? Mode.CONFIRMED : large ? Mode.POLLED : Mode.WATCHED;
       if (mode == Mode.POLLED) {
         shards.branches().follow(slots);
       }
-      var terms = new Pass.Terms(subject, operator, nowStamp(), mode, patience, began);
-      int limit = room.take();
-      Reading reading =
-          large
-              ? readInRounds(ranges, terms, cursor, limit)
-              : readAll(ranges, terms, cursor, limit);
+      int limit;
+      Reading reading;
+      try (var _ = turns.toAsk(payer)) {
+        var terms = new Pass.Terms(subject, operator, nowStamp(), mode, patience, began);
+        limit = room.take();
+        reading = readShards(ranges, terms, cursor, limit);
+      }
       FeedPage page = reading.page();
       UnansweredException failure = reading.pass().failure();
       if (page.alerts() > 0) {
@@ -192,18 +199,18 @@ public final class Feed {
         if (confirmed || failure != null || isVouchedFor(operator, cursor, ranges, began)) {
           return page;
         }
-        var last =
-            new Pass.Terms(subject, operator, nowStamp(), Mode.CONFIRMED, FIRST_PATIENCE, began);
-        return (large
-                ? readInRounds(ranges, last, cursor, limit)
-                : readAll(ranges, last, cursor, limit))
-            .page();
+        try (var _ = turns.toAsk(payer)) {
+          var last =
+              new Pass.Terms(subject, operator, nowStamp(), Mode.CONFIRMED, FIRST_PATIENCE, began);
+          return readShards(ranges, last, cursor, limit).page();
+        }
       }
       boolean polls = large && shards.branches().outlook(operator, cursor, ranges) != Outlook.QUIET;
       room.leave();
+      long lookNanos = large || failure != null ? CLOSE_LOOK_NANOS : LOOK_NANOS;
       news =
           signal.await(
-              Math.min(left, polls ? POLL_NANOS_PER_SHARD * ranges.size() : LOOK_NANOS),
+              Math.min(left, polls ? POLL_NANOS_PER_SHARD * ranges.size() : lookNanos),
               NANOSECONDS);
       patience =
           failure == null
@@ -300,7 +307,9 @@ public final class Feed {
   /// The same, for a reader of some slots, who then costs only their shards anything.
   public FeedCursor resolve(String cursor, SlotRange slots) throws InterruptedException {
     if (cursor.equals("now")) {
-      return end(slots).on(restores.branch());
+      try (var _ = turns.toAsk(FINDING_THE_END)) {
+        return end(slots).on(restores.branch());
+      }
     }
     FeedCursor parsed = FeedCursor.parse(cursor);
     // Runs end only where shards do, and each costs a read. This node may not know of every split.
@@ -321,6 +330,13 @@ public final class Feed {
   }
 
   private record Reading(Pass pass, FeedPage page) {}
+
+  private Reading readShards(List<SlotRange> ranges, Pass.Terms terms, FeedCursor from, int limit)
+      throws InterruptedException {
+    return ranges.size() > Pass.WAVE_SHARDS
+        ? readInRounds(ranges, terms, from, limit)
+        : readAll(ranges, terms, from, limit);
+  }
 
   private Reading readAll(List<SlotRange> ranges, Pass.Terms terms, FeedCursor from, int limit)
       throws InterruptedException {

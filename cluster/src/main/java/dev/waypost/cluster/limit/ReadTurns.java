@@ -28,6 +28,7 @@ public final class ReadTurns {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);
 
   private static final long BRIEF_NANOS = 2_000_000;
+  private static final int ASKING_PER_CORE = 4;
   private static final double BUSY = 0.75;
   private static final double LEAST_SHARE = 0.15;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -38,6 +39,7 @@ public final class ReadTurns {
 
   private final class Account {
     final Semaphore running = new Semaphore(Math.max(1, cores / 2), true);
+    final Turnstile asking = new Turnstile(ASKING_PER_CORE * cores);
     volatile boolean lastWasLong;
     final ReadDebt debt = new ReadDebt(System.nanoTime());
 
@@ -69,6 +71,12 @@ public final class ReadTurns {
         left = account.waitNanos(ticket)) {
       LockSupport.parkNanos(Math.min(left, LONGEST_SLEEP.toNanos()));
     }
+  }
+
+  /// Waits until few of an operator's readers are asking shards. The price of that is only a guess,
+  /// which a cold or busy node exceeds many times.
+  public Turnstile.Turn toAsk(String operator) throws InterruptedException {
+    return account(operator).asking.enter();
   }
 
   /// Runs work of unknown length in the operator's turn, and charges what it took. The work must
