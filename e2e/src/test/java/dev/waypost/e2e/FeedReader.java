@@ -36,7 +36,9 @@ final class FeedReader {
     for (boolean last = false, caughtUp = false; !(last && caughtUp); ) {
       last = settled;
       JsonNode page =
-          JSON.readTree(http.get(path + "?limit=97&wait=" + (last ? 0 : 1) + "&cursor=" + cursor));
+          JSON.readTree(
+              http.get(
+                  HttpApi.path(path, "limit", "97", "wait", last ? "0" : "1", "cursor", cursor)));
       page.required(field).forEach(followed::add);
       cursor = page.required("cursor").asText();
       caughtUp = page.required("caught_up").asBoolean();

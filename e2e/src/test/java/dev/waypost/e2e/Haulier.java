@@ -137,11 +137,12 @@ final class Haulier implements AutoCloseable {
             .formatted(edit.onlyDevice(), timeOf(edit.until()).plusMillis(500));
     return """
         {"type": "Feature", "id": "%s", "properties": {"radius_m": %d, \
-        "effective_at": "%s"%s}, "geometry": {"type": "Point", "coordinates": [21, %s]}}
+        "opening_hours": "%s", "effective_at": "%s"%s}, "geometry": {"type": "Point", "coordinates": [21, %s]}}
         """
         .formatted(
             edit.zone(),
             edit.radius(),
+            Books.hoursAround(start),
             timeOf(edit.from()).plusMillis(500),
             edit.onlyDevice().isEmpty() ? "" : job,
             latOf(edit.meters()));

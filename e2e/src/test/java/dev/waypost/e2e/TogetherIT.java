@@ -80,6 +80,7 @@ class TogetherIT {
       try (var strict = newHaulier(admin, true, start);
           var usual = newHaulier(admin, false, start)) {
         List<Laws> laws = List.of(new Laws(strict, shell), new Laws(usual, shell));
+        List<Books> books = List.of(new Books(strict), new Books(usual));
         List<Future<?>> work = List.of(begin(strict), begin(usual));
         disturb(bed, store, shell, start.plusSeconds(SECONDS - 20L));
         for (Future<?> each : work) {
@@ -91,6 +92,9 @@ class TogetherIT {
             .until(
                 () -> logsOf(cluster).anyMatch(line -> line.contains("zone catalog is compacted")));
         for (Laws each : laws) {
+          each.check(softly);
+        }
+        for (Books each : books) {
           each.check(softly);
         }
       } finally {
@@ -175,7 +179,8 @@ class TogetherIT {
     String everything =
         """
         for operator in strict usual; do
-          for what in alerts positions visits 'visits changes' 'zones export --history'; do
+          for what in alerts positions visits 'visits changes' 'zones export --history' \\
+            'groups show even' 'alerts --group even' 'visits totals --by device --join-gap 30s'; do
             waypost $what --operator $operator
           done
         done | sort
