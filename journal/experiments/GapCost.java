@@ -1,4 +1,6 @@
 import dev.waypost.catalog.UnsavedZones;
+import dev.waypost.engine.storage.Spill;
+import java.lang.foreign.*;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.tick.*;
 import dev.waypost.fleet.check.*;
@@ -21,11 +23,15 @@ import javax.management.ObjectName;
 /// `java -cp waypost.jar:. GapCost WORKLOAD SCALE SECONDS PASSES BUILD...`, once it is compiled. A
 /// build is a folder of the engine's classes. `backlog` is the storm's devices alone, with all
 /// backlog refused until it has come. `noseq` is `day` without its counters. `-Dorder=0`, 1 or 2
-/// keeps the backlogs that come oldest first, live first or newest first. `-Dscore=true` checks the
+/// keeps the backlogs that come oldest first, live first or newest first. `-Droom` is the held positions
+/// that a tick may judge meanwhile, and `-Dheap=true` measures one build's heap. `-Dscore=true` checks the
 /// alerts, and `-Dprofiler=LIBRARY` profiles the last pass.
 public class GapCost {
   public static final long START = 1_800_000_000_000L;
 
+  public static final int SLOW = Integer.getInteger("slow", 1);
+
+  
   public record Data(List<byte[]> ticks, ZoneCatalog zones, int fromTick, boolean backlog) {}
 
   @SuppressWarnings("unchecked")
@@ -45,6 +51,7 @@ public class GapCost {
       gateways.forEach(gateway -> gateway.emit((ticks.size() + 1) * 100L, START, rows));
       ticks.add(bare || Integer.getInteger("order") != null ? reshape(rows.toByteArray(), bare) : rows.toByteArray());
     }
+    if (backlog) stretch(ticks, (int) scenario.eventMillis() / 100 - 1);
     for (int i = 0; backlog && i < 900; i++) ticks.add(new byte[0]);
     var data = new Data(ticks, zones.catalog(), backlog ? (int) scenario.eventMillis() / 100 - 1 : 600, backlog);
     List<String> names = List.of(args).subList(4, args.length);
@@ -80,6 +87,22 @@ public class GapCost {
     }
   }
 
+  /// Has the storm's 12 s take `-Dslow` times as long.
+  static void stretch(List<byte[]> ticks, int from) {
+    List<byte[]> storm = ticks.subList(from, from + 120), slow = new ArrayList<>();
+    for (byte[] tick : storm) {
+      List<Position> rows = new ArrayList<>();
+      for (var row = PositionCursor.over(tick); row.next(); ) rows.add(row.toPosition());
+      for (int part = 0; part < SLOW; part++) {
+        var out = new PositionWriter();
+        rows.subList(rows.size() * part / SLOW, rows.size() * (part + 1) / SLOW).forEach(out::add);
+        slow.add(out.toByteArray());
+      }
+    }
+    storm.clear();
+    ticks.addAll(from, slow);
+  }
+
   static byte[] reshape(byte[] tick, boolean bare) {
     var out = new PositionWriter();
     for (var row = PositionCursor.over(tick); row.next(); ) {
@@ -98,7 +121,7 @@ public class GapCost {
     return new URLClassLoader(urls, GapCost.class.getClassLoader()) {
       @Override
       protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-        if (!name.startsWith("dev.waypost.engine.") && !name.equals("GapCost$Build")) return super.loadClass(name, resolve);
+        if (!name.startsWith("dev.waypost.engine.") && !name.startsWith("GapCost$Build")) return super.loadClass(name, resolve);
         Class<?> known = findLoadedClass(name);
         return known != null ? known : findClass(name);
       }
@@ -119,14 +142,15 @@ public class GapCost {
     Data data;
     Engine engine;
     Consumer<byte[]> sink;
-    long nanos, bytes, positions, alerts, held, heap, checkpoint, captureNanos, lastAlertTick;
+    long nanos, bytes, positions, alerts, held, heap, checkpoint, captureNanos, idle;
 
     @SuppressWarnings("unchecked")
     public Object apply(String what, Object with) {
       switch (what) {
         case "start" -> {
           data = (Data) with;
-          engine = new Engine(data.zones());
+          engine = new Engine(data.zones(), data.backlog() ? new OffHeap() : Spill.HEAP);
+          idle = data.backlog() ? usedHeap() : 0;
           nanos = bytes = positions = alerts = held = heap = 0;
           crc.reset();
         }
@@ -146,9 +170,9 @@ public class GapCost {
 
     void tick(int i) {
       byte[] rows = data.ticks().get(i);
-      boolean refused = data.backlog() && i >= data.fromTick() && i < data.fromTick() + 120;
+      boolean refused = data.backlog() && i >= data.fromTick() && i < data.fromTick() + 120 * SLOW;
       var tick = new Tick(START + (i + 1) * 100L, 100, data.zones().version(), Map.of(), refused ? Set.of(Tick.EVERYONE) : Set.of(),
-          new Tick.Portion(refused ? rows.length : 0, Long.MAX_VALUE));
+          new Tick.Portion(refused ? rows.length : 0, refused ? Long.getLong("room", Long.MAX_VALUE) : Long.MAX_VALUE));
       long before = engine.count(Counter.POSITIONS), allocated = THREAD.getCurrentThreadAllocatedBytes(), began = THREAD.getCurrentThreadCpuTime();
       engine.apply(tick, rows, 0, rows.length, out);
       if (i >= data.fromTick()) {
@@ -158,11 +182,33 @@ public class GapCost {
         held = Math.max(held, engine.count(Counter.HELD));
       }
       drain();
-      if (i == (data.backlog() ? data.fromTick() + 95 : data.ticks().size() - 300)) save();
+      if (i == (data.backlog() ? data.fromTick() + 90 * SLOW : data.ticks().size() - 300)) save();
+    }
+
+    static long usedHeap() {
+      if (Boolean.getBoolean("heap")) System.gc();
+      return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+
+    /// As on a node, its blocks are encrypted and leave the heap.
+    static class OffHeap implements Spill {
+      MemorySegment free = MemorySegment.NULL;
+
+      public MemorySegment keep(byte[] block) {
+        if (block.length > free.byteSize()) free = Arena.ofAuto().allocate(4 << 20);
+        MemorySegment kept = free.asSlice(0, block.length).copyFrom(MemorySegment.ofArray(block));
+        free = free.asSlice(block.length);
+        return kept;
+      }
+
+      public boolean outlivesErasures() {
+        return true;
+      }
     }
 
     void save() {
       heap = engine.queries().usage(null).values().stream().mapToLong(each -> each.heapBytes()).sum();
+      if (Boolean.getBoolean("heap")) System.out.println("   heap: " + (usedHeap() - idle) / engine.count(Counter.DEVICES) + " B a device");
       long began = THREAD.getCurrentThreadCpuTime();
       var saved = engine.capture();
       captureNanos = THREAD.getCurrentThreadCpuTime() - began;

@@ -4,6 +4,7 @@ import static dev.waypost.engine.tick.Limits.LONGEST_WAIT_MILLIS;
 import static dev.waypost.engine.tick.Limits.RESET_POSITIONS;
 import static dev.waypost.engine.tick.Limits.SMALL_GAP_WAIT_MILLIS;
 
+import java.util.stream.IntStream;
 import dev.waypost.engine.sequence.Gap;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
@@ -148,7 +149,13 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
   /// that, so they must be in no doubt.
   boolean isLoss(Run front, Link link) {
     Run next = line.getFirst();
-    return next.gap.isLoss(link) && (!next.byTime || Past.arePlain(front, ledger.nearest(), costs));
+    return next.gap.isLoss(link) && (!next.byTime || onlyGapsPart(front, ledger.nearest()));
+  }
+
+  private boolean onlyGapsPart(Run front, List<Run> runs) {
+    return Past.arePlain(front, runs, costs)
+        && IntStream.range(1, runs.size())
+            .allMatch(i -> costs.rhythm().link(runs.get(i - 1), runs.get(i)).missing() > 0);
   }
 
   /// Between two rows that came together there is none that we can have refused.
