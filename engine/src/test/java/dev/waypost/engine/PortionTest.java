@@ -27,6 +27,16 @@ class PortionTest {
   }
 
   @Test
+  void rowsOfBacklogThatAreHeldLeaveTheirRoomToThoseThatHaveWaited() {
+    trip.releasable = 0;
+    trip.record(OUT, 1);
+    List<Position> backlog = trip.record(IN, 100);
+    trip.seconds(600).send(backlog.subList(0, 50), true).seconds(10).expect();
+    trip.send(backlog.subList(50, 100), true).expect("enter A 7");
+    assertThat(trip.count(Counter.HELD)).isZero();
+  }
+
+  @Test
   void aLiveDevicesGapIsGivenUpOnTimeAllTheSame() {
     trip.releasable = 0;
     trip.record(OUT, 1);

@@ -166,11 +166,15 @@ final class InStep {
     ledger.held.add(position);
   }
 
-  /// Holds a position that has the next number at either end of a held run.
+  /// Holds a position that has the next number at either end of a held run. A row of backlog was
+  /// let into its tick to be judged, so it leaves that room to one that has waited.
   static void lengthen(World world, Device device, Ledger ledger, Run run, Fix fix) {
     countTurn(ledger, fix);
     fix.serial = ledger.turns;
     ledger.held.lengthen(run, fix, device.usualIntervalMillis(), world.spill);
+    if (device.has(Device.BEHIND_BACKLOG) && world.releasable < Long.MAX_VALUE) {
+      world.releasable++;
+    }
   }
 
   private static boolean fitsBetween(Run below, Run position, @Nullable Run above, Costs costs) {

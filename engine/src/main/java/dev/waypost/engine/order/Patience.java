@@ -4,7 +4,6 @@ import static dev.waypost.engine.tick.Limits.LONGEST_WAIT_MILLIS;
 import static dev.waypost.engine.tick.Limits.RESET_POSITIONS;
 import static dev.waypost.engine.tick.Limits.SMALL_GAP_WAIT_MILLIS;
 
-import java.util.stream.IntStream;
 import dev.waypost.engine.sequence.Gap;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
@@ -16,6 +15,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /// Says when the first of the runs that are ahead of the front may be judged: once enough positions
 /// bear out whatever went wrong before it, and the wait for what is missing there is over.
