@@ -1,26 +1,19 @@
 package dev.waypost.cluster.shard;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.peer.NodeId;
-import dev.waypost.cluster.raft.DamageException;
 import dev.waypost.cluster.raft.Follower;
 import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Roles.Candidate;
-import dev.waypost.engine.ShardEngine;
-import dev.waypost.engine.tick.Counter;
-import dev.waypost.model.DurableFiles;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
-import dev.waypost.store.DamagedSegmentException;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,8 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,8 +37,6 @@ public final class ShardMachine implements Machine {
 
   /// An owner has so many on their way even when calm.
   private static final int BEHIND_ENTRIES = 2;
-
-  private static final Counter[] COUNTERS = Counter.values();
 
   /// The state after the entry with this stamp, as far as the owner and the reports need it.
   ///
@@ -77,14 +66,12 @@ public final class ShardMachine implements Machine {
   private final Saves saves;
   private final OwnEnding ending;
   private final Helpers helpers;
-  private final long[] counted = new long[COUNTERS.length];
+  private final Gauges gauges;
+  private final ReplicaFiles files;
   private volatile @Nullable Shard shard;
-  private volatile Progress progress = Progress.NONE;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
   private volatile boolean judges;
   private volatile @Nullable Awaited awaited;
-  private @Nullable ExecutorService background;
-  private long checkpointBytes;
 
   /// Until the first engine is wanted.
   private volatile @Nullable Inheritance inheritance;
@@ -94,6 +81,8 @@ public final class ShardMachine implements Machine {
     this.name = name;
     this.node = node;
     saves = new Saves(System::nanoTime, node.metrics().save);
+    gauges = new Gauges(node.metrics());
+    files = new ReplicaFiles(name, node);
     ending = new OwnEnding(name, node.metrics());
     helpers = new Helpers(node.cores(), node.helping(), System::nanoTime, this::isBehind);
   }
@@ -122,7 +111,7 @@ public final class ShardMachine implements Machine {
   }
 
   public Progress progress() {
-    return progress;
+    return gauges.progress();
   }
 
   public Checkpoints checkpoints() {
@@ -138,72 +127,35 @@ public final class ShardMachine implements Machine {
   @Override
   public void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {
     Preamble preamble = Preamble.readFrom(checkpoint);
-    Shard current = shard;
-    if (current != null) {
-      new MissedSplits(node).keep(current, preamble.ledger().slots().to());
-    }
-    if (current != null && node.disk().isSpent() && !group().isCaughtUp()) {
-      new EarlyExpiry(folder()).makeRoom(current.history(), preamble.manifest());
-      new EarlyArchiving(folder()).makeRoom(current.history(), preamble.manifest());
-    }
-    try {
-      if (current != null) {
-        current.history().mergeLike(preamble.manifest());
-      }
-    } catch (IOException e) {
-      LOG.info("Fetching the packs of {}, as they cannot be made here: {}", name, e.toString());
-    }
-    node.segments().fetchMissing(name, folder(), preamble.manifest(), sender);
+    files.fetch(preamble, sender, shard, () -> group().isCaughtUp());
     awaitCatalog(preamble.ledger().catalogVersion());
   }
 
   @Override
   public boolean isPreparedFor(InputStream checkpoint) throws IOException {
-    return ShardState.segments(folder())
-        .missing(Preamble.readFrom(checkpoint).manifest())
-        .isEmpty();
+    return files.hasSegmentsOf(Preamble.readFrom(checkpoint));
   }
 
   /// Leaves the engine on disk.
   @Override
   public void restore(@Nullable InputStream checkpoint) throws IOException {
     stopping = new CompletableFuture<>();
-    progress = Progress.NONE;
+    gauges.onUnloaded();
     judges = inheritance != null;
     saves.setStamp(0);
-    // Releases up to 0.5.0 kept a copy there during a split, and may have crashed in one.
-    DurableFiles.deleteTree(folder().resolve("split"));
+    files.deleteLeftovers();
     if (checkpoint == null) {
       checkpoints.onBlank();
       return;
     }
-    Preamble preamble = Preamble.readOwn(checkpoint, folder());
+    Preamble preamble = files.readOwn(checkpoint);
     if (node.catalog().version() < preamble.ledger().catalogVersion()) {
       throw new IOException(
           name + " waits for catalog version " + preamble.ledger().catalogVersion());
     }
-    background =
-        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name + "-store").factory());
-    try {
-      ShardHistory history =
-          ShardHistory.open(
-              ShardState.segments(folder(), node.archive()),
-              preamble.ledger().slots(),
-              preamble.manifest(),
-              background,
-              new EarlyExpiry(folder()).goneFrom(preamble.manifest()));
-      history.folder().compareWith(node.segments().copiesIn(name));
-      ShardState state =
-          new ShardState(
-              preamble,
-              history,
-              node.catalog(),
-              new FileSpill(folder(), node.disk(), () -> node.raft().groups().size()));
-      state.workOn(helpers);
-      show(state, preamble);
-    } catch (DamagedSegmentException e) {
-      throw new DamageException(String.valueOf(e.getMessage()), e);
-    }
+    ShardState state = files.open(preamble);
+    state.workOn(helpers);
+    show(state, preamble);
   }
 
   @Override
@@ -223,8 +175,8 @@ public final class ShardMachine implements Machine {
   /// Leaves the engine on disk.
   @Override
   public void skipTo(InputStream checkpoint) throws IOException {
-    Preamble preamble = Preamble.readOwn(checkpoint, folder());
-    progress = Progress.NONE;
+    Preamble preamble = files.readOwn(checkpoint);
+    gauges.onUnloaded();
     inheritance = null;
     if (preamble.ledger().stamp() > checkpoints.savedStamp()) {
       node.metrics().skipped.increment();
@@ -292,9 +244,8 @@ public final class ShardMachine implements Machine {
         state.loadEngine(in);
       }
     }
-    count(state, false);
     saves.startOver();
-    progress = progressOf(state, progress.nanosPerByte(), progress.workNanos());
+    gauges.onLoaded(state);
   }
 
   @Override
@@ -343,18 +294,6 @@ public final class ShardMachine implements Machine {
     return now != null && Report.of(follower).catalogVersion() >= now.version();
   }
 
-  private Progress progressOf(ShardState state, double nanosPerByte, long workNanos) {
-    ShardEngine engine = state.engine();
-    return new Progress(
-        state.ledger().stamp(),
-        engine.digest(),
-        engine.millisUntilDue(),
-        engine.debt(),
-        nanosPerByte,
-        workNanos,
-        checkpointBytes);
-  }
-
   private void show(ShardState state, Preamble preamble) throws IOException {
     ending.drop();
     state.history().setCodesPositions(false);
@@ -398,17 +337,17 @@ public final class ShardMachine implements Machine {
         helpers.takeLentNanos();
         needsCheckpoint = state.apply(entry, rows);
       }
-      count(state, current.isOwner());
+      gauges.count(state, current.isOwner());
       long tookNanos = System.nanoTime() - startNanos;
       long workNanos = tookNanos + helpers.takeLentNanos();
       if (!entry.commands().isEmpty()
           && entry.commands().getLast() instanceof Command.Split split) {
         Splitting.carryOut(split, current, judges, node);
-        count(state, false);
+        gauges.count(state, false);
         checkpoints.onSplit(state.ledger().stamp());
         node.onChange().run();
       }
-      progress = progressOf(state, cost(tookNanos, length), progress.workNanos() + workNanos);
+      gauges.onApplied(state, length, tookNanos, workNanos);
       node.cores().speed().onApplied(workNanos, length);
       long heapBytes = Runtime.getRuntime().maxMemory();
       int groups = node.raft().groups().size();
@@ -417,21 +356,20 @@ public final class ShardMachine implements Machine {
       state.findings().trim(checkpoints.savedStamp(), heapBytes, groups);
       checkpoints.onOrdered(entry, state.ledger().stamp());
       saves.onApplied(rows.size(), workNanos);
-      node.metrics().apply.record(tookNanos, NANOSECONDS);
       if (needsCheckpoint && !entry.rules().isBeforeV4() && standsBy(current)) {
         ending.keep(index, state);
       }
     }
     Ownership owner = current.owner();
     if (owner != null) {
-      owner.onApplied(progress);
+      owner.onApplied(progress());
     }
     return APPLIED;
   }
 
   @Override
   public boolean wantsCheckpoint(long entriesSince, long bytesSince, long lastCheckpointBytes) {
-    checkpointBytes = lastCheckpointBytes;
+    gauges.setCheckpointBytes(lastCheckpointBytes);
     Shard current = shard;
     return current != null
         && checkpoints.isDue(current.isOwner(), entriesSince, bytesSince, lastCheckpointBytes);
@@ -478,7 +416,7 @@ public final class ShardMachine implements Machine {
   }
 
   private Report ownReport() {
-    Progress now = progress;
+    Progress now = progress();
     return new Report(
         node.catalog().version(),
         System.currentTimeMillis(),
@@ -531,10 +469,7 @@ public final class ShardMachine implements Machine {
     shard = null;
     inheritance = null;
     ending.drop();
-    if (background != null) {
-      background.close();
-      background = null;
-    }
+    files.close();
     node.onChange().run();
   }
 
@@ -560,25 +495,5 @@ public final class ShardMachine implements Machine {
         throw new IOException(name + " stopped while it waited for catalog version " + version);
       }
     }
-  }
-
-  private void count(ShardState state, boolean publish) {
-    for (int i = 0; i < COUNTERS.length; i++) {
-      long total = state.engine().count(COUNTERS[i]);
-      if (publish && total > counted[i]) {
-        node.metrics().counted(COUNTERS[i], total - counted[i]);
-      }
-      counted[i] = total;
-    }
-  }
-
-  /// A moving average in which an entry weighs as much as it is long.
-  private double cost(long tookNanos, int bytes) {
-    double weight = bytes / (bytes + 512.0 * 1024);
-    return progress.nanosPerByte() * (1 - weight) + weight * tookNanos / bytes;
-  }
-
-  private Path folder() {
-    return node.raft().folder(name);
   }
 }

@@ -4,17 +4,11 @@ import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
-import dev.waypost.engine.recall.PossibleExits;
-import dev.waypost.engine.recall.Recall;
 import dev.waypost.engine.slice.SlicedEngine;
 import dev.waypost.engine.slice.Workers;
 import dev.waypost.engine.storage.Spill;
-import dev.waypost.engine.storage.SpilledBytes;
-import dev.waypost.engine.tick.Counter;
-import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Survivors;
-import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
@@ -33,7 +27,6 @@ import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.ShardHistory;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -48,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +85,7 @@ public final class ShardState {
   }
 
   private final ZoneGenerations generations;
-  private final Spill spill;
+  private final Judging judging;
   private final ShardHistory history;
   private final NavigableMap<String, byte[]> notes;
   private final Hindrances hindrances;
@@ -99,21 +93,18 @@ public final class ShardState {
   private final Claims claims;
   private final AlertWriter alerts = new AlertWriter();
   private final Findings findings = new Findings();
-  private Workers workers = Workers.ALONE;
-  private volatile @Nullable ShardEngine engine;
-
-  /// What the last entry's audit has captured, while the engine is still so.
-  private ShardEngine.@Nullable Saved audited;
-
-  private volatile ZoneCatalog zones;
   private volatile LogTally ledger;
-  private volatile long devices;
   private volatile Dossiers dossiers;
 
   /// It has no engine until [#loadEngine].
   ShardState(Preamble preamble, ShardHistory history, ZoneGenerations generations, Spill spill)
       throws IOException {
-    this(preamble.ledger(), preamble.notes(), history, generations, spill);
+    this(
+        preamble.ledger(),
+        preamble.notes(),
+        history,
+        generations,
+        zones -> new Judging(zones, spill));
   }
 
   private ShardState(
@@ -121,13 +112,14 @@ public final class ShardState {
       Map<String, byte[]> saved,
       ShardHistory history,
       ZoneGenerations generations,
-      Spill spill)
+      Function<ZoneCatalog, Judging> newJudging)
       throws IOException {
     this.generations = generations;
-    this.spill = spill;
     this.history = history;
     this.ledger = ledger;
-    zones = generations.zonesAt(ledger.isEmpty() ? Long.MAX_VALUE : ledger.catalogVersion());
+    judging =
+        newJudging.apply(
+            generations.zonesAt(ledger.isEmpty() ? Long.MAX_VALUE : ledger.catalogVersion()));
     notes = new ConcurrentSkipListMap<>(saved);
     hindrances = new Hindrances(notes);
     erasures = new ErasureNotes(notes, history);
@@ -138,25 +130,18 @@ public final class ShardState {
 
   /// The state at a checkpoint, whose segments are here. It has no engine until [#loadEngine].
   ShardState skipTo(Preamble later) throws IOException {
-    var state =
-        new ShardState(
-            later, history.skipTo(later.ledger().slots(), later.manifest()), generations, spill);
-    state.workOn(workers);
-    return state;
+    ShardHistory skipped = history.skipTo(later.ledger().slots(), later.manifest());
+    return new ShardState(later.ledger(), later.notes(), skipped, generations, judging::anew);
   }
 
   /// For before it has an engine.
   void workOn(Workers lent) {
-    workers = lent;
+    judging.workOn(lent);
   }
 
   /// `engineState` is what follows the preamble in the checkpoint.
   void loadEngine(InputStream engineState) throws IOException {
-    engine = restore(engineState, ledger.slots());
-  }
-
-  private ShardEngine restore(InputStream saved, SlotRange keep) throws IOException {
-    return LegacyEngine.restoreAny(zones, spill, saved, keep, workers);
+    judging.load(engineState, ledger.slots());
   }
 
   static SegmentFolder segments(Path replicaFolder) throws IOException {
@@ -189,77 +174,57 @@ public final class ShardState {
   /// Judges and stores the rows, then carries out every command but a split. Returns whether the
   /// entry needs a checkpoint.
   boolean apply(Entry logged, PositionBatch rows) throws IOException {
-    dropAudited();
+    judging.dropAudited();
     long stamp = stampOf(logged);
     Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
     boolean canBeStored = canBeStored(entry);
-    int generation = ledger.isEmpty() ? 0 : zones.horizon().generation();
+    int generation = ledger.isEmpty() ? 0 : generation();
     if (ledger.isEmpty()) {
-      zones = generations.zonesAt(entry.catalogVersion());
-      this.engine =
-          entry.rules().isBeforeV4()
-              ? new LegacyEngine(zones, spill)
-              : new Engine(zones, spill, entry.rules());
+      judging.found(generations.zonesAt(entry.catalogVersion()), entry.rules());
     }
     ZoneCatalog wanted =
-        entry.catalogVersion() > zones.version()
+        entry.catalogVersion() > zones().version()
             ? generations.zonesAt(entry.catalogVersion())
-            : zones;
-    while (zones.horizon().generation() < wanted.horizon().generation()) {
-      moveOn(stamp++, (CurrentEngine) engineUnder(entry.rules()));
+            : zones();
+    while (generation() < wanted.horizon().generation()) {
+      moveOn(stamp++, (CurrentEngine) judging.under(entry.rules(), ledger.slots()));
     }
-    ShardEngine engine = engineUnder(entry.rules());
+    ShardEngine engine = judging.under(entry.rules(), ledger.slots());
     alerts.clear();
     var left = erasures.follow(stamp, entry, rows, engine, dossiers, alerts);
-    PositionBatch positions = left.rows();
-    Tick tick = left.entry().tick();
-    List<ReviewVerdict> verdicts = new ArrayList<>(0);
     takeRecomputing(stamp, left.entry());
-    for (Command command : entry.commands()) {
-      if (command instanceof Command.Correct correct) {
-        verdicts.addAll(correct.verdicts());
-      }
-      if (command instanceof Command.Refused refused && engine instanceof CurrentEngine current) {
-        current.noteRefusals(refused.operators(), tick);
-      }
-      tick = command instanceof Command.Meter meter ? tick.within(meter.allowance()) : tick;
-    }
     Set<String> behind = engine.operatorsBehind();
     Map<String, Hindrance> hindered =
         entry.rules().isBeforeV4() ? null : hindrances.follow(ledger.stamp(), stamp, entry, behind);
-    if (engine instanceof CurrentEngine current) {
-      giveAnswers(entry, current);
-    }
-    engine.apply(tick, positions, alerts);
-    devices = engine.count(Counter.DEVICES);
-    Outcome outcome = engine.takeOutcome();
+    Outcome outcome = judging.judge(entry, left.entry().tick(), left.rows(), alerts);
     var context = contextOf(entry, hindered, outcome.reclassifications());
-    keepResults(stamp, positions, outcome, verdicts, context);
-    boolean auditsAll = entry.rules().has(Provision.STATE_HAS_ONE_FORM);
-    for (Command command : entry.commands()) {
-      if (command instanceof Command.Reclassify edit) {
-        engine.reclassify(edit.operator(), edit.editVersion());
-      } else if (command instanceof Command.Retire retire) {
-        engine.retire(retire.operator(), retire.device());
-      } else if (command instanceof Command.Checkpoint order && order.audit() && !auditsAll) {
-        var _ = engine.audit();
-      }
-    }
-    if (canBeStored && zones.horizon().generation() == generation) {
+    keepResults(stamp, left.rows(), outcome, verdictsOf(entry), context);
+    judging.obey(entry);
+    if (canBeStored && generation() == generation) {
       byte[] found = Arrays.copyOf(alerts.array(), alerts.size());
       findings.add(new Finding(ledger.stamp(), behind, found, outcome.reclassifications()));
     } else {
       findings.breakOff();
     }
-    boolean needsCheckpoint = finish(stamp, entry) || zones.horizon().generation() != generation;
-    audited = needsCheckpoint && auditsAll ? engine.audit() : null;
+    boolean needsCheckpoint = finish(stamp, entry) || generation() != generation;
+    if (needsCheckpoint) {
+      judging.audit();
+    }
     return needsCheckpoint;
   }
 
-  private void dropAudited() {
-    if (audited != null) {
-      captureEngine().release();
+  private int generation() {
+    return zones().horizon().generation();
+  }
+
+  private static List<ReviewVerdict> verdictsOf(Entry entry) {
+    List<ReviewVerdict> verdicts = new ArrayList<>(0);
+    for (Command command : entry.commands()) {
+      if (command instanceof Command.Correct correct) {
+        verdicts.addAll(correct.verdicts());
+      }
     }
+    return verdicts;
   }
 
   /// Whether [#store] could do for the history all that [#apply] is about to.
@@ -288,8 +253,7 @@ public final class ShardState {
 
   /// The state that takes this one's place. It has no engine until [#loadEngine].
   ShardState withNotes(Map<String, byte[]> saved, List<Finding> found) throws IOException {
-    var next = new ShardState(ledger, saved, history, generations, spill);
-    next.workOn(workers);
+    var next = new ShardState(ledger, saved, history, generations, judging::anew);
     next.hindrances.goOnFrom(hindrances);
     found.forEach(next.findings::add);
     return next;
@@ -359,6 +323,7 @@ public final class ShardState {
   /// that is an entry with no rows.
   private void moveOn(long stamp, CurrentEngine old) throws IOException {
     long startNanos = System.nanoTime();
+    ZoneCatalog zones = zones();
     ZoneCatalog next = generations.zonesAt(zones.version() + 1);
     if (!next.horizon().follows(zones.horizon())) {
       throw new IOException("this node is still fetching catalog version " + zones.version());
@@ -380,8 +345,7 @@ public final class ShardState {
             List.of(),
             Map.of(),
             old.rules()));
-    engine = old.moveTo(next, survivors);
-    zones = next;
+    judging.moveTo(next, survivors);
     LOG.info(
         "Shard {} took {} ms to move to the compacted zone catalog",
         ledger.slots(),
@@ -407,29 +371,6 @@ public final class ShardState {
     }
   }
 
-  private static void giveAnswers(Entry entry, CurrentEngine engine) {
-    engine.slices().forEach(slice -> slice.recalls().expect());
-    for (Command command : entry.commands()) {
-      if (command instanceof Command.Answer answer) {
-        for (Recall recall : answer.recalls()) {
-          engine.sliceOf(recall.operator(), recall.device()).recalls().give(List.of(recall));
-        }
-      } else if (command instanceof Command.RuleOut(PossibleExits answer)) {
-        engine.sliceOf(answer.operator(), answer.device()).exitRecalls().give(answer);
-      }
-    }
-  }
-
-  /// At the first entry under newer rules, their engine takes over the state.
-  private ShardEngine engineUnder(Rules rules) {
-    ShardEngine next = engine().under(rules);
-    if (rules.has(Provision.SLICES) && next instanceof Engine whole) {
-      next = SlicedEngine.of(whole, ledger.slots(), workers);
-    }
-    engine = next;
-    return next;
-  }
-
   private ShardHistory.@Nullable Context contextOf(
       Entry entry, @Nullable Map<String, Hindrance> hindered, List<Reclassification> reclassified) {
     if (entry.rules().isBeforeV3()) {
@@ -443,7 +384,7 @@ public final class ShardState {
     }
     long version = entry.catalogVersion();
     return new ShardHistory.Context(
-        version, zones.editTimeMillis(version), reclassified, retired, hindered, entry.rules());
+        version, zones().editTimeMillis(version), reclassified, retired, hindered, entry.rules());
   }
 
   /// Saves the state of the slots that a split gives up.
@@ -451,31 +392,18 @@ public final class ShardState {
     void found(Image upper) throws IOException;
   }
 
-  /// Gives up the slots from `at` on, once the founder has had their state. Returns their engine if
-  /// that is made of slices, which then need no writing or reading to part.
+  /// Gives up the slots from `at` on, once the founder has had their state. See [Judging#narrow].
   @Nullable SlicedEngine splitAt(int at, @Nullable Founder founder) throws IOException {
-    dropAudited();
     var lower = new SlotRange(ledger.slots().from(), at);
-    if (engine() instanceof SlicedEngine sliced) {
+    if (engine() instanceof SlicedEngine) {
       history.cut(); // Else the new shard would read the open segment back, only to cut it.
-      SlicedEngine upper =
-          sliced.splitAt(
-              at,
-              half -> {
-                found(at, founder, half);
-                narrow(lower);
-              });
-      devices = sliced.count(Counter.DEVICES);
-      return upper;
     }
-    found(at, founder, engine());
-    var bytes = new SpilledBytes(spill);
-    engine().capture().writeTo(new BufferedOutputStream(bytes, 256 << 10));
-    ShardEngine narrowed = restore(bytes.drain(), lower);
-    narrow(lower);
-    devices = narrowed.count(Counter.DEVICES);
-    engine = narrowed;
-    return null;
+    return judging.narrow(
+        lower,
+        upper -> {
+          found(at, founder, upper);
+          narrow(lower);
+        });
   }
 
   /// @param upper has the devices from `at` on, and may have more
@@ -497,11 +425,10 @@ public final class ShardState {
 
   /// Takes the engine in place of [#loadEngine], and returns false if it is not this state's.
   boolean inherit(Inheritance slices) {
-    if (!slices.ledger().equals(ledger) || !slices.zones().equals(zones)) {
+    if (!slices.ledger().equals(ledger) || !slices.zones().equals(zones())) {
       return false;
     }
-    slices.engine().settleIn(spill, workers);
-    engine = slices.engine();
+    judging.inherit(slices.engine());
     return true;
   }
 
@@ -515,9 +442,7 @@ public final class ShardState {
   }
 
   ShardEngine.Saved captureEngine() {
-    ShardEngine.Saved saved = audited;
-    audited = null;
-    return saved == null ? engine().capture() : saved;
+    return judging.capture();
   }
 
   Findings findings() {
@@ -525,7 +450,7 @@ public final class ShardState {
   }
 
   long devices() {
-    return devices;
+    return judging.devices();
   }
 
   LogTally ledger() {
@@ -533,11 +458,10 @@ public final class ShardState {
   }
 
   ShardEngine engine() {
-    ShardEngine loaded = engine;
-    if (loaded == null) {
+    if (!judging.hasEngine()) {
       throw new NotLeaderException("this replica of shard " + ledger.slots() + " holds no engine");
     }
-    return loaded;
+    return judging.engine();
   }
 
   ErasureNotes erasures() {
@@ -549,7 +473,7 @@ public final class ShardState {
   }
 
   ZoneCatalog zones() {
-    return zones;
+    return judging.zones();
   }
 
   ShardHistory history() {
