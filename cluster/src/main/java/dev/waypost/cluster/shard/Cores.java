@@ -66,9 +66,13 @@ public final class Cores {
     return turns::release;
   }
 
-  /// A turn for one of the [Helpers], if one is free and nobody waits.
-  @Nullable Turn spareTurn() {
-    return !isAwaited() && turns.tryAcquire() ? turns::release : null;
+  /// A turn for one of the [Helpers], if one is free and nobody waits. A follower's leave the last
+  /// to the owners, since loading one slice can take a cold node longer than an alert may.
+  @Nullable Turn spareTurn(Role role) {
+    int kept = role == Role.FOLLOWER ? 1 : 0;
+    return !isAwaited() && turns.availablePermits() > kept && turns.tryAcquire()
+        ? turns::release
+        : null;
   }
 
   boolean isAwaited() {

@@ -99,7 +99,7 @@ public final class Followers {
     if (shard.devices() < SplitRunUp.LARGE_DEVICES) {
       return CompletableFuture.completedFuture(null);
     }
-    if (runUp == null || runUp.ready().isDone()) {
+    if (runUp == null || runUp.isStale(now)) {
       runUp = new SplitRunUp(progress.stamp(), now);
     }
     return runUp.ready();

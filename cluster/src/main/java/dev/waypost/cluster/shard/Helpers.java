@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Lends one replica's slices the node's free [Cores], when an entry is long or others wait behind
@@ -26,15 +27,22 @@ final class Helpers implements Workers {
   private final Cores cores;
   private final Executor threads;
   private final LongSupplier nanoClock;
+  private final Supplier<Cores.Role> role;
   private final BooleanSupplier isBehind;
   private final AtomicLong lentNanos = new AtomicLong();
 
   /// @param threads starts each task at once
   /// @param isBehind whether entries are waiting to be applied
-  Helpers(Cores cores, Executor threads, LongSupplier nanoClock, BooleanSupplier isBehind) {
+  Helpers(
+      Cores cores,
+      Executor threads,
+      LongSupplier nanoClock,
+      Supplier<Cores.Role> role,
+      BooleanSupplier isBehind) {
     this.cores = cores;
     this.threads = threads;
     this.nanoClock = nanoClock;
+    this.role = role;
     this.isBehind = isBehind;
   }
 
@@ -91,7 +99,7 @@ final class Helpers implements Workers {
 
     private void callHelpers() {
       while (helping.get() < count - next.get()) {
-        Cores.Turn turn = cores.spareTurn();
+        Cores.Turn turn = cores.spareTurn(role.get());
         if (turn == null) {
           return;
         }

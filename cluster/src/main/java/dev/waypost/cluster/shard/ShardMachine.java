@@ -84,7 +84,8 @@ public final class ShardMachine implements Machine {
     gauges = new Gauges(node.metrics());
     files = new ReplicaFiles(name, node);
     ending = new OwnEnding(name, node.metrics());
-    helpers = new Helpers(node.cores(), node.helping(), System::nanoTime, this::isBehind);
+    helpers =
+        new Helpers(node.cores(), node.helping(), System::nanoTime, this::role, this::isBehind);
   }
 
   /// Whether the reply to an entry says that it was applied.
@@ -240,7 +241,7 @@ public final class ShardMachine implements Machine {
     Inheritance slices = inheritance;
     inheritance = null;
     if (slices == null || !state.inherit(slices)) {
-      try (var _ = node.cores().turnToLoad(() -> role(running()))) {
+      try (var _ = node.cores().turnToLoad(this::role)) {
         state.loadEngine(in);
       }
     }
@@ -332,7 +333,7 @@ public final class ShardMachine implements Machine {
     long startNanos;
     boolean needsCheckpoint;
     synchronized (state) {
-      try (var _ = node.cores().turnFor(role(current))) {
+      try (var _ = node.cores().turnFor(role())) {
         startNanos = System.nanoTime();
         helpers.takeLentNanos();
         needsCheckpoint = state.apply(entry, rows);
@@ -356,7 +357,7 @@ public final class ShardMachine implements Machine {
       state.findings().trim(checkpoints.savedStamp(), heapBytes, groups);
       checkpoints.onOrdered(entry, state.ledger().stamp());
       saves.onApplied(rows.size(), workNanos);
-      if (needsCheckpoint && !entry.rules().isBeforeV4() && standsBy(current)) {
+      if (needsCheckpoint && !entry.rules().isBeforeV4() && standsBy()) {
         ending.keep(index, state);
       }
     }
@@ -477,12 +478,13 @@ public final class ShardMachine implements Machine {
     return group.isDone() && group().entriesToApply() > BEHIND_ENTRIES;
   }
 
-  private boolean standsBy(Shard current) {
-    return judges && role(current) == Cores.Role.FOLLOWER;
+  private boolean standsBy() {
+    return judges && role() == Cores.Role.FOLLOWER;
   }
 
-  private Cores.Role role(Shard current) {
-    if (current.isOwner()) {
+  private Cores.Role role() {
+    Shard current = shard;
+    if (current != null && current.isOwner()) {
       return Cores.Role.OWNER;
     }
     return group.isDone() && group().isElected() ? Cores.Role.TAKING_OVER : Cores.Role.FOLLOWER;

@@ -16,9 +16,13 @@ final class SplitRunUp {
   /// A split that waits for ever would be worse than a slow one.
   static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /// A split that fails is tried again and again, and must not call for a checkpoint each time.
+  static final Duration LASTS = Duration.ofSeconds(10);
+
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final long startStamp;
   private final long startNanos;
+  private long readyNanos;
   private boolean isShipped;
 
   /// @param startStamp that of the last entry so far
@@ -35,9 +39,14 @@ final class SplitRunUp {
   void look(long savedStamp, List<Seen> followers, long now) {
     isShipped |= savedStamp > startStamp && followers.stream().allMatch(Seen::hasCheckpoint);
     boolean hasJudge = followers.isEmpty() || followers.stream().anyMatch(Seen::warm);
-    if ((isShipped && hasJudge) || now - startNanos > PATIENCE.toNanos()) {
+    if (!ready.isDone() && ((isShipped && hasJudge) || now - startNanos > PATIENCE.toNanos())) {
+      readyNanos = now;
       ready.complete(null);
     }
+  }
+
+  boolean isStale(long now) {
+    return ready.isDone() && now - readyNanos > LASTS.toNanos();
   }
 
   boolean wantsCheckpoint(long savedStamp) {

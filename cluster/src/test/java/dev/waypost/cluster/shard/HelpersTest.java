@@ -18,7 +18,9 @@ class HelpersTest {
   private final List<Integer> done = new ArrayList<>();
   private long nanos;
   private boolean isBehind;
-  private final Helpers helpers = new Helpers(cores, called::add, () -> nanos, () -> isBehind);
+  private Cores.Role role = Cores.Role.OWNER;
+  private final Helpers helpers =
+      new Helpers(cores, called::add, () -> nanos, () -> role, () -> isBehind);
 
   HelpersTest() {
     var _ = cores.turnFor(Cores.Role.OWNER);
@@ -47,7 +49,7 @@ class HelpersTest {
     assertThat(done).isEqualTo(IntStream.range(0, 16).boxed().toList());
     called.forEach(Runnable::run);
     assertThat(done).hasSize(16);
-    assertThat(IntStream.range(0, 4).filter(_ -> cores.spareTurn() != null)).hasSize(3);
+    assertThat(IntStream.range(0, 4).filter(_ -> cores.spareTurn(role) != null)).hasSize(3);
   }
 
   @Test
@@ -58,10 +60,17 @@ class HelpersTest {
   }
 
   @Test
+  void aFollowerLeavesOneCoreToTheOwners() {
+    role = Cores.Role.FOLLOWER;
+    applyTaking(Helpers.LONG.multipliedBy(2));
+    assertThat(called).hasSize(2);
+  }
+
+  @Test
   void aHelperGivesItsCoreToAnotherShardAfterOneSlice() {
     var _ = cores.turnFor(Cores.Role.OWNER);
     var _ = cores.turnFor(Cores.Role.OWNER);
-    var eager = new Helpers(cores, Runnable::run, () -> nanos, () -> false);
+    var eager = new Helpers(cores, Runnable::run, () -> nanos, () -> role, () -> false);
     var other = new CompletableFuture<Cores.Turn>();
 
     eager
@@ -83,7 +92,7 @@ class HelpersTest {
 
   @Test
   void aHelpersFailureIsTheCallers() {
-    var eager = new Helpers(cores, Runnable::run, () -> nanos, () -> false);
+    var eager = new Helpers(cores, Runnable::run, () -> nanos, () -> role, () -> false);
     var failure = new IllegalStateException();
 
     assertThatThrownBy(
