@@ -23,7 +23,7 @@ Only the last was built. The others' figures are estimates for scale 1.
 The standby captures its engine at each entry that needs a checkpoint, and says so when that checkpoint is offered. The owner then sends the file's head and its checksum. The standby puts its own bytes between them, and verifies the file
 as it would any other. If that fails, the owner sends all of it. So nothing depends on the two engines being packed alike.
 
-A mismatch is not taken for a wrong replica, since one may have spilled what the other holds in memory. The capture is held by a soft reference, as the memory budget has no room for it.
+Until the state had [one form](state-in-one-form.md), a mismatch was not taken for a wrong replica, since one may have spilled what the other holds in memory. The capture is held by a soft reference, as the memory budget has no room for it.
 
 ## Measured
 

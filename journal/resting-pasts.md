@@ -33,6 +33,12 @@ The second column also has gap notes, which are most of the gain in bytes of the
 | 1 | 3,140 and 3,340 | 1,690 and 211 | 667 | 3,660; 730 |
 | 8 | 4,050 and 7,350 | 2,520 and 1,360 | 3,070 | 3,000; 2,530 |
 
+## What gained nothing
+
+A resting past is needed at random, so I tried stowing the newest in place of the oldest, while it is still in the processor's cache and its objects are young (`experiments/stow-the-newest-past.patch`).
+With 27,000 devices of four outages, an aged engine cost 1.73 times a young one, against 1.79. The collector's time fell by 13%, and so did that of the young engine, which the change cannot touch. The cost is spread
+evenly over encoding and decoding. The cipher is now a seventh of it.
+
 ## What is left
 
 An aged fleet still costs 1.4 to 2.1 times a young one, and **its checkpoints are 4 to 20 times as large**. Each outage is 340 bytes that never change, and every checkpoint and save writes them again. Saves become rarer by

@@ -20,7 +20,7 @@ but a checkpoint also ends the open segments, and goes to both followers. The ke
 A save is only a shortcut, which keeps it simple. Nothing is trimmed for it, it is never sent, and any failure falls back on the checkpoint. It is deleted before the checkpoint is replaced, so an erasure needs
 no step of its own. An entry that only an engine can store, such as an erasure's or a compaction's, ends saving until the next checkpoint.
 
-The owner saves for each 2.5 positions a device, so three times a round at scale 1. The replay is then 6 s of log on average, where it was 24. After an election the replica with the least to replay leads,
+The owner saves for each 2.5 positions a device or 2 s of work, so three times a round at scale 1. The replay is then 6 s of log on average, where it was 24. After an election the replica with the least to replay leads,
 and a leader that is still replaying asks again each second, as the last owner's node may be the last to start.
 
 ## Keepers
@@ -37,8 +37,23 @@ The price is a log of up to three rounds on the keeper, and a slower vote when d
 A checkpoint that arrived was written through the page cache, read back for its checksum, and synced. It is now checked as it is written, and all of these files bypass the cache.
 Writing 52 MB took 13 ms of CPU that way, against 27 to 33 ms, which leaves out the kernel's own writeback. At scale 1 the cached write had taken about 1.3 ns a byte.
 
+## Measured
+
+**The restart was not measured at scale 1 for this entry.** On three cores, a start is mostly three compilers waiting for each other.
+
+| Run | Result |
+|---|---|
+| `experiments/restart-cost.py` at scale 0.03, with all nodes killed at second 190 | All eight shards went on from their saves, on their last owners. Every promise held. Four of four checkpoints matched their standby's |
+| The same, in the 156 s before | Saves took 83 ns a position on shards of 15,000 devices, where their fixed cost is largest. Audits took 10 |
+| `faults --seed 5 --count 10 --scale 0.006 --only kill-all,power-cut-all,power-cut,kill` | Nine saves were loaded, none was refused, and no replicas differed. Every promise held |
+
+By the parts in [the entry on the state's form](state-in-one-form.md), a round at scale 1 has five captures of 100 ms and 5.3 writes of 16 ms, and a third of a transfer. That is about 200 ns a position, of which the saves are 110.
+The budget is 150, and the same work took 440 with no saves. Merging and fetching segments comes on top.
+
 ## Wrong guesses
 
 - I took the log to be open when a replica starts to apply, and its commit index to be known. Neither is so. A replica with a save now loads nothing until it has heard that the save's entry is committed.
 - A save first shared the checkpoint's turn to write. A checkpoint that was ordered meanwhile would then have come an entry or two late, where the standby had no capture to match it.
 - Telling routine checkpoints from others with three streams for every entry took 40 ns a position on a light load, half as much as the saves.
+- I counted only positions towards a save. In the fault test a shard with the port's trucks then replayed for 21 s, so work counts too.
+- A checkpoint is put off until eight times its last write has been worked. Packing was no longer part of the write, so in a storm at scale 1 each shard wrote one every 8 s. Its size now counts too.

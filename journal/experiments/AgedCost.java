@@ -50,6 +50,7 @@ public class AgedCost {
         }
       }
     }
+    for (var each : ManagementFactory.getGarbageCollectorMXBeans()) System.out.printf("%s: %d ms in all%n", each.getName(), each.getCollectionTime());
     double positions = offline.positions() * (double) TIMED_S / (timedFrom + TIMED_S);
     for (int e = 0; e < n; e++) {
       double devices = engines[e].count(Counter.DEVICES);

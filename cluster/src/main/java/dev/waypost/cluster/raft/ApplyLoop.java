@@ -380,6 +380,7 @@ final class ApplyLoop {
             }
           });
       state = later;
+      LOG.info("{} goes on from its save of entry {}", replica.name(), indexOf(later));
       return true;
     } catch (IOException | RuntimeException e) {
       if (stopping) {

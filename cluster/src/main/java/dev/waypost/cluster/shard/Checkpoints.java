@@ -17,8 +17,11 @@ public final class Checkpoints {
   private static final long MOST_ENTRIES = 20_000;
   private static final Duration MOST_WORK = Duration.ofSeconds(5);
 
-  /// A large state or a slow node waits for more work, so many times as long as writing last took.
+  /// A large state or a slow node waits for more work, so many times what the last one cost.
   private static final int WORK_PER_WRITE = 8;
+
+  /// About what capturing a checkpoint and sending it to the followers cost, besides writing it.
+  private static final long NANOS_PER_BYTE = 8;
 
   /// A segment's tracks should be this long, to share the 30 bytes or so of a key and a first row.
   private static final long POSITIONS_PER_DEVICE = 12;
@@ -187,11 +190,12 @@ public final class Checkpoints {
   /// not come.
   boolean isDue(boolean owner, long entriesSince, long loggedBytes, long lastBytes) {
     long bytesSince = loggedBytes + packedAwayBytes;
+    long costNanos = writeNanos + NANOS_PER_BYTE * lastBytes;
     wanted =
         (ripe && bytesSince >= lastBytes)
             || bytesSince >= MOST_LOG_BYTES
             || entriesSince >= MOST_ENTRIES
-            || workNanos >= Math.max(MOST_WORK.toNanos(), WORK_PER_WRITE * writeNanos);
+            || workNanos >= Math.max(MOST_WORK.toNanos(), WORK_PER_WRITE * costNanos);
     return hasUnsavedSplit()
         || (owner && isOwed())
         || bytesSince >= 2 * MOST_LOG_BYTES

@@ -20,6 +20,9 @@ final class Saves {
   /// Fewer are judged again in no time, even by a node that has just started.
   private static final long LEAST_POSITIONS = 5_000;
 
+  /// Positions among many zones, and edits, are dear however few they are.
+  private static final Duration MOST_WORK = Duration.ofSeconds(2);
+
   private static final Duration LEAST_INTERVAL = Duration.ofSeconds(10);
 
   // A large state or a slow disk makes saves rarer: they take one part in so many, at most, of the
@@ -64,7 +67,8 @@ final class Saves {
   }
 
   boolean isDue(long devices) {
-    return positions >= Math.max(LEAST_POSITIONS, POSITIONS_PER_DEVICE * devices)
+    return (positions >= Math.max(LEAST_POSITIONS, POSITIONS_PER_DEVICE * devices)
+            || workNanos >= MOST_WORK.toNanos())
         && workNanos >= WORK_PER_CAPTURE * captureNanos
         && nanoTime.getAsLong() - startNanos
             >= Math.max(LEAST_INTERVAL.toNanos(), TIME_PER_WRITE * writeNanos);

@@ -142,10 +142,15 @@ class ShardsTest {
     checkpointOn(standby);
     assertThat(count(standby, "checkpoints.unmatched")).isZero();
 
-    cluster.replica(standby, FIRST).notes().get("sink")[0] ^= 1;
-    checkpointOn(standby);
-
-    await().until(() -> count(standby, "checkpoints.unmatched") == 1);
+    // A standby that falls behind jumps to the owner's checkpoint, and so gets the owner's notes.
+    await()
+        .until(
+            () -> {
+              judgingStandby();
+              cluster.replica(standby, FIRST).notes().get("sink")[0] = 8;
+              checkpointOn(standby);
+              return count(standby, "checkpoints.unmatched") > 0;
+            });
   }
 
   /// What becomes of a save before its node starts again.

@@ -125,6 +125,9 @@ class SaveTest {
     nowNanos += Duration.ofSeconds(1).toNanos();
     assertThat(saves.isDue(10_000)).isTrue();
     assertThat(saves.isDue(100_000)).isFalse();
+
+    saves.onApplied(0, Duration.ofSeconds(2).toNanos());
+    assertThat(saves.isDue(100_000)).as("after dear entries").isTrue();
   }
 
   private ShardState.Image empty() {
@@ -149,9 +152,9 @@ class SaveTest {
           double lat = (seq + van) % 10 < 5 ? 52 : 52.004;
           rows.add(Position.of(operator, "van-" + van, seq, millis - 500, lat, 21));
         }
-        if (random.nextInt(3) == 0) {
-          delays.put(
-              operator, new Delay(random.nextInt(400), random.nextInt(900), random.nextInt(900)));
+        if (operator.equals("acme") ? random.nextInt(3) == 0 : seq % 2 == 0) {
+          int stoodMillis = operator.equals("acme") ? random.nextInt(400) : 0;
+          delays.put(operator, new Delay(stoodMillis, random.nextInt(900), random.nextInt(900)));
         }
       }
       List<Command> commands = commands(random, millis);
@@ -188,7 +191,7 @@ class SaveTest {
         var old = Position.of(operator, "sold", millis, millis - 86_400_000, 52, 21);
         yield List.of(new Command.Import(new PositionWriter().add(old).toByteArray()));
       }
-      case 5 -> List.of(new Command.Meter(new Allowance(1, Map.of(operator, 1), Set.of())));
+      case 5 -> List.of(new Command.Meter(new Allowance(1_000, Map.of("acme", 1_000), Set.of())));
       default -> List.of();
     };
   }
