@@ -11,6 +11,7 @@ Its return made both survivors load and replay four standbys each, while they st
 
 Scale 1 needs 24 cores and 100 GiB, and a smaller fleet has a shorter replay and fits the caches. On three machines of 4 cores and two generators of 8:
 how late is the slowest alert through a kill, a freeze, a restart of all nodes and a new fleet's first minute, before and after each change, and where does the time go?
+And with a kill in the storm, how long does that take to drain, how late are live alerts, and is there a full collection?
 
 [The runs](disasters-on-three-machines.md) have the answers.
 

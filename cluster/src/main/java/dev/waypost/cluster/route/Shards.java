@@ -44,6 +44,7 @@ import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.SegmentFolder;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.File;
 import java.io.IOException;
@@ -151,6 +152,9 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             helping,
             () -> later(notifying, this::onChange),
             (group, slices) -> later(opening, () -> open(group, slices)));
+    Gauge.builder("waypost.shard.standbys", node.roles()::standbys)
+        .description("Shards that this node is ready to take over")
+        .register(registry);
     missedSplits = new MissedSplits(node);
     directory = new Directory(control, raft.leaders());
     relay = new Relay(peers, control, directory, this::local, catalog::likelyMillis);

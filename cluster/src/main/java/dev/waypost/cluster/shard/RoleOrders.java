@@ -103,6 +103,16 @@ public final class RoleOrders {
             });
   }
 
+  /// How many followers here judge, and hold their engines.
+  public long standbys() {
+    return machines.values().stream()
+        .filter(
+            machine -> machine.pace() == Machine.Pace.IN_STEP && machine.progress().stamp() >= 0)
+        .map(ShardMachine::shard)
+        .filter(shard -> shard != null && !shard.isOwner())
+        .count();
+  }
+
   private void announce(String group, boolean judges) {
     Heard heard = orders.get(group);
     if (!judges) {

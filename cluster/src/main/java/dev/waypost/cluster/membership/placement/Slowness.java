@@ -37,6 +37,10 @@ public final class Slowness {
   public static final long TELLING_BYTES_A_NODE = 2 << 20;
 
   private static final Duration STARTING = Duration.ofSeconds(30);
+
+  /// After a restart of all nodes one is the last to catch up, whatever their speeds.
+  private static final Duration CATCHING_UP = Duration.ofSeconds(90);
+
   private static final double SHORT_OF_TIME = 0.85;
   private static final double UNEVEN = 0.1;
 
@@ -128,6 +132,7 @@ public final class Slowness {
         .removeIf(
             each ->
                 each.getValue().lateShare() < LATE
+                    || each.getValue().uptimeMillis() < CATCHING_UP.toMillis()
                     || each.getValue().shardsOwned() > placed.getOrDefault(each.getKey(), 0L));
     return late.keySet();
   }

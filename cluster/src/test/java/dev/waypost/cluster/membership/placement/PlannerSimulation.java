@@ -138,7 +138,7 @@ final class PlannerSimulation {
               member.address(),
               "",
               0,
-              60_000,
+              600_000,
               false,
               late,
               late ? 1 : 0,
