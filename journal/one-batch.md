@@ -24,6 +24,24 @@ Batches come from one pool for the node, so it keeps as many as are in use at on
 
 The new figures each include 6 ns for the stable hash, which others used to pay. The owner also makes 30 bytes less garbage a row, and a frame that comes in one piece 34 less.
 
+A batch that is decoded from a file computes the stable hash only when asked, or `replay` would have paid 6 ns a row for nothing.
+
+## Garbage
+
+These are bytes a position on three nodes, from allocation profiles of `day` at scales 0.1 and 0.15. The costs of frames and entries are scaled to the rows that they hold at scale 1.
+
+| Source | Before | After |
+|---|---|---|
+| Frames, and the rows copied out of them | 65 | 35 |
+| The owner's plain entry | 24 | None |
+| The packed entry, on three replicas | 45 | 46 |
+| Chunks of segments and checkpoints, on both sides | 103 | Under 5 |
+| Objects for each frame and entry | About 25 | About 20 |
+| **All from the socket to the log** | **About 260** | **About 105** |
+
+The 35 remain because a batch's rows are an array of their own, from the protocol's message to the owner's queue. Lending them would change a dozen signatures, for an estimated 15 ns.
+Ratis keeps the 46 in its cache for 8 to 16 s, so young collections copy them. Evicting sooner would be one more reach into its private fields, for an estimated 20 ns. Neither was built.
+
 ## What is left, and the limit
 
 The profile of those three steps is flat: a parse takes 13 ns, two hashes 9, and each of nine columns 3 to 4 each way. All are bound by instructions, with no branch on a row's contents.

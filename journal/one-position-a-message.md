@@ -29,3 +29,26 @@ The last row comes from two small changes, which were not timed apart. A window 
 - Comparing a member's name in a plain loop seemed quicker than `Arrays.equals` for so few characters. Its medians were worse in all eight pairs.
 
 A line still takes 440 ns, where a binary row takes 23. Its profile is flat: the line's end 60, names 55, values 120, and making numbers and ids of them 160. A scanner of bytes in words might halve that, and would be a second one.
+
+## A stream that looked like a waiting sender
+
+A node's profile under MQTT then showed Raft and the owners costing twice what reading did. A connection has one batch on its way at a time, and so has a reader of Kafka. The shards took that for a sender
+that waits for each answer, and logged for it as often as they could. So such a stream is now saved once in 100 ms, at the same instants for all on a node. The first message after a lull still goes at once.
+
+An MQTT client with a small window really does wait. It shows that by falling silent during a gathering. After two such silences in a row it is not kept waiting for 5 s, so it should lose about 3% of its rate. That was not measured.
+
+[MqttLoad](experiments/MqttLoad.java) sent 8,000 messages a second to one of three nodes. They shared four cores of a busy machine, with only the quick compiler on. Each figure is one run of 10 s.
+
+| | Entries a second, before | After | ms of CPU a second, before | After |
+|---|---|---|---|---|
+| One bridge | 443 | 124 | 2,365 | 1,090 |
+| Sixteen | 238 | 209 | 1,608 | 1,704 |
+
+The price is that a bridge's alerts should come about 40 ms later on average. Sixteen gained nothing that this run could show, and we did not find out why. Kafka has the same change, and was not measured.
+
+| Option | Result |
+|---|---|
+| Have the owner tell the two kinds apart, by whether a batch grows with the wait before it | Not built. A batch of two rows shows nothing, and a wrong guess holds a sender to ten requests a second. The way in knows more than the owner does |
+| End the gathering after one silence | One run had 300 entries a second and the next 125. We took stalls of the starved node for the cause, and now wait for a second silence |
+
+A gateway that posts its next HTTP batch as soon as the last is answered still gets an entry for each.

@@ -16,8 +16,9 @@ Their answers leave in one write, once the last of the round is ready.
 |---|---|---|
 | Read just before the turn, or have the owners wait? | They wait, for 100 ms at most | A fixed lead is too long for a calm node, and a busy one that overran it would cost half a round a further 150 ms |
 | Loops of their own that sleep, or sockets that are switched off? | Switched off | It takes two system calls a round, about 5 ns in all. HTTP, MQTT and readers of alerts stay on the same loops and lose nothing |
-| Who is read at once? | A sender of over 64 KiB a round, one that is relayed, refused or short of credit, one that reads alerts, and one that does not say when it sent a batch | The turn would delay the first ones. For the last, nothing would show how long a batch lay |
+| Who is read at once? | A sender of over 64 KiB a round, one that is relayed, refused or short of credit, one that reads alerts or asks for the layout, and one that does not say when it sent a batch | The turn would delay the first ones. For the last, nothing would show how long a batch lay |
 | How does an owner still know that its senders stream? | It also looks at when they closed their batches | By their arrival they would all seem to wait for answers |
+| What if a loop has thousands of senders? | Only as many rest as it can read in 20 ms. That is by reasoning, and no run had so many | A round delays its alerts by its length |
 | And if one owner may log sooner? | Every socket is read at once | So an idle or starting cluster behaves as before |
 
 ## Measured

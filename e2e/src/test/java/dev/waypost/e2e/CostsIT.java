@@ -105,7 +105,7 @@ class CostsIT {
             allocated, sent, logged);
         assertSoftly(
             softly -> {
-              softly.assertThat(allocated).as("bytes allocated").isLessThan(520);
+              softly.assertThat(allocated).as("bytes allocated").isLessThan(420);
               softly.assertThat(sent).as("bytes sent between nodes").isBetween(1.0, 30.0);
               softly.assertThat(logged).as("bytes logged").isBetween(1.0, 31.0);
             });

@@ -60,6 +60,22 @@ class MqttTest {
   }
 
   @Test
+  void theDeviceIsAllThatFollowsTheFirstWholeLevelNamedPositions() throws IOException {
+    MqttPublisher bridge = connected(key);
+    List<String> topics =
+        List.of(
+            "positions/a", "x/positions/b/positions/c", "depositions/positions/d", "positions/");
+    for (String topic : topics) {
+      bridge.write(bridge.publication(1, topic, fix(1)));
+      bridge.acknowledged();
+    }
+
+    assertThat(nodes.shards.saved())
+        .extracting(Position::device)
+        .containsExactly("a", "b/positions/c", "d");
+  }
+
+  @Test
   void aStormWaitsAtItsSendersAndIsThenSavedInOrder() throws Exception {
     int trackers = 100;
     int messages = 2_000;

@@ -18,15 +18,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// Publications that are acknowledged together. Their rows are made and saved in parts, each about
 /// as large as the publications, since the whole may be a hundred times that. For one thread at a
 /// time.
 final class MqttBatch {
-  private static final Pattern DEVICE_TOPIC = Pattern.compile("(?:^|/)positions/(.+)");
+  private static final String POSITIONS = "positions/";
 
   /// A part may overshoot by one row, which is at most this long.
   private static final int ROW_BYTES = 1 << 10;
@@ -133,8 +131,16 @@ final class MqttBatch {
       refused.accept(MessageReader.TOO_LARGE);
       return null;
     }
-    Matcher ours = DEVICE_TOPIC.matcher(topic);
-    String device = ours.find() ? ours.group(1) : OwnTracks.deviceOf(topic);
-    return new MessageReader(payload, options.withDevice(device), refused);
+    return new MessageReader(payload, options.withDevice(deviceOf(topic)), refused);
+  }
+
+  /// All that follows the topic's first level `positions`.
+  private static @Nullable String deviceOf(String topic) {
+    int at = topic.indexOf(POSITIONS);
+    while (at > 0 && topic.charAt(at - 1) != '/') {
+      at = topic.indexOf(POSITIONS, at + 1);
+    }
+    int device = at + POSITIONS.length();
+    return at >= 0 && device < topic.length() ? topic.substring(device) : OwnTracks.deviceOf(topic);
   }
 }

@@ -1,6 +1,6 @@
 package dev.waypost.server.mqtt;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.owner.FlowKey;
@@ -59,6 +59,11 @@ final class MqttPublications {
   private final MqttSaver saver;
   private final Queue<MqttTurn> gathering = new ArrayDeque<>();
   private final List<MqttTurn> saving = new ArrayList<>();
+  private final MqttLinger linger = new MqttLinger(System.nanoTime());
+
+  /// Ends the gathering that [#linger] has asked for.
+  private @Nullable Future<?> lingering;
+
   private int gatheredBytes;
   private int gatheredPublications;
 
@@ -137,6 +142,7 @@ final class MqttPublications {
       gathering.add(turn);
       gatheredBytes += turn.bytes();
       gatheredPublications += turn.publications.size();
+      linger.onArrived(System.nanoTime());
       saveNext();
     }
   }
@@ -177,10 +183,33 @@ final class MqttPublications {
     }
   }
 
+  private boolean isWorthSaving() {
+    return gatheredBytes >= MAX_WAITING_BYTES / 2 || gatheredPublications >= MAX_WAITING / 2;
+  }
+
+  private void gatherOn() {
+    long nanos = gatheredPublications == 0 ? 0 : linger.nanosToGather(System.nanoTime());
+    if (nanos > 0) {
+      lingering =
+          after(
+              Duration.ofNanos(nanos),
+              () -> {
+                lingering = null;
+                linger.onGathered(nanos, System.nanoTime());
+                saveNext();
+              });
+    }
+  }
+
   private void saveNext() {
-    if (!saving.isEmpty() || gathering.isEmpty()) {
+    if (!saving.isEmpty() || gathering.isEmpty() || (lingering != null && !isWorthSaving())) {
       return;
     }
+    if (lingering != null) {
+      lingering.cancel(false);
+      lingering = null;
+    }
+    linger.onSaving(System.nanoTime());
     List<MqttBatch.Publication> publications = new ArrayList<>();
     int bytes = 0;
     while (!gathering.isEmpty() && bytes < MAX_WAITING_BYTES) {
@@ -256,9 +285,10 @@ final class MqttPublications {
     connection.write(batch.receipts());
     saving.forEach(MqttTurn::end);
     endBatch();
+    gatherOn();
     saveNext();
     connection.readOn();
-    behindBacklog &= !saving.isEmpty() || coming != null;
+    behindBacklog &= !saving.isEmpty() || !gathering.isEmpty() || coming != null;
   }
 
   /// Rows that a limit refuses may wait for ever, so they keep no memory that others wait for.
@@ -301,9 +331,7 @@ final class MqttPublications {
   }
 
   private Future<?> after(Duration delay, Runnable action) {
-    return channel
-        .eventLoop()
-        .schedule(() -> unlessGivenUp(action), delay.toMillis(), MILLISECONDS);
+    return channel.eventLoop().schedule(() -> unlessGivenUp(action), delay.toNanos(), NANOSECONDS);
   }
 
   private <T> void whenDone(CompletableFuture<T> step, Consumer<T> then, Consumer<Problem> failed) {

@@ -4,6 +4,7 @@ import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.server.ingest.StreamPeriods;
 import dev.waypost.server.source.KafkaPlace.Sender;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class KafkaBatch {
   private final PositionWriter rows = new PositionWriter();
   private final List<Part> parts = new ArrayList<>();
   private long begunNanos;
+  private long dueNanos = System.nanoTime();
   private boolean begun;
   private long writtenMillis = Long.MAX_VALUE;
 
@@ -55,6 +57,17 @@ final class KafkaBatch {
 
   boolean isFull() {
     return rows.size() >= MAX_BYTES;
+  }
+
+  /// How much longer it gathers, unless it is full. The first after a lull does not.
+  Duration untilDue() {
+    long leftNanos = dueNanos - System.nanoTime();
+    // A poll counts whole milliseconds, and one that ended early would end in the same period.
+    return leftNanos > 0 ? Duration.ofNanos(leftNanos).plusMillis(2) : Duration.ZERO;
+  }
+
+  void onSaving() {
+    dueNanos = StreamPeriods.endAfter(System.nanoTime());
   }
 
   boolean isOld() {

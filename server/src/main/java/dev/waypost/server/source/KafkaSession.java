@@ -114,8 +114,9 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       requireWanted.run();
       standForStranded();
       ConsumerRecords<byte[], byte[]> polled =
-          batch.isBegun() ? poll(Duration.ZERO, false) : poll(POLL_WAIT, true);
+          batch.isBegun() ? poll(batch.untilDue(), false) : poll(POLL_WAIT, true);
       take(polled);
+      // A poll that waits for more ends when the batch is due.
       if (!moved
           && batch.isBegun()
           && (polled.nextOffsets().isEmpty() || batch.isOld() || isRetryDue())) {
@@ -262,6 +263,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   }
 
   private void save() {
+    batch.onSaving();
     // Before saving, or a new topic's later records would be judged before its first.
     requireSameTopic(KafkaTopic.describe(admin, source.topic(), topic.id()));
     PositionWriter rows = batch.rows();
