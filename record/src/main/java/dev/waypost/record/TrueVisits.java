@@ -93,6 +93,19 @@ record TrueVisits(
       return hasImports && !endsImported && live != null && !Present.awaitsEdit(live);
     }
 
+    /// The last moment of a published stay that a revision has ended since the job began, if the
+    /// true one goes on for want of that revision. Otherwise the end of time.
+    private long beforeNewerEdit(List<Visit> published, List<Visit> truth) {
+      Visit ours = Splice.at(truth, Splice.PRESENT - 1);
+      Visit theirs = Splice.at(published, decidedMillis - 1);
+      return ours != null
+              && theirs != null
+              && theirs.endMillis() == decidedMillis
+              && theirs.revision() > ours.revision()
+          ? decidedMillis - 1
+          : Splice.PRESENT;
+    }
+
     /// How far a disputed stay may be followed to its end. Positions that were in doubt when the
     /// track fell silent stop that only if they decide the true stay, and still are.
     private long lastJointMillis(
@@ -370,7 +383,7 @@ record TrueVisits(
         stretch.start == Edge.WHOLE && Splice.at(theirs, stretch.firstMillis - 1) == null;
     long earliest = knowsAll ? stretch.firstMillis - 1 : stretch.firstMillis;
     long after = Math.max(job.fromMillis() - 1, earliest);
-    long wanted = Math.min(untilMillis, decided);
+    long wanted = Math.min(Math.min(untilMillis, decided), stretch.beforeNewerEdit(theirs, ours));
     if (after >= wanted) {
       return new Splice(theirs, ours, after, after);
     }

@@ -75,6 +75,23 @@ class ApplyingTest extends WithVan {
     assertThat(van.visits()).containsExactly("8 to 10");
   }
 
+  @Test
+  void aStayThatANewerEditEndsMeanwhileStillGetsItsStart() throws IOException {
+    stay(DOCK, 32).driveUntil(31);
+    shard.edit(
+        Zone.of(OPERATOR, "dock", Town.box(-100, -100, 1_000, 100)).withEffectiveAt(minute(5)));
+    Recomputation job = Jobs.begin(shard, minute(0), minute(40));
+    shard.edit(Zone.deletion(OPERATOR, "dock").withEffectiveAt(minute(20)));
+    driveUntil(32);
+    assertThat(van.visits()).containsExactly("10 to 30");
+
+    Jobs.Preview preview = Jobs.preview(shard, job);
+    assertThat(preview.unjudged()).isEmpty();
+    assertThat(preview.differences())
+        .map(difference -> Trial.times(difference.visit()))
+        .containsExactly("dock 300000-1800000");
+  }
+
   /// A run without the overtaken positions waits for them, and meets the revision as it waits.
   @Test
   void aStayIsRemovedThoughItsControlWouldStillHaveWaitedAtTheEdit() throws IOException {
