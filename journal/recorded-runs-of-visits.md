@@ -14,9 +14,17 @@ On 0.5.0 it failed in every run. This is each run since, and what each failure t
 | 6304 | 591b82b1, and the fix of erasures | 5 | Yes | One passing warning that printed the name of an exception |
 | 6305 | cd977623 | 3 | Yes | 4 imported stays named as begun before what is kept |
 | 6306 | cd977623 | 3 | No | Stopped after two minutes to free the machine, and not checked |
+| 6311 | 1c6b65fe | 5 | Yes | One noisy device's exit was a second late. One ended stay named as going on |
+| 6312 | 1c6b65fe | 3 | Yes | One sound clock named twice as set back. One stay named as going on, which the checker could not see |
+| 6313 | With the fixes for 6311 | 3 | No | One exit missing |
+| 6314 | With those for 6312 and 6313 | 5 | Yes | **None** |
+| 6315 | With a third run for strict operators too | 3 | Yes | Three ended stays named together with one that went on |
+| 6316 | As 6315 | 3 | No | **None** |
+| 6317 | 9e5f68cc | 3 | Yes | One preview named a stay that a newer edit had just ended |
 
-So no run has yet passed every check. Other tests ran on the same cores during parts of the last three runs, and the machine was heavily loaded throughout.
-Only runs with no retention compare `replay` of the exports with the cluster. In 6301 it agreed for every device.
+No seed was run twice. Builds and other tests shared the cores during parts of every run from 6303 on.
+Only runs with no retention compare `replay` of the exports with the cluster. In 6301, 6313 and 6316 it agreed for every device.
+The last wrong visit was in 6313. Since then the only failures have been stretches that were named needlessly, about one in 30 of those named.
 
 ## What they found
 
@@ -30,7 +38,16 @@ Only runs with no retention compare `replay` of the exports with the cluster. In
 | A warning printed `TimeoutException` | The control group had no quorum for a moment, and that exception has no message | It is said in words |
 | Imported stays were named as begun before what is kept | Such a stay begins at the first kept position, and its published version ends before the period. `Splice.agreedBy` goes back to the stay's start, past the moments at which both sides were inside. The check also looks for a cut in the visits, when only positions had been dropped | `Splice.reachingBack` goes to the last moment at which both were inside. Only recomputations use it. `ApplyingTest` shows it, and the recorded run has not been repeated |
 | The 4 visits and the guess of 6303 | Two were job zones that expired in a gap before its first late position. Two were open stays that began before the kept track. The guess was a noisy device's | They did not show in 6304 or 6305, and these runs prove no fix |
+| An exit a second late, in 6311 | [A job without the past overruled a review](bugs/job-without-the-past-moves-reviewed-exit.md) | It leaves late positions to reviews |
+| An ended stay named as going on, in 6311 | The run doubted its last three positions until the silence decided them, and the published exit lay among those. The joint could not reach beyond the last believed position | It may reach the track's end, as far as the live engine has judged. `ApplyingTest` |
+| A sound clock named, in 6312 | Two late positions came 2.7 s apart, and nothing after them. They seemed to keep a pace of their own, as a clock does that was set back | Not if the counter puts them in the same gap as their times. With no counter, not if they go on from the row before and are under a minute late. `RecomputingAmidBacklogsTest` |
+| A stay named as going on, in 6312 | It was. An earlier job had moved its start back by 20 s, as that job's preview in the record shows. The checker knows open stays only by their alerts, so it took those 20 s for no part of it | None. This is a blind spot of the checker, which nobody else has confirmed |
+| An exit missing, in 6313 | [The last review came too soon](bugs/last-review-comes-too-soon.md) | It is made again |
+| Ended stays named, in 6315 | Published and true stays took turns, each beginning as the other ended, up to one that went on. So there was no moment of agreement for a joint | Such a hand-over is a joint. `ApplyingTest` |
+| A preview named a stay, in 6317 | A revision that was saved 0.2 s after the job began ended the published stay at the last position. The job's own stay went on. Applying, which has later rows, was right | The comparison stops just before such an exit. `ApplyingTest` |
 | Visits kept their `unobserved_s` | In seed 5707, devices with no `seq` that sent late positions every minute, and had no correction. No such device failed once reviews stopped waiting for those | See [the reviews](correcting-visits.md) |
+
+Each failure of 6311 and 6313 was played again in seconds, by giving one device's posts and jobs from the record to a `LoneShard` at their recorded moments. That also showed a second wrong exit of the first kind, and a needless guess, which the cluster had happened to miss.
 
 ## What was seen once on 0.5.0, and not again
 
@@ -38,6 +55,6 @@ The records of these three were not kept, so none has a proven cause.
 
 | Sign | What was tried | Likeliest cause |
 |---|---|---|
-| A silence in calm raised no `silent` | The same seed on 0.5.0 did not show it | Once waits have stood for 1 s, a device gets its interval and 10 s more. Saves in that run took up to 1.2 s |
+| A silence in calm raised no `silent` | The same seed on 0.5.0 did not show it | Once waits have stood for 1 s, a device gets its interval and 10 s more. That second is a sum since the last position, so four delays of 0.3 s hide a silence of 14 s, as `VigilTest` shows. Saves in that run took up to 1.2 s. The later runs say nothing, as those that were looked at had no silence in calm |
 | A device counted as waiting, and showed no wait | A check after every tick, through the engine's tests, found no such device but a retired one during its look-up | 0.5.0 counted a device twice if it also awaited a review. A review alone counts too, and shows on no page |
 | A preview counted 301 changes for 300 vans | 42 previews of 300 vans on 0.5.0, a third of them while the vans drove off, gave at most 300 of each kind. No path counts a device twice | Unknown |
