@@ -19,6 +19,9 @@ With no `seq`, nothing shows a backlog to be absent. Most such trackers are the 
 
 My first version read the bits of missed numbers when the position was believed. `SimulationTest` (seed 2431) then gave a false enter: the backlog came while that position was held, and cleared the bits. They are now read as the position is taken.
 
+Seed 711 later showed that any new epoch passed for a counter that shows nothing. So an outage over a wrap gave a false `presumed` exit, though 32 numbers were missing. A new count now shows what is missing since its own start.
+Seed 415 of the same sweep still differs from the model, and the engine is the nearer to the truth: it judges four positions that came in the instant of their wait's end.
+
 ## A glitch early in a stop
 
 While a glitch was held, each return to a held place counted as an old fix, so nothing refuted the glitch. The difficulty is the tracker that resends its last place in turn with true ones: there, letting that place in makes each true position look like a glitch.

@@ -150,6 +150,11 @@ class SimulationTest {
   }
 
   @Test
+  void anOutageOverAWrapIsNoSleep() {
+    forEach(LongStream.of(711), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void anEditIsPresumedOnlyWhenTheModelPresumesIt() {
     forEach(LongStream.of(5_276), SimulationTest::compareWithModel);
   }

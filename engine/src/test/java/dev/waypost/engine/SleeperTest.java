@@ -113,6 +113,23 @@ class SleeperTest {
   }
 
   @Test
+  void alsoIfItsNewCountBeginsWithNoFix() {
+    asleepInNewZone(trip.stay(IN, 100)).seq = 1;
+    trip.stay(new Trip.Place(0, 0), 8).stay(FAR, 30);
+    assertThat(trip.alerts())
+        .extracting(Alert::type)
+        .containsExactly(Alert.Type.ENTER, Alert.Type.EXIT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 65_430})
+  void butNotIfTheCountShowsAGapAfterARestartOrAWrap(int firstSeq) {
+    trip.seq = firstSeq;
+    asleepInNewZone(trip.stay(IN, 100)).seq = 21;
+    trip.stay(FAR, 30).expect();
+  }
+
+  @Test
   void aZoneThatIsMovedAwayEndsTheStayThoughItIsTowedThere() {
     trip.edit(zone("A", A));
     trip.stay(IN, 10).sleep(ofMinutes(15)).edit(zone("A", ELSEWHERE));

@@ -510,6 +510,17 @@ class WrongClockTest {
     }
   }
 
+  @Test
+  void twoThatAreLateAtTheirOwnPaceShowNoOtherClock() {
+    trip.stepMillis = 1_000;
+    trip.strict().live(withoutSeq(trip.record(OUT, 20))).record(OUT, 30);
+    List<Position> late = withoutSeq(trip.record(IN, 2));
+    trip.live(withoutSeq(trip.record(IN, 1))).trickle(late, 1);
+    trip.live(withoutSeq(trip.record(IN, 20))).seconds(100);
+    assertThat(trip.alerts()).extracting(Alert::type).containsExactly(Alert.Type.ENTER);
+    assertThat(trip.engine.takeOutcome().guesses()).isEmpty();
+  }
+
   /// These may be a retry of the new clock's rows, and then a backlog that lacks its start. The
   /// truck may have come in at any time since it was last heard, so the visit is left to a review.
   @Test

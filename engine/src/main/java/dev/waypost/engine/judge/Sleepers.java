@@ -27,10 +27,19 @@ record Sleepers(Edits edits) {
         || !device.follows(Provision.SLEEPERS_MEET_EDITS_WHERE_THEY_STOOD)) {
       return false;
     }
-    return !isCounted(device, fix)
-        || (wasHeld
-            ? fix.seq == device.believedSeq() + 1
-            : !Missed.anyAfter(device, device.believedSeq()));
+    if (isCounted(device, fix)) {
+      return followsWholly(device, fix, device.believedSeq(), wasHeld);
+    }
+    // A count that has wrapped or restarted still shows what is missing since its start.
+    return fix.byTime
+        || Habits.skips(device)
+        || fix.seq <= 1
+        || fix.seq > device.believedSeq()
+        || followsWholly(device, fix, 1, wasHeld);
+  }
+
+  private static boolean followsWholly(Device device, Fix fix, long seq, boolean wasHeld) {
+    return wasHeld ? fix.seq == seq + 1 : !Missed.anyAfter(device, seq);
   }
 
   /// Whether the counter shows what is missing. If it does not, the sleep is presumed.

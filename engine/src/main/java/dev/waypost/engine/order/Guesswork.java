@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 /// catches.
 record Guesswork(World world) {
   /// For a position that is judged next. Where its clock steps, all rests on the rest fitting. A
-  /// counter must not skip more than our clock saw time for. With none, a clock that goes back must
-  /// have lasted long enough to be no wild time among the others.
+  /// counter must not skip more than our clock saw time for. With none, a clock that goes back, or
+  /// leaves no time for the way, must have lasted long enough to be no wild time among the others.
   void checkStep(Device device, Run front, Run position, Link link, Rhythm rhythm) {
     long stepMillis = link.stepMillis();
     if (position.byTime) {
       boolean goesBack = stepMillis < 0 && -stepMillis < Neighbours.WILD_MILLIS;
-      if ((goesBack || neverCaughtUp(front, position))
+      if ((goesBack || Trail.isTooSoon(front, position, rhythm))
           && rhythm.missingIn(front.toMillis - front.fromMillis) + 2 < Patience.RELAPSE_POSITIONS) {
         name(device, Guess.Cause.ORDER, front.times(), position);
       }
@@ -41,15 +41,6 @@ record Guesswork(World world) {
         && rhythm.missingIn(position.cameAfterMillis(front)) == 0) {
       name(device, Guess.Cause.ORDER, endOf(front), position);
     }
-  }
-
-  /// Whether a run came after the position that it is put before, and at its own pace. A backlog
-  /// would have hurried, so its clock may have gone back.
-  private static boolean neverCaughtUp(Run run, Run position) {
-    long tookMillis = run.arrivedAt - run.firstArrivedAt;
-    return position.arrivedAt < run.firstArrivedAt
-        && tookMillis >= Rhythm.BURST_MILLIS
-        && 2 * tookMillis > run.toMillis - run.fromMillis;
   }
 
   /// For the next position of a late backlog. With no `seq`, only places show the way across a

@@ -139,7 +139,7 @@ final class Trail {
   }
 
   /// Whether a run is timed well before the next was due, and no vehicle got that far so soon.
-  private static boolean isTooSoon(Run before, Run after, Rhythm rhythm) {
+  static boolean isTooSoon(Run before, Run after, Rhythm rhythm) {
     long millis = after.fromMillis - before.toMillis;
     return millis > 0
         && millis < beatMillis(before, after, rhythm) / 2
