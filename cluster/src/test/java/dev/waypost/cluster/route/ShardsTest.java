@@ -17,6 +17,8 @@ import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.Origin;
+import dev.waypost.model.Position;
+import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertPlace;
 import io.micrometer.core.instrument.Counter;
@@ -30,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -151,6 +154,61 @@ class ShardsTest {
               checkpointOn(standby);
               return count(standby, "checkpoints.unmatched") > 0;
             });
+  }
+
+  @Test
+  void aKeeperIsPassedOverForALargeCheckpointUntilANodeIsGone() throws IOException {
+    NodeId owner = cluster.owner(FIRST);
+    addCrowd(75_000);
+    NodeId standby = judgingStandby();
+    NodeId keeper =
+        IDS.stream().filter(id -> !List.of(owner, standby).contains(id)).findAny().orElseThrow();
+    checkpointOn(keeper);
+    assertThat(Files.size(checkpointOf(owner))).isGreaterThan(8 << 20);
+
+    await()
+        .until(
+            () -> {
+              driveUntil(() -> holdsEngine(standby));
+              long before = savedStamp(owner);
+              cluster.replica(owner, FIRST).log(new Command.Checkpoint(true, true)).join();
+              await().until(() -> savedStamp(standby) > before);
+              return before == savedStamp(keeper);
+            });
+    await().during(Duration.ofSeconds(2)).until(() -> savedStamp(keeper) < savedStamp(standby));
+    drive(2);
+    IDS.forEach(cluster::stop);
+    cluster.start(keeper);
+    cluster.start(standby);
+    drive(2);
+
+    await().until(() -> savedStamp(keeper) == savedStamp(standby));
+    assertComplete(keeper);
+    assertComplete(standby);
+  }
+
+  /// Devices of another operator, which make a checkpoint large.
+  private void addCrowd(int devices) {
+    for (int first = 0; first < devices; first += 5_000) {
+      var rows = new PositionWriter();
+      for (int i = first; i < first + 5_000; i++) {
+        String id = new UUID(i * 0x9e3779b97f4a7c15L, i).toString().repeat(3);
+        rows.add(Position.of("crowd", id, 1, 1_700_000_000_000L, 40 + i / 1e6, 5));
+      }
+      long stream = ThreadLocalRandom.current().nextLong();
+      await()
+          .ignoreExceptions()
+          .untilAsserted(
+              () ->
+                  cluster
+                      .any()
+                      .append(SlotRange.ALL, stream, 0, Origin.anonymous(0), rows.toByteArray())
+                      .join());
+    }
+  }
+
+  private long savedStamp(NodeId id) {
+    return cluster.replica(id, FIRST).history().savedStamp();
   }
 
   /// What becomes of a save before its node starts again.
