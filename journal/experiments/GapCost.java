@@ -22,7 +22,8 @@ import javax.management.ObjectName;
 ///
 /// `java -cp waypost.jar:. GapCost WORKLOAD SCALE SECONDS PASSES BUILD...`, once it is compiled. A
 /// build is a folder of the engine's classes. `backlog` is the storm's devices alone, with all
-/// backlog refused until it has come. `noseq` is `day` without its counters. `-Dorder=0`, 1 or 2
+/// backlog refused until it has come. `noseq` is `day` without its counters, and in `aged`
+/// each of its devices has left an outage. `-Dorder=0`, 1 or 2
 /// keeps the backlogs that come oldest first, live first or newest first. `-Droom` is the held positions
 /// that a tick may judge meanwhile, and `-Dheap=true` measures one build's heap. `-Dscore=true` checks the
 /// alerts, and `-Dprofiler=LIBRARY` profiles the last pass.
@@ -36,8 +37,8 @@ public class GapCost {
 
   @SuppressWarnings("unchecked")
   public static void main(String[] args) throws Exception {
-    boolean backlog = args[0].equals("backlog"), bare = args[0].equals("noseq");
-    var workload = backlog ? Workload.STORM : bare ? Workload.DAY : Workload.valueOf(args[0].toUpperCase());
+    boolean backlog = args[0].equals("backlog"), bare = args[0].equals("noseq"), aged = args[0].equals("aged");
+    var workload = backlog ? Workload.STORM : bare || aged ? Workload.DAY : Workload.valueOf(args[0].toUpperCase());
     var scenario = Scenario.of(workload, 7001, Double.parseDouble(args[1]), Long.parseLong(args[2]) * 1000);
     var fleet = new Fleet(new Territory(scenario), FleetSlice.WHOLE, 8);
     CatalogWriter zones = UnsavedZones.create();
@@ -49,11 +50,11 @@ public class GapCost {
     while (!gateways.stream().allMatch(Gateway::isDone)) {
       var rows = new PositionWriter();
       gateways.forEach(gateway -> gateway.emit((ticks.size() + 1) * 100L, START, rows));
-      ticks.add(bare || Integer.getInteger("order") != null ? reshape(rows.toByteArray(), bare) : rows.toByteArray());
+      ticks.add(bare || aged || Integer.getInteger("order") != null ? reshape(rows.toByteArray(), bare, aged) : rows.toByteArray());
     }
     if (backlog) stretch(ticks, (int) scenario.eventMillis() / 100 - 1);
     for (int i = 0; backlog && i < 900; i++) ticks.add(new byte[0]);
-    var data = new Data(ticks, zones.catalog(), backlog ? (int) scenario.eventMillis() / 100 - 1 : 600, backlog);
+    var data = new Data(ticks, zones.catalog(), backlog ? (int) scenario.eventMillis() / 100 - 1 : aged ? 1_600 : 600, backlog);
     List<String> names = List.of(args).subList(4, args.length);
     List<BiFunction<String, Object, Object>> builds = new ArrayList<>();
     for (String name : names) builds.add((BiFunction<String, Object, Object>) loader(name).loadClass("GapCost$Build").getConstructor().newInstance());
@@ -103,11 +104,15 @@ public class GapCost {
     ticks.addAll(from, slow);
   }
 
-  static byte[] reshape(byte[] tick, boolean bare) {
+  static byte[] reshape(byte[] tick, boolean bare, boolean aged) {
     var out = new PositionWriter();
     for (var row = PositionCursor.over(tick); row.next(); ) {
       Position p = row.toPosition();
-      if (bare) {
+      if (aged && p.seq() > 7 && p.seq() <= 13) {
+        continue;
+      } else if (aged) {
+        out.add(p);
+      } else if (bare) {
         out.add(new Position(p.operator(), p.device(), p.epoch(), Position.ABSENT, p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps(), p.floor(), p.receivedAtMillis()));
       } else if (Long.parseLong(p.device().replaceAll("\\D", "")) % 3 == Integer.getInteger("order")) {
         out.add(p);

@@ -58,6 +58,17 @@ class GapNotesTest {
   }
 
   @Test
+  void aRepeatOpensNoNotesOfADeviceThatHasLeftAnOutage() {
+    trip.record(OUT, 10);
+    trip.stay(OUT, 20).record(OUT, 1);
+    List<Position> last = trip.stay(OUT, 2).record(OUT, 1);
+    long noted = trip.live(last).engine.queries().usage(OPERATOR).get(OPERATOR).heapBytes();
+    trip.send(last);
+    assertThat(trip.count(Counter.DUPLICATES)).isEqualTo(1);
+    assertThat(bytes()).isEqualTo(noted);
+  }
+
+  @Test
   void theNotesOfALinkThatKeepsLosingPositionsStayShort() {
     for (int i = 0; i < 300; i++) {
       trip.record(OUT, 1);

@@ -14,6 +14,7 @@ import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.Trait;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.track.TrackFilter;
+import dev.waypost.model.Provision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +28,14 @@ final class Mishaps {
 
   private Mishaps() {}
 
-  /// Whether a position repeats one of the last few of a device with no ledger, and ends no
-  /// silence.
+  /// Whether a position repeats one of its device's last few, and ends no silence.
   static boolean isRepeat(Device device, Fix fix) {
     return (fix.seq == device.seq() ? isLast(device, fix) : isJustBeforeLast(device, fix))
         && (fix.epoch == ABSENT || fix.epoch == device.epoch())
         && fix.arrivedAt - device.heardAt() <= Limits.CLOCK_TOLERANCE_MILLIS
-        && !device.has(Device.LEDGER)
-        && Trait.TIMELESS.of(device) == 0
+        && (device.has(Device.LEDGER)
+            ? device.follows(Provision.POSITIONS_IN_STEP_GO_BY_NUMBER)
+            : Trait.TIMELESS.of(device) == 0)
         && isSound(device, fix);
   }
 
