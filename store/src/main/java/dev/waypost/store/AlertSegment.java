@@ -4,6 +4,7 @@ import dev.waypost.model.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /// sample's index has everyone's notices.
 final class AlertSegment implements AlertRecords {
   static final int CHUNK_RECORDS = 32;
+
+  /// Reading so many takes about as long as finding out which chunks have visits of a period.
+  private static final int FEW_RECORDS = 16;
 
   private final PageReader file;
   private final long afterStamp;
@@ -65,7 +69,14 @@ final class AlertSegment implements AlertRecords {
       return IntList.of();
     }
     IntList indexed = keys == null ? null : AlertIndex.find(file, name, keys);
-    return indexed == null ? filtered(name, selection) : indexed;
+    if (indexed == null) {
+      return filtered(name, selection);
+    }
+    if (indexed.size() > FEW_RECORDS && selection != null && selection.hasPeriod()) {
+      int[] ofPeriod = filtered(name, selection).toIntArray();
+      indexed.removeIf((int offset) -> Arrays.binarySearch(ofPeriod, offset) < 0);
+    }
+    return indexed;
   }
 
   @Override

@@ -60,6 +60,10 @@ public record Selection(
     return zoneKeys != null && stamp >= zoneKeys.sinceStamp() ? zoneKeys : null;
   }
 
+  boolean hasPeriod() {
+    return fromMillis != Long.MIN_VALUE || toMillis != Long.MAX_VALUE;
+  }
+
   /// Whether any of the time from `firstMillis` to `lastMillis` is in the period.
   public boolean overlaps(long firstMillis, long lastMillis) {
     return firstMillis < toMillis && lastMillis >= fromMillis;

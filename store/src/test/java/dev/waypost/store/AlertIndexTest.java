@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,6 +126,10 @@ class AlertIndexTest {
     try (PageReader file = history.folder().open(segment)) {
       var records = new AlertSegment(file, segment.afterStamp());
       assertThat(records.list("large", one).toIntArray()).hasSize(1);
+      int[] yards = IntStream.range(0, 200).map(i -> ZoneKeys.hashOf("yard1-" + i)).toArray();
+      Selection some = Selection.of("large").among(ZoneKeys.of(Arrays.stream(yards), 0));
+      assertThat(records.list("large", some).size()).isGreaterThan(3_000);
+      assertThat(records.list("large", some.between(1_000, 1_100)).size()).isBetween(50, 200);
       int[] resumed = {Alert.Type.RESUMED.ordinal()};
       assertThat(requireNonNull(records.notices("large", resumed)).toIntArray()).isEmpty();
     }
