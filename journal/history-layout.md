@@ -13,7 +13,7 @@ positions, and the other replicas copy its file with the next [checkpoint](../do
 | Kind | Finished at | Layout |
 |---|---|---|
 | `positions` | 12 positions a device and a million in all, or 3.2 million | By operator, then by device. Each field is coded as its change from the device's position before |
-| `alerts` | The same moment, or 16 MiB | In log order, with a list of each operator's. Every 32 of those have a filter of their exits' zones, devices and times |
+| `alerts` | The same moment, or 16 MiB | In log order, with a list of each operator's. Every 32 of those have a filter of their exits' times, and of their zones and devices unless the list has an [index](indexes-of-alerts.md) |
 
 A checkpoint that comes sooner writes what is in memory as an unfinished segment, which the next one replaces.
 

@@ -47,7 +47,10 @@ A visit to a zone that an override has lost from the catalog used to pass every 
 
 None was timed at scale 1, and nor was a tag that matches, since `day` has no tags. An unknown episode still hashes every open one.
 
-EXPORT
+On three nodes at scale 0.04, the build before took 764 ms for the episode and 1,191 ms for the empty page, and this one 45 and 13. For a tag, that build's first JSON page was quick too, but empty and with a cursor. This one's is the whole answer.
+
+An export with `include=zone` took 1.5 to 2.2 times as long as one without, since the thread that writes it also looked each zone up while the shards stood idle. `Pager` now has them read the next step meanwhile, and a look-up decodes its zone once in place of four times.
+On those three nodes, three pairs took 0.8, 1.0 and 0.9 times as long. The build before took 1.6, 1.4 and 1.0, as its caches filled. The look-ups still take CPU, so with no spare core the ratio will be higher.
 
 ## Reviews
 
