@@ -77,6 +77,7 @@ class RecycledHeadsTest {
     history.cut();
     runWrites();
     fillAndCut(rowsAt(2));
+    fillAndCut(rowsAt(3));
     slow.run();
 
     List<Integer> latitudes = new ArrayList<>();
