@@ -78,6 +78,10 @@ class GroupsTest {
     }
     assertThat(seen).containsExactlyInAnyOrder("van-7", "van-150", "van-299");
     assertThat(devices("zones/yard/devices?group=few")).hasSameElementsAs(seen);
+    JsonNode two = nodes.get("devices?group=few&limit=2");
+    assertThat(devices("devices?group=few&cursor=" + two.path("next").asText()))
+        .hasSize(1)
+        .doesNotContainAnyElementsOf(two.findValuesAsText("device"));
   }
 
   @Test
@@ -88,7 +92,9 @@ class GroupsTest {
     nodes.park("356938030099999");
     nodes.park("stranger");
     await().until(() -> devices("alerts").size() == 2);
-    assertThat(devices("alerts?group=all")).containsExactly("356938030099999");
+    for (String list : List.of("alerts?", "devices?", "devices?near=21,52&")) {
+      assertThat(devices(list + "group=all")).containsExactly("356938030099999");
+    }
   }
 
   @Test

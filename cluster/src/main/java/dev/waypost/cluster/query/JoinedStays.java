@@ -2,7 +2,6 @@ package dev.waypost.cluster.query;
 
 import static java.util.Comparator.comparing;
 
-import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Selection;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// Lists the stays that overlap a selection, where one device's visits to one zone with at most a
 /// gap between them are one stay.
 ///
-/// A shard's visits lie in the order in which they ended. So a page reads all that the shard has of
+/// A shard's visits lie in the order in which they ended. So a page has the shard go through all of
 /// the period, and keeps those of the devices that come next by their hashes.
 public final class JoinedStays {
   /// Visits are read for this long beyond the period and the gap. The few stays that reach further
@@ -41,6 +40,9 @@ public final class JoinedStays {
     Page<List<Visit>> visits(
         Selection selection, SlotRange slots, @Nullable String cursor, int limit);
   }
+
+  /// @param slots how many to read at first
+  private record Place(long hash, int slots) {}
 
   private final Source source;
   private final List<SlotRange> shards;
@@ -65,26 +67,39 @@ public final class JoinedStays {
     if (wanted.episode() != null) {
       return new Page<>(ofEpisode(), null);
     }
-    long fromHash = cursor == null ? 0 : Tokens.JOINED.read(cursor, ByteReader::i64);
+    Place from =
+        cursor == null
+            ? new Place(0, SlotRange.SLOTS)
+            : Tokens.JOINED.read(cursor, in -> new Place(in.i64(), in.count()));
     List<Visit> visits = new ArrayList<>();
     Long restHash = null;
+    int firstSlot = DeviceKey.slot(from.hash);
+    int slot = firstSlot;
+    int width = Math.clamp(from.slots, 1, SlotRange.SLOTS);
     for (SlotRange shard : shards) {
-      if (restHash == null && shard.to() > DeviceKey.slot(fromHash)) {
-        restHash = addFirst(shard, fromHash, limit - visits.size(), visits);
+      while (restHash == null && slot < shard.to()) {
+        int start = Math.max(slot, shard.from());
+        slot = Math.min(shard.to(), start + width);
+        restHash = addFirst(new SlotRange(start, slot), from.hash, limit - visits.size(), visits);
+        width = Math.min(2 * width, SlotRange.SLOTS);
       }
     }
-    Long rest = restHash;
-    return new Page<>(
-        whole(join(visits)), rest == null ? null : Tokens.JOINED.write(out -> out.i64(rest)));
+    return new Page<>(whole(join(visits)), restHash == null ? null : cursorAt(restHash, firstSlot));
   }
 
-  /// Adds the visits of a shard's first devices from a hash on. Returns the hash of the first that
-  /// has no room, or null if all have.
-  private @Nullable Long addFirst(SlotRange shard, long fromHash, int room, List<Visit> into) {
+  /// The next page will most likely lie in about as many slots as this one did.
+  private static String cursorAt(long hash, int firstSlot) {
+    int slots = (DeviceKey.slot(hash) - firstSlot) * 3 / 2 + 2;
+    return Tokens.JOINED.write(out -> out.i64(hash).varint(slots));
+  }
+
+  /// Adds the visits of some slots' first devices from a hash on. Returns the hash of the first
+  /// that has no room, or null if all have.
+  private @Nullable Long addFirst(SlotRange slots, long fromHash, int room, List<Visit> into) {
     var first = new FirstDevices(room);
     forEach(
         widened,
-        new SlotRange(Math.max(shard.from(), DeviceKey.slot(fromHash)), shard.to()),
+        slots,
         visit -> {
           long hash = DeviceKey.hash(DeviceKey.of(wanted.operator(), visit.device()), 0);
           if (Long.compareUnsigned(hash, fromHash) >= 0) {

@@ -19,8 +19,7 @@ public enum Tokens {
   DIFFERENCES(6, "cursor of a recomputation's visits"),
   JOINED(7, "cursor of joined visits"),
   OPERATORS(8, "cursor of all operators' visits"),
-  QUEUE(9, "cursor of a shared zone's devices"),
-  MEMBERS(10, "cursor of a group's devices");
+  QUEUE(9, "cursor of a shared zone's devices");
 
   /// Also the version: a new layout takes a new code.
   private final int code;

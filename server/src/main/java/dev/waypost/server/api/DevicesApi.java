@@ -160,7 +160,8 @@ public record DevicesApi(
       List<NearestScan.Found> found =
           groups.names().isEmpty()
               ? queries.nearest().find(call.operator(), point.westE7(), point.southE7(), limit)
-              : new GroupPlaces(queries, groups).nearest(point.westE7(), point.southE7(), limit);
+              : new GroupPlaces(queries, groups)
+                  .nearest(List.of(WORLD), point.westE7(), point.southE7(), limit);
       List<Place> places = found.stream().map(Place::near).toList();
       ApiJson.MAPPER.writeValue(reader.paced(call.stream(JSON)), new Places(places, false, null));
     }
