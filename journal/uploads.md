@@ -2,6 +2,8 @@
 
 Subject: The engine's state and speed. Status: current.
 
+Under rules 6 this way serves only the uploads that are not [in step](positions-in-step.md).
+
 ## Problem
 
 [UploadCost](experiments/UploadCost.java) gives one engine the storm's devices alone, at scale 0.02, draining in 60 s. Over half of their positions are held, since most backlogs have lost one.

@@ -60,6 +60,8 @@ Could a remainder of three positions or fewer count as a small gap? The contract
 order, and has no clause that measures a gap again. A tracker that resends what was not acknowledged does so at the end of its upload, seconds later, and would get other
 alerts than in `replay`. So the wait stays. A sender that knows that it has finished ends it with `floor`.
 
+The contract has since gained such a clause, and [a loss in a backlog](losses-in-a-backlog.md) is now a small gap.
+
 ## What a backlog costs
 
 A device's 360 buffered positions should cost less each than live ones. In `experiments/BacklogCost.java`, where the devices fit the processor's cache, **they do not**.

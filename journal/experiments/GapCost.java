@@ -22,11 +22,10 @@ import javax.management.ObjectName;
 ///
 /// `java -cp waypost.jar:. GapCost WORKLOAD SCALE SECONDS PASSES BUILD...`, once it is compiled. A
 /// build is a folder of the engine's classes. `backlog` is the storm's devices alone, with all
-/// backlog refused until it has come. `noseq` is `day` without its counters, and in `aged`
-/// each of its devices has left an outage. `-Dorder=0`, 1 or 2
-/// keeps the backlogs that come oldest first, live first or newest first. `-Droom` is the held positions
-/// that a tick may judge meanwhile, and `-Dheap=true` measures one build's heap. `-Dscore=true` checks the
-/// alerts, and `-Dprofiler=LIBRARY` profiles the last pass.
+/// backlog refused until it has come. `noseq` is `day` without its counters, and in `aged` each of
+/// its devices has left an outage. `-Droom` is the held positions that a tick may judge in the
+/// storm. `-Dheap=true` measures one build's heap, `-Dscore=true` checks the alerts of a whole
+/// workload, and `-Dprofiler=LIBRARY` profiles the last pass.
 public class GapCost {
   public static final long START = 1_800_000_000_000L;
 
@@ -50,7 +49,7 @@ public class GapCost {
     while (!gateways.stream().allMatch(Gateway::isDone)) {
       var rows = new PositionWriter();
       gateways.forEach(gateway -> gateway.emit((ticks.size() + 1) * 100L, START, rows));
-      ticks.add(bare || aged || Integer.getInteger("order") != null ? reshape(rows.toByteArray(), bare, aged) : rows.toByteArray());
+      ticks.add(bare || aged ? reshape(rows.toByteArray(), bare) : rows.toByteArray());
     }
     if (backlog) stretch(ticks, (int) scenario.eventMillis() / 100 - 1);
     for (int i = 0; backlog && i < 900; i++) ticks.add(new byte[0]);
@@ -104,17 +103,14 @@ public class GapCost {
     ticks.addAll(from, slow);
   }
 
-  static byte[] reshape(byte[] tick, boolean bare, boolean aged) {
+  /// Takes away each row's counter, or else the six rows of an outage.
+  static byte[] reshape(byte[] tick, boolean bare) {
     var out = new PositionWriter();
     for (var row = PositionCursor.over(tick); row.next(); ) {
       Position p = row.toPosition();
-      if (aged && p.seq() > 7 && p.seq() <= 13) {
-        continue;
-      } else if (aged) {
-        out.add(p);
-      } else if (bare) {
+      if (bare) {
         out.add(new Position(p.operator(), p.device(), p.epoch(), Position.ABSENT, p.timeMillis(), p.latE7(), p.lonE7(), p.accuracyDm(), p.speedDmps(), p.floor(), p.receivedAtMillis()));
-      } else if (Long.parseLong(p.device().replaceAll("\\D", "")) % 3 == Integer.getInteger("order")) {
+      } else if (p.seq() <= 7 || p.seq() > 13) {
         out.add(p);
       }
     }
