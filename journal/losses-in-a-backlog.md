@@ -46,4 +46,5 @@ The whole of `storm` at scale 0.02 gives as many alerts as before, with no wrong
 - With no `seq`, the long wait had been hiding a fault. In journey 61004926 a live position by a clock that had strayed joined the end of a backlog, and only the positions that came in the next minute showed it.
   I first blamed the position that opened the gap, and then runs that were not plain. The cure was to keep the long wait while any two held runs meet with nothing missing between them.
   The same trip with no loss would presumably go wrong unnamed. That was not tried.
-- Seeds 1 to 1,300 of `theEngineAgreesWithTheReferenceModel` had four mismatches, none among those that CI runs. Seeds 415 and 711 fail with this rule off too. Seeds 590 and 1074 fail only with it on, at alerts that lie in no outage. Their cause was not found.
+- Seeds 1 to 1,300 of `theEngineAgreesWithTheReferenceModel` had four mismatches, none among those that CI runs. Seeds 415 and 711 failed with this rule off too, and 711 has since been fixed.
+  Seeds 590 and 1074 fail only with it on, at alerts that lie in no outage. In 1074 only the noise differs, by a metre. In 590 the engine counts a mended gap as observed, and the model does not. Neither was traced further.

@@ -28,7 +28,7 @@ The notes are not a ring for the whole engine, as the prototype's were. A ring's
 
 ## What each gains by itself
 
-[GapCost](experiments/GapCost.java) has the builds take turns at each tick on one thread. The machine was shared, and one build's time varied twofold between runs, so trust the ratios. Each is from the last pass of one run. The alerts were the same byte for byte on `day`, `aged` and the backlogs.
+[GapCost](experiments/GapCost.java) has the builds take turns at each tick on one thread. The machine was shared, and one build's time varied twofold between runs, so trust the ratios. Each is from the last pass of one run. The alerts were the same byte for byte, but for the last change, which gave as many in another order.
 
 | Change | Workload | Speed | Bytes allocated |
 |---|---|---|---|
@@ -63,10 +63,11 @@ Nothing here was measured at scale 1 or in a cluster.
 
 ## What is left, largest first
 
-1. **Fleets with no `seq`, and `rough`.** They cost about three and five times as much as `day`, and allocate 480 and 750 B. Nothing here helps them.
+1. **Fleets with no `seq`, and `rough`.** In separate runs they cost roughly three and five times as much as `day`, and allocate 480 and 750 B. Nothing here helps them.
    In `rough`, 7% of positions go the whole way for a counter that skips by habit, 5% for one that is ignored, and 3% for the 256 positions after a clock's step. The first kind unpacks and packs its ledger each time; with the stride in the row it could be ordinary.
    With no `seq`, 2% follow a start from rest and 1.4% a gap or an uneven step. `LoneGap` and the notes could serve those.
 2. **A storm device takes 3.3 to 4 kB of heap,** measured after a collection. That is about 1.1 GB at scale 1 for each copy that judges. Full blocks leave the heap, but each held run keeps about 1 kB of objects and its unfinished block, and each loss its notes.
 3. **Aged devices** unpack and pack their past for each small gap, only to set `loose`, and for each enter and exit. That is about a fifth of `aged`. The first could be a bit in the row.
 4. **Trackers whose steps vary by over a tenth** are not in step. Times in whole seconds at a 5 s beat can do that.
-5. A straggler still takes two twins. The one that checks for other changes could go, if presumptions and sweeps broke the notes off.
+5. **An edit still waits for the drain** to reach a parked device whose last position queued as backlog. The engine cannot tell whether that device's later positions are stuck in the same queue, so the log would have to say how far each queue has been read.
+6. A straggler still takes two twins. The one that checks for other changes could go, if presumptions and sweeps broke the notes off.
