@@ -107,13 +107,13 @@ class SlicesTest {
   }
 
   @Test
-  void anEditReachesAnOperatorsFirstDeviceInASliceThoughItIsHeardAfterTheEdit() {
+  void aDateReachesAnOperatorsFirstDeviceInASliceThoughItIsHeardOnlyAfterThat() {
     second(fleet("other", OUT, 1));
     Position taken = at(OPERATOR, "van", IN, 1);
-    seconds(1);
-    stackZones(OPERATOR, 1);
-    seconds(1);
-    second(List.of(taken));
+    zones.edit(
+        wallMillis, List.of(Zone.of(OPERATOR, "A", Trip.A).withEffectiveAt(wallMillis + 1_000)));
+    seconds(3);
+    assertThat(second(List.of(taken))).isZero();
     seconds(20);
 
     assertThat(shard.alerts()).hasSize(1).isEqualTo(ofWhole.cursor().drain());
@@ -131,7 +131,7 @@ class SlicesTest {
 
     int alerts = second(fleet(OPERATOR, IN, 2));
     int ticks = 1;
-    for (; shard.engine.isBehind(OPERATOR); ticks++) {
+    for (; shard.engine.isBehind(OPERATOR) && ticks < 100; ticks++) {
       alerts += second(List.of());
     }
 
