@@ -39,16 +39,19 @@ Writing 52 MB took 13 ms of CPU that way, against 27 to 33 ms, which leaves out 
 
 ## Measured
 
-**The restart was not measured at scale 1 for this entry.** On three cores, a start is mostly three compilers waiting for each other.
+**The restart was not measured at scale 1 for this entry.** On three cores, a start is mostly three compilers waiting for each other, and no pair of runs with and without saves was finished.
+`restart-cost.py --drop-saves` is there for that.
 
 | Run | Result |
 |---|---|
-| `experiments/restart-cost.py` at scale 0.03, with all nodes killed at second 190 | All eight shards went on from their saves, on their last owners. Every promise held. Four of four checkpoints matched their standby's |
+| `experiments/restart-cost.py` at scale 0.03, with all nodes killed at second 190 | All eight shards went on from their saves, on their last owners. Every promise held, and the slowest alert took 65 s while builds shared the cores. Four of four checkpoints matched their standby's |
 | The same, in the 156 s before | Saves took 83 ns a position on shards of 15,000 devices, where their fixed cost is largest. Audits took 10 |
 | `faults --seed 5 --count 10 --scale 0.006 --only kill-all,power-cut-all,power-cut,kill` | Nine saves were loaded, none was refused, and no replicas differed. Every promise held |
 
 By the parts in [the entry on the state's form](state-in-one-form.md), a round at scale 1 has five captures of 100 ms and 5.3 writes of 16 ms, and a third of a transfer. That is about 200 ns a position, of which the saves are 110.
 The budget is 150, and the same work took 440 with no saves. Merging and fetching segments comes on top.
+
+A cold or starved node saves seldom, since its first capture and write are slow and set the pace. In one young cluster, six shards wrote a single save between seconds 30 and 44.
 
 ## Wrong guesses
 
