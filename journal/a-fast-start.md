@@ -4,7 +4,7 @@ Subject: Replication and failover. Status: current.
 
 ## Problem
 
-[Earlier tries](cold-start.md) did not shorten a cold start. At scale 1 on three machines of four cores, a new fleet was still 9 s behind after 90 s, and the optimising compiler took a whole core on each node for 100 s.
+[Earlier tries](cold-start.md) did not shorten a cold start. At scale 1 on three machines of four cores, a new fleet was still 7 s behind after 90 s, and the optimising compiler took a whole core on each node for 100 s.
 Owners judged on about one core of the four. [The runs at scale 1](disasters-on-three-machines.md) have the timelines.
 
 ## What the compiler does
@@ -43,10 +43,18 @@ Sockets, Raft, the history and the feed stay cold. I did not measure whether cod
 With 20M zones a start copies 3 GB into fresh memory. On virtual machines whose host takes free pages back, one thread needed 10 s for that, three quarters of it clearing pages, while three cores idled. `Stripes` now reads and checks on every core.
 A node that came back served after 19 and 18 s without it, and after 11 s with it. Where the pages were still at hand it took 5.5 to 7.3 s without and 6.4 to 9.1 s with, so there it shows no gain.
 
-## Not built
+Ratis checks each entry of each log at a start, with a CRC from tables that took 1.3 CPU-seconds a node. The JDK's now stands in for it. I did not time a start before and after.
+
+## The audit's first seconds
+
+Its stories are too small for a rehearsal, and run with the quick compiler alone. On three cores its calm p99 was 6.4 s, with the cores full for 8 s. Loading classes and linking lambdas were 6% of a profile of those seconds, and no part was large.
+So neither a cache nor warming would cure it there.
+
+## Not kept
 
 | Idea | Why not |
 |---|---|
 | A higher priority for the compiler | Lowering the others cannot be undone without a privilege, and threads inherit it. Left on, it did not help under lasting overload |
 | An ahead-of-time cache by default | It saves 2 to 3 s of a start, holds no machine code, and needs a training run of 30 s with the very jar and JDK. The manual still says how to make one |
+| [Each read of the index in a method too large for the quick compiler to inline](experiments/disasters/reads-apart-from-cold-code.patch), so that cold code calls an optimised one | Built. A cold engine's first pass took 2,446 and 2,376 ns a position, against 2,431 and 2,440 |
 | `Unsafe` in place of `MemorySegment` | It would remove 30% of what the compiler parses, and probably much of the cold code's cost. The interface is being removed. Reading each row of the index with fewer, wider reads would gain part of that |

@@ -1,6 +1,6 @@
 # A cold start, and what did not shorten it
 
-Subject: Replication and failover. Status: current.
+Subject: Replication and failover. Status: superseded by [a-fast-start](a-fast-start.md).
 
 ## Problem
 

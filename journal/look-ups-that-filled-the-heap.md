@@ -57,3 +57,17 @@ That wait covers up to three pauses, each with up to 2 s of asking neighbours, a
 
 In a run of 13 minutes on one core, the live heap reached 500 MB after ten and stayed there. Counts of objects showed runs and held positions, which are charged, and byte arrays.
 Nearly every device also had a dossier, which [was not charged](bugs/dossiers-are-not-counted.md). That node was so slow that it took under 2M positions, and a later build was not tried.
+
+## Seventeen minutes on one node
+
+[rival-gateways.py](experiments/disasters/rival-gateways.py) gives that load to one node of twelve shards. With 512 MB the operator was refused after 20 s, with 170 MB live. With 1,100 MB, on one shared core, it took 10M positions:
+
+| Minute | 2 | 5 | 7 | 9 | 11 | 13 | 15 | 17 |
+|---|---|---|---|---|---|---|---|---|
+| Live, MB | 342 | 535 | 579 | 605 | 607 | 612 | 649 | 687 |
+| Arrays of `long` | 83 | 197 | 258 | 265 | 219 | 223 | 248 | 268 |
+| Arrays of bytes | 51 | 119 | 91 | 108 | 147 | 128 | 136 | 154 |
+| Charged for devices | 153 | 218 | 193 | 211 | 236 | 202 | 222 | 245 |
+
+Runs and fixes stopped growing in the second minute. The arrays of `long` rise and fall round a fifth of the heap, as the open segments should, which now keep their rows in those. I infer that from their size, and took no dump.
+The byte arrays still drift up by some 4 MB a minute, and were not traced. So the long growth is mostly the open segments filling, and a slow leak is not ruled out.

@@ -33,6 +33,7 @@ An owner repeats its order until the follower judges, so declining needs no mess
 | A slow node's shard with no standby? | It stays | Falling silent would stop it for longer than it is late |
 
 `RolesSimulation` runs the real `Roles` and `Admission` on an injected clock, with positions as a fluid. `AdmissionTest` holds them to a return at 75% of the cores, a storm, a cold start, and an hour of each of seven steady loads.
+`ReturningNodeIT` has a return under overload on real processes, and waits for the standbys afterwards. It was not run on the old build.
 
 ## Loops by which lateness made a node slower
 
@@ -43,6 +44,10 @@ An owner repeats its order until the follower judges, so declining needs no mess
 | The collector cannot meet a pause of 50 ms, so it shrinks the young generation to 5%. More then survives, and it marks without a break | 0.3 to 0.7 cores a node | A goal of 100 ms |
 | Slowness was not measured while any node was overloaded | By reading: one slow machine barred its own relief for three minutes | See below |
 
+## An heir's head start
+
+In a storm a cold heir replayed for 32 s, and caught up only when a checkpoint happened to come. Now its owner writes one for it, once, if it is still 12 s behind after 3 s. In the next storm it took 17 s, though other changes had made replay faster too.
+
 ## Moving owners by lateness
 
 A node's report now has the share of the last seconds for which its shards kept positions waiting. If that is over a half while the median node's is under a fifth, its figure of slowness rises by a quarter at least, whatever its cores show.
@@ -52,5 +57,19 @@ Nothing moves while most nodes are late, or for a node that owns more than its p
 ## What I got wrong
 
 - I expected the simulation to show the old collapse at 75% of the cores. With followers that obey at once, its slowest wait is only 1.3 s against 1.1. It has no collector, no checkpoints and no network, and the collapse is made of those too. It shows the gain in a storm.
-- I wrote its tests for a first shard within 10 s. The model needs 14 to 18 s, as a cold replay hardly gains on the load. Real nodes took 10 and 17 s from serving, so that target is missed.
-- The first pause grew fourfold, and a former owner's dropping restarted it. After one cold start and two faults, two nodes of three had no standby for 40 s, and a freeze then cost 15 s.
+- I wrote its tests for a first shard within 10 s. The model needs 14 to 18 s, as a cold replay hardly gains on the load. Real nodes took 12 s from opening their replicas, and 17 s in a storm, so that target is missed.
+- The first pause grew fourfold, and a former owner's dropping restarted it. So two nodes of three went on without standbys for 40 s after they had caught up.
+- A second fault soon after the first is slow, which is the rule's price. A freeze 55 s after a return, in a cluster that was still behind, stopped its shards for 5 to 15 s.
+
+## Goodput
+
+I ran `bench day --overload 1.5,10` twice on three nodes of one core, with the generator on a fourth. Neither run settles the target of 90%.
+
+| Stages | Saved a second at 1.5 times; at 10 times | A second operator's p99 | Elections | Acknowledgements' p99 afterwards |
+|---|---|---|---|---|
+| 40 s | 362,000; 332,000 | 0.7 s; 25 s | 0; 2 | 0.6 s; 10 s |
+| 30 s, from colder nodes | 120,000; 286,000 | 0.7 s; 4.9 s | 0; 0 | 0.3 s; 7.4 s |
+
+The rate did not halve, and the first run's is 92%. But the nodes were still warming, builds shared their cores during parts of both runs at 10 times, and I stopped both before their alerts were checked.
+The senders' queues took 80 to 100 s to drain. The two seeds of `OverloadSimulationTest` that miss their limits were not worked on.
+[The cluster that did not settle](bugs/starved-cluster-does-not-settle.md) did not recur: runs B and C and both storms settled after their overloads.
