@@ -62,7 +62,7 @@ These are by the wall clock on four cores, with 333,200 devices.
 
 | | One engine | Eight slices |
 |---|---|---|
-| Judging, with entries of 100 ms; of 500 ms | 1 | 0.49 to 0.65; 0.42 to 0.55 |
+| Judging once the code is warm, with entries of 100 ms; of 500 ms | 1 | 0.49 to 0.65; 0.42 to 0.55 |
 | A warm capture | 65 to 77 ms | 35 to 62 ms |
 | A warm load | 117 to 143 ms | 71 to 89 ms |
 | Giving up half the slots | Seconds | 2 to 3 ms, and [the new shard's files](splits.md) |
