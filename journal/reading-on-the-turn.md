@@ -53,3 +53,24 @@ The same run's profile, as ns a position at 800,000 a second. These are the cost
 | Sending the keeper only every third entry, unless the standby is slow | An estimated 95 ns. An acknowledged position would then lie on only two disks for 450 ms, where it now does for about 5. Not built |
 | One mark for all of a node's logs | At most 25 to 60 ns, and a replica's folder could no longer be moved or set aside by itself. Not built |
 | An earlier probe that read every 50 ms, out of step with the owners | It gained 65 ns, and made the owners think that their senders waited, so entries rose from 80 to 120 a second |
+
+## The whole path at scale 1
+
+These are two profiles of `day` on three nodes of four cores, in ns a position, before and after this change and [the batch](one-batch.md). Much else changed between them, and the first cluster fell behind under the profiler, which inflates its figures.
+So they show what is left, and not what any one change gained.
+
+| Part | Before | After | Budget |
+|---|---|---|---|
+| Clients' sockets and admission | 431 | 208 | |
+| Owners and packing | 179 | 156 | |
+| Applying and unpacking | 332 | 132 | |
+| **Those three** | **942** | **496** | **300** |
+| Raft, log writes and syncs | 489 | 291 | |
+| Peers' sockets and TLS | 439 | 261 | |
+| **Those two** | **928** | **552** | **450** |
+
+Both budgets are missed. There were 80 entries a second, and the alerts' p99 was 198 ms. Context switches fell from 14,100 to 8,200 a second, and a node still has 240 threads.
+
+Rows take about 275 of the 496: checking 42, a gateway's operators 33, decoding 58, packing 51 and unpacking 89. Without the operators, those steps take 126 on a quiet core with warm caches.
+Most of the rest, in both groups, is paid for each entry or frame. So the next thing to try is fewer of those: six shards in place of twelve, now that slices use the cores, or a turn of 180 ms (`-Dwaypost.interval=120`).
+We estimate 300 and 100 ns, and measured neither.
