@@ -21,10 +21,11 @@ On 0.5.0 it failed in every run. This is each run since, and what each failure t
 | 6315 | With a third run for strict operators too | 3 | Yes | Three ended stays named together with one that went on |
 | 6316 | As 6315 | 3 | No | **None** |
 | 6317 | 9e5f68cc | 3 | Yes | One preview named a stay that a newer edit had just ended |
+| 6318 | With the fix for 6317 | 3 | Yes | **None** |
 
-No seed was run twice. Builds and other tests shared the cores during parts of every run from 6303 on.
+So three seeds have held, each on another build, and no seed was run twice. Builds and other tests shared the cores during parts of every run from 6303 on.
 Only runs with no retention compare `replay` of the exports with the cluster. In 6301, 6313 and 6316 it agreed for every device.
-The last wrong visit was in 6313. Since then the only failures have been stretches that were named needlessly, about one in 30 of those named.
+The last wrong visit was in 6313. The two failures since then were needless names. The checker's blind spot of 6312 can still fail a run.
 
 ## What they found
 
