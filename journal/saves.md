@@ -48,8 +48,19 @@ Writing 52 MB took 13 ms of CPU that way, against 27 to 33 ms, which leaves out 
 | The same, in the 156 s before | Saves took 83 ns a position on shards of 15,000 devices, where their fixed cost is largest. Audits took 10 |
 | `faults --seed 5 --count 10 --scale 0.006 --only kill-all,power-cut-all,power-cut,kill` | Nine saves were loaded, none was refused, and no replicas differed. Every promise held |
 
-By the parts in [the entry on the state's form](state-in-one-form.md), a round at scale 1 has five captures of 100 ms and 5.3 writes of 16 ms, and a third of a transfer. That is about 200 ns a position, of which the saves are 110.
-The budget is 150, and the same work took 440 with no saves. Merging and fetching segments comes on top.
+At scale 1, on three nodes of four cores, two profiles of 40 s gave these ns a position. The later build has many other changes, and the window holds less than one round, so each figure is rough.
+
+| | Before | After |
+|---|---|---|
+| Audits and captures for checkpoints | 117 | 86 |
+| Packing, writing, sending and checking them | 236 | 36 |
+| Saves | None | 102 |
+| **All** | **353** | **224** |
+| Stowing, packing and opening pasts | 1,611 | 6 |
+| Checkpoints that matched their standby's, in the whole run | 35 of 48 | 45 of 48, and none differed |
+
+Without saves the budget of 150 is met, and with them it is missed. Over half of a capture is `RowCodec`. Merging and fetching segments comes on top. Raft's messages fell from 12.0 to 9.8 GB over the whole run, which is
+too short for a keeper to be passed over more than twice.
 
 A cold or starved node saves seldom, since its first capture and write are slow and set the pace. In one young cluster, six shards wrote a single save between seconds 30 and 44.
 

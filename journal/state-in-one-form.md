@@ -53,7 +53,7 @@ have needed a second pass for the digest, as they hold clearances and stale byte
 | Loading | 670 to 700 | 500 to 530 |
 | Garbage | About 400 bytes | None, as its sheets are pooled |
 
-A checkpoint with its audit thus costs 0.55 of what it did. **The target of 50 ms is missed on one thread:** 333,000 devices take 100 ms. Slices are captured side by side, so it is met only while two more cores are free.
+A checkpoint with its audit thus costs 0.55 of what it did. **The target of 50 ms is missed on one thread:** 333,000 devices take 100 ms here, and about 140 ms of CPU on a busy node at scale 1. Slices are captured side by side, so it is met only while two more cores are free.
 
 A compaction now copies an engine page by page, and no longer through an encrypted spill. It still takes 2.8 µs a device. Half of that is for gap notes, which are opened in order to be renumbered, and then copied as objects.
 Handing the rows to the new engine would save up to 1.1 µs. Nothing short of handles that outlast a compaction would bring it to 50 ms, so that [stays open](bugs/compaction-stops-all-shards.md).
