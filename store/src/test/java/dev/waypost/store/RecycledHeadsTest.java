@@ -76,8 +76,8 @@ class RecycledHeadsTest {
     append(new PositionBatch());
     history.cut();
     runWrites();
+    append(new PositionBatch());
     fillAndCut(rowsAt(2));
-    fillAndCut(rowsAt(3));
     slow.run();
 
     List<Integer> latitudes = new ArrayList<>();
