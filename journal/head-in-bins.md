@@ -50,3 +50,16 @@ A reader may be in a head for long, so `SpentHeads` recycles one only after ever
 | 200, merging | Cold files were read into fresh pages of the cache, and written into others | Packs, fetched files and scrubs pass the cache by. With warm files, as in `PastCost`, that takes 9 ns in place of 6 |
 
 Leaving large segments unmerged would have cost nothing at all. But it triples the files, and every checkpoint lists and looks at each.
+
+## At scale 1
+
+One profile of three nodes from before these changes, and one of 17d50a04, in ns a position. The first did not keep up with its load, and the whole data path changed between them, so no row is the gain of one change.
+
+| Part | Before | After | Budget |
+|---|---|---|---|
+| History | 498 | 376 | 200 |
+| Feed and virtual threads | 203 | 111 | 100, with chores |
+| Chores | 155 | 177 | |
+| Reviews and look-ups | 252 | 153 | 100 |
+
+None meets its budget. The history's largest leaf is now `HindranceLog.of`, at 31 ns. Of the chores, 45 ns are in `Chore.repeat` itself and 22 in `Operators.find`.
