@@ -59,6 +59,7 @@ Nothing here was measured at scale 1 or in a cluster.
 - I expected the notes alone to end most of `day`'s garbage. The ledger that held one position for 3 s made more.
 - With the notes, a straggler became dearer, since it first had to open them. Only mending from the notes made the two a gain together.
 - I first had the timer release a position whose gap had just been filled. A waiting straggler was then mended one position sooner than the reference model has it.
+- I took the notes to be independent of older outages. But when one expires, the front takes in the run before it, and opening the notes afterwards lost that it was loose. A very late position there then passed for a copy, with no review. No suite found that; a reading did.
 - My first test of the room for held rows passed without the change. A gap that is filled needs no room, and only a wait that runs out does.
 
 ## What is left, largest first

@@ -69,6 +69,17 @@ class GapNotesTest {
   }
 
   @Test
+  void aHoleThatIsForgottenBesideNotesStillHasItsLatePositionsReviewed() throws IOException {
+    Trip own = Trip.nearA().strict();
+    own.stepMillis = 1_000;
+    List<Position> older = own.stay(OUT, 8).record(OUT, 1);
+    own.stay(OUT, 5).compact(own.wallMillis - 3_600_000); // That opens the first notes.
+    List<Position> newer = own.stay(OUT, 45).record(OUT, 2);
+    own.stay(OUT, 20).send(newer.getFirst()).engine.takeOutcome();
+    assertThat(own.send(older.getLast()).engine.outcome().late()).hasSize(1);
+  }
+
+  @Test
   void theNotesOfALinkThatKeepsLosingPositionsStayShort() {
     for (int i = 0; i < 300; i++) {
       trip.record(OUT, 1);

@@ -20,6 +20,7 @@ import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
+import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.LoneDevice;
 import dev.waypost.engine.state.Timers;
@@ -288,6 +289,9 @@ public final class LateVisits implements Timeline.OutageListener {
   /// Looks through the backlogs that have stopped coming by `now`, and forgets the outages that are
   /// filled or old.
   public void attend(Device device, long now) {
+    if (GapNotes.has(device) && device.outages().deadline <= now) {
+      smallGaps.open(device); // The front may be about to take in the run before it.
+    }
     Outages outages = device.outages();
 
     outages.takeUpRereading();
