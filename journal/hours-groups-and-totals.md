@@ -50,3 +50,25 @@ alerts and pauses with the reason. Dropping at once would make a short outage of
 - I had erasure take a device out of its groups and no more. The shard's note of the former member still held its id.
 - The step that ends an erasure also took the device out again, for the sake of restores. It would have undone a
   user's putting it back in the meantime, so it now does that only for restored orders.
+
+## Times
+
+[billing-times.sh](experiments/billing-times.sh) loads 2,000 devices with 500,000 visits and a million alerts into one node, and times each request three times. The machine was busy.
+The first column had two cores and the second five, so compare each with its own plain list. All are medians, in seconds.
+
+| Request | First design | Now |
+|---|---|---|
+| All visits as CSV, which is the plain list | 3.9 | 3.4 |
+| The same, joined into 168,000 stays | 12.2 | 7.6 |
+| The first page of 1,000 joined | 0.19 | 0.19 |
+| A group's 50,000 visits | 2.5 | 2.4 |
+| Totals by zone | 2.6 | 2.1 |
+| Totals by customer, joined, with free time and hours | 13.3 | 7.0 |
+| The devices of a group of 100,000 | 6.3 | 0.03 |
+| Saving a group of 100,000 through the command | 2.3 | 1.7 |
+| Changing one of its devices | 0.19 | 0.15 |
+| `waypost alerts`: all, out of hours, and a tenth of the devices | 5.9, 6.6, 2.9 | 3.9, 3.6, 1.6 |
+
+A joined page first had its shard send every visit from its slot to the shard's end. Its cursor now says how many slots the last page took, and only about so many are sent.
+The shard still passes over all of the period for each page, so joining costs over twice the plain list, and that factor grows with the period. A group's visits are also picked only after all have been sent.
+Devices were first looked up one by one whatever the group's size. Above 2,000 the fleet is now gone through.

@@ -60,3 +60,47 @@ The profile of the last 40 s has 10,600 ns. Its largest parts are the collector 
 
 **So the machines are busy, and each must be given less to do.** They hardly wait for disks, the network or each other, and no node lags the others by more than 4 s.
 The surprise was the pasts. On this heap they begin to spill after about 80 s, and then each ordinary position of a device that once lost one fetches its past back, only to stow another's. The main number's own run has larger heaps, and hides that.
+
+## After slices, saves, gap notes and the new data path: 17d50a04, seed 8102
+
+**A position takes 4,300 ns, which is under 7 times the limit, and 0.47 of what it took.** Over seconds 60 to 150 an alert took 116 ms at the median and 198 ms at p99, and no ten seconds had a p99 over 205 ms. All promises held.
+This is one run, on small heaps that hurt the earlier build more than the main number's own run does. [The comparison with 0.5.0](main-number-of-0.6.0.md) is the figure to quote.
+
+| Phase | First node done | Second | Last | Why the last was last |
+|---|---|---|---|---|
+| Loading 20M zones | 127 s | 127 s | 127 s | All still wait for the one node that parses the upload |
+| Cold start, until a save takes under 250 ms | 3 s | 5 s | 7 s | No difference of work that the counters show |
+
+| Phase | Computing | In the kernel | Network interrupts | Idle on the disk | Idle | Threads queued for a core | What the idle wait for |
+|---|---|---|---|---|---|---|---|
+| Loading zones | 61% on one, 16% on two | 7 to 9% | Under 1% | 2 to 3% | 28% and 73% | 0.3 to 1.5 | The parser |
+| Cold, seconds 0 to 20 | 44 to 53% | 5 to 7% | Under 1% | 6 to 7% | 36 to 42% | 1.9 to 2.7 | The next batch |
+| Warming, 20 to 60 | 31 to 33% | 2 to 3% | Under 1% | 2 to 3% | 62 to 64% | 0.8 to 1.0 | The next batch |
+| Warm, 60 to 109 | 24 to 26% | 2% | Under 1% | 3% | 68 to 71% | 0.6 to 0.8 | The next batch |
+
+| ns a position, by thread | Cold | Warming | Warm | Warm, before |
+|---|---|---|---|---|
+| Applying, which is nearly all the engine | 3,223 | 2,361 | 2,277 | 4,343 |
+| Collector | 437 | 134 | 103 | 1,868 |
+| Compiler | 1,476 | 853 | 244 | 667 |
+| Peers and Ratis | 549 | 415 | 384 | 669 |
+| Clients and owners | 555 | 340 | 341 | 559 |
+| History and checkpoints | 467 | 218 | 227 | 376 |
+| Others | 1,141 | 782 | 515 | 646 |
+
+The profile of the last 40 s has 4,376 ns.
+
+| Part | ns | What stands out in it |
+|---|---|---|
+| The engine, on two replicas | 1,974 | The first pass has 688 and the second 606. Waits for memory show as `Operator.touch` with 79 and `DeviceKey.operatorLength` with 71. Dealing rows to slices, `PositionBatch.select`, has 80 |
+| Raft, peers and unpacking | 684 | The peers' event loops have 231, nearly all of it in the kernel or outside our code |
+| History | 376 | No one method has over 31 |
+| Clients and owners | 364 | |
+| Checkpoints and shipping segments | 281 | `RowCodec` has 63 |
+| Compiler and collector | 255 | |
+| Chores | 177 | Waking up has 45, and looking operators up 22 |
+| Reviews and look-ups | 153 | |
+| The feed | 111 | |
+
+**The nodes are now idle for two thirds of the time, and the engine is 45% of what is left.** It takes about 1,000 ns on each replica, where the limit's table allows 180.
+Everything else is spread thin, and no other part has a sixth. Twice 0.5.0 is about 3,200 ns, so the engine has to lose half, or every part a quarter.
