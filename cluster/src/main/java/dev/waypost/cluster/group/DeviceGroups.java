@@ -29,6 +29,21 @@ public record DeviceGroups(ControlView view, String operator) {
     return operator + "\n" + name;
   }
 
+  /// A request has named a group that its operator does not have.
+  public static final class UnknownException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    UnknownException(String message) {
+      super(message);
+    }
+  }
+
+  public void require(String name) {
+    if (!has(name)) {
+      throw new UnknownException("operator '%s' has no group '%s'".formatted(operator, name));
+    }
+  }
+
   public boolean has(String name) {
     return view.get(HEADS, headKey(name)).isPresent();
   }

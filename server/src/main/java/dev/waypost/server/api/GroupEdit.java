@@ -70,7 +70,7 @@ final class GroupEdit {
 
   private Change changeOf(DeviceGroups groups, int fromPage, int toPage, OperatorLimits limits) {
     if (!replaces) {
-      NamedGroups.require(groups, name);
+      groups.require(name);
     } else if (!groups.has(name) && groups.names().size() >= MOST_GROUPS) {
       throw new Problem(409, "an operator may have " + MOST_GROUPS + " groups at most");
     }

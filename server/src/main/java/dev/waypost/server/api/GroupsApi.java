@@ -51,7 +51,7 @@ public record GroupsApi(Control control, GroupKeeper keeper, OperatorLimits limi
   private void show(Call call) {
     String name = nameIn(call);
     var groups = new DeviceGroups(control.newestInReach(), call.operator());
-    NamedGroups.require(groups, name);
+    groups.require(name);
     List<String> devices = groups.members(name).sorted().toList();
     call.json(new Shown(call.operator(), name, devices.size(), devices));
   }
@@ -88,7 +88,7 @@ public record GroupsApi(Control control, GroupKeeper keeper, OperatorLimits limi
         GroupEdit.setOf(call.operator()),
         view -> {
           var groups = new DeviceGroups(view, call.operator());
-          NamedGroups.require(groups, name);
+          groups.require(name);
           var change = new Change();
           Sinks.requireNoneUses(groups, name, change);
           groups.delete(name, change);

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /// The groups that a request names, with today's members.
 ///
 /// @param names none for all devices
-public record NamedGroups(DeviceGroups groups, List<String> names) {
+record NamedGroups(DeviceGroups groups, List<String> names) {
   private static final int MOST_NAMES = 100;
 
   static NamedGroups in(Call call, Control control) {
@@ -37,14 +37,8 @@ public record NamedGroups(DeviceGroups groups, List<String> names) {
     if (names.size() > MOST_NAMES) {
       throw Problem.badRequest("a request may name " + MOST_NAMES + " groups at most");
     }
-    names.forEach(name -> require(groups, name));
+    names.forEach(groups::require);
     return new NamedGroups(groups, names);
-  }
-
-  public static void require(DeviceGroups groups, String name) {
-    if (!groups.has(name)) {
-      throw Problem.notFound("operator '%s' has no group '%s'".formatted(groups.operator(), name));
-    }
   }
 
   boolean admit(String device) {

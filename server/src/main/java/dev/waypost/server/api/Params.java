@@ -37,15 +37,6 @@ public final class Params {
     return ZoneDetails.areAmong(call.params("include")) ? available : ZoneDetails.NONE;
   }
 
-  /// False if it is absent.
-  public static boolean flag(Call call, String name) {
-    String text = call.param(name);
-    if (text != null && !text.matches("true|false")) {
-      throw Problem.badRequest(name + " must be true or false");
-    }
-    return "true".equals(text);
-  }
-
   /// A time, or a date, which means its start in UTC.
   static @Nullable Long millis(Call call, String name) {
     String text = call.param(name);

@@ -40,7 +40,7 @@ public record PositionsApi(
     // One device means one operator's, since device ids repeat across operators.
     String operator = call.param("device") != null ? call.operator() : call.operatorOrAll();
     boolean json = call.prefers("json", "application/json", "csv");
-    boolean history = Params.flag(call, "history") && !json;
+    boolean history = call.flag("history") && !json;
     Selection selection =
         Listings.select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS))
             .withEvents(history);

@@ -35,7 +35,7 @@ public record StayQueries(ClusterQueries queries, CatalogAccess edits, KnownName
 
   /// Whose share of the node a request uses, or null if it is for all operators.
   static @Nullable String payer(Call call) {
-    if (!Params.flag(call, "all_operators")) {
+    if (!call.flag("all_operators")) {
       return call.operator();
     }
     call.caller().require(Scope.ADMIN);

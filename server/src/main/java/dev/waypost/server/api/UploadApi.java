@@ -119,7 +119,7 @@ public record UploadApi(
           .with("malformed", answer.malformed());
     }
     var saved =
-        Params.flag(call, "history")
+        call.flag("history")
             ? saveHistory.apply(parsed.rows())
             : ingest.submit(call, parsed.rows());
     if (answer.malformed().isEmpty()) {
@@ -141,8 +141,8 @@ public record UploadApi(
                 "http",
                 PositionOptions.actingFor(call.operatorOrAll(), call.caller().ignoresOperator()))
             .asFile(spellings::isKnown)
-            .withExactIds(Params.flag(call, "exact_ids"))
-            .asHistory(Params.flag(call, "history"));
+            .withExactIds(call.flag("exact_ids"))
+            .asHistory(call.flag("history"));
     byte[] body = call.body();
     if (Arrays.mismatch(body, ZIP_MARK) == ZIP_MARK.length) {
       throw Problem.badRequest("this is a ZIP archive: unpack it, or save a spreadsheet as CSV");

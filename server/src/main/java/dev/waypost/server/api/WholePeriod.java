@@ -27,7 +27,7 @@ final class WholePeriod {
     this.selection = selection;
     boolean hasPeriod =
         selection.fromMillis() != Long.MIN_VALUE || selection.toMillis() != Long.MAX_VALUE;
-    mustBeWhole = !Params.flag(call, "partial") && hasPeriod;
+    mustBeWhole = !call.flag("partial") && hasPeriod;
   }
 
   /// The same query, checked after each step, since retention goes on while it is read.

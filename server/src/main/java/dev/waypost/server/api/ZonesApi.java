@@ -154,7 +154,7 @@ public record ZonesApi(CatalogAccess edits, Readers readers, Path stagingFolder)
 
   private void revisions(Call call) throws IOException {
     List<ZoneRevision> history = edits.history(call);
-    boolean brief = Params.flag(call, "brief");
+    boolean brief = call.flag("brief");
     try (var answer = new Answer(call, "application/json")) {
       JsonGenerator json = answer.json;
       json.writeStartObject();
@@ -179,7 +179,7 @@ public record ZonesApi(CatalogAccess edits, Readers readers, Path stagingFolder)
         named != null
             ? List.of(named)
             : saved.operators().stream().map(OperatorSettings::name).toList();
-    boolean history = Params.flag(call, "history");
+    boolean history = call.flag("history");
     String search = call.param("search");
     if (Stream.of(history, !boxes.isEmpty(), point != null, search != null)
             .filter(given -> given)

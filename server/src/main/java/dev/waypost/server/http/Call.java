@@ -197,6 +197,15 @@ public final class Call implements Request {
     return query.given().getOrDefault(name, List.of());
   }
 
+  /// False if it is absent.
+  public boolean flag(String name) {
+    String text = param(name);
+    if (text != null && !text.matches("true|false")) {
+      throw Problem.badRequest(name + " must be true or false");
+    }
+    return "true".equals(text);
+  }
+
   /// Returns a whole-number parameter, refusing one outside `min` to `max`.
   public int intParam(String name, int absent, int min, int max) {
     String text = param(name);

@@ -6,6 +6,7 @@ import dev.waypost.cluster.control.ControlUnavailableException;
 import dev.waypost.cluster.doubt.HeldBackException;
 import dev.waypost.cluster.feed.ExpiredCursorException;
 import dev.waypost.cluster.feed.LostCursorException;
+import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.limit.LimitException;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.query.UnansweredException;
@@ -71,6 +72,7 @@ public final class Problem extends WaypostException {
           (e.isPassing() ? overloaded(detail(e)) : forbidden(detail(e))).with("limit", e.limit());
       case HistoryImports.NoRoomException e -> overloaded(detail(e));
       case Recomputations.ConflictException e -> new Problem(409, detail(e));
+      case DeviceGroups.UnknownException e -> notFound(detail(e));
       case MalformedException e -> badRequest(detail(e));
       case ControlUnavailableException _,
           CatalogUnavailableException _,

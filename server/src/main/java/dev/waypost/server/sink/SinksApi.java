@@ -15,8 +15,6 @@ import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.model.Provision;
-import dev.waypost.server.api.NamedGroups;
-import dev.waypost.server.api.Params;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.auth.SeenOperators;
@@ -98,7 +96,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
   }
 
   private static String operatorOf(Call call, SinkRequest request) {
-    if (!Params.flag(call, "all_operators") && !Boolean.TRUE.equals(request.allOperators())) {
+    if (!call.flag("all_operators") && !Boolean.TRUE.equals(request.allOperators())) {
       return call.operator();
     }
     call.caller().require(Scope.ADMIN);
@@ -119,7 +117,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
     var change = new Change();
     var groups = new DeviceGroups(view, sink.operator());
     for (String name : sink.filter().groups()) {
-      NamedGroups.require(groups, name);
+      groups.require(name);
       change.ifUnchanged(view, DeviceGroups.HEADS, groups.headKey(name));
     }
     return change.put(Sink.TABLE, sink.id(), sink);
