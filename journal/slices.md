@@ -54,6 +54,8 @@ Separately compiled copies of one build differed by 5%, so only ratios within a 
 One shard of `platform` has 625,085 devices and 28,785 operators. With an empty catalog, which leaves the operators' cost bare, eight slices took 1.15 to 1.21 times as long, or about 110 ns more.
 They had 113,164 `Operator` objects together, which is an estimated 70 MB, and their checkpoint was 56.5 MB in place of 50.1.
 
+On three busy nodes at scale 1, gathering the slices' rows took 80 ns a position for both judging replicas together, which is about four times what the harness shows. Slices that read the entry's columns in place would save most of that.
+
 Eight was chosen over four for nodes of eight cores, and because a halving then stops a shard half as long.
 
 ## What it buys
