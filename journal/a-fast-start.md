@@ -50,6 +50,9 @@ Ratis checks each entry of each log at a start, with a CRC from tables that took
 Its stories are too small for a rehearsal, and run with the quick compiler alone. On three cores its calm p99 was 6.4 s, with the cores full for 8 s. Loading classes and linking lambdas were 6% of a profile of those seconds, and no part was large.
 So neither a cache nor warming would cure it there.
 
+On eight cores of its own, beside the rest of CI, it was 5.6 s, so its check is still not binding. There the first second's saves took 0.76 s at the median, and later seconds' 0.1 to 0.5 s.
+A wait grows by up to three times such a save. So the next thing to try is to take a few requests through HTTP, an owner and the feed before a node says that it is healthy.
+
 ## Not kept
 
 | Idea | Why not |
