@@ -97,7 +97,9 @@ A later reader, also a model, found nine tests that had got weaker with no equal
 Without the margin, one run had given a strict operator three wrong stays. A margin does nothing for such an operator, and [the cause](bugs/overlapping-jobs-leave-a-redrawn-visit.md) was in recomputing.
 Another run failed because three faults in a row struck the shard that a backup was copying. A backup now gives up only after ten tries in a row that fetch no segment.
 As restored, it has run twice. The first run passed, and its recomputations were at most 67 s behind. In the second all visits were right, but three seconds of a sound truck with no `seq` were named as a guess.
-That run's positions had expired, so it was not traced. Its build lacked [a fix](naming-guesses.md) for that very sign: two positions that come late at their own pace.
+That run's positions had expired, so the truck's itinerary was played through an engine. Stalls and repeats named nothing there. But our delay dates each arrival ahead by a varying lead, so three live positions can seem to have come out of order.
+With such leads, 9 of 6,000 trips were named, seven of them for those very seconds. That build still had the check for positions that come late at their own pace. With [its successor](naming-guesses.md) none is named, and `UnevenArrivalsTest` keeps one.
+The sweep also showed [another needless name](bugs/retried-rows-are-named-as-another-clock.md), which is open.
 
 [A second reading](second-reading-of-the-fixes.md) found three more tests slightly weaker.
 
