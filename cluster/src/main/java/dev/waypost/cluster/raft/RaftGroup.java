@@ -369,6 +369,7 @@ public final class RaftGroup {
       FlushMark.open(folder.flushMark()).lowerTo(last.getIndex() - 1);
       LogInspector.discardFrom(folder.log(), last.getIndex());
     }
+    DurableFiles.deleteTree(folder.save());
     DurableFiles.move(folder.incomingCheckpoint(), folder.checkpoint());
     start();
   }

@@ -631,6 +631,37 @@ class RaftGroupTest {
     }
   }
 
+  /// The save may hold what an erasure has taken out of that checkpoint.
+  @Test
+  void aSaveIsGoneBeforeAnInstalledCheckpointIsShown() throws IOException {
+    group.makeLeader(A);
+    group.assertComplete(B);
+    TestGroup.Lines behind = group.node(B).machine();
+    behind.listedBytes = 100;
+    behind.full = true;
+    await()
+        .until(
+            () -> {
+              int before = behind.lines.size();
+              group.write(3, 1);
+              Thread.sleep(RatisSettings.HEARTBEAT.multipliedBy(3));
+              return behind.lines.size() == before;
+            });
+    Path save = Files.writeString(group.folder(B).save(), "erased");
+    var hadSave = new CompletableFuture<Boolean>();
+    behind.onRestore = () -> hadSave.complete(Files.exists(save));
+    group.makeLeader(A).checkpoint().join();
+
+    await()
+        .until(
+            () -> {
+              group.makeLeader(A).offerCheckpoint(Voter.founder(B));
+              return hadSave.isDone();
+            });
+
+    assertThat(hadSave).isCompletedWithValue(false);
+  }
+
   @Test
   void aFollowerWithAFullDiskTakesACheckpointThatListsLessThanItsOwn() throws IOException {
     RaftGroup leader = group.makeLeader(A);

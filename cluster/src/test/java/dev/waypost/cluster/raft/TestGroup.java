@@ -48,6 +48,7 @@ final class TestGroup implements AutoCloseable {
     volatile Pace pace = Pace.IN_STEP;
     volatile long ledTerm;
     volatile Optional<Capture> ending = Optional.empty();
+    volatile Runnable onRestore = () -> {};
 
     @Override
     public Optional<Capture> endingAt(long index) {
@@ -81,6 +82,7 @@ final class TestGroup implements AutoCloseable {
 
     @Override
     public void restore(InputStream checkpoint) throws IOException {
+      onRestore.run();
       lines.clear();
       if (checkpoint != null) {
         lines.addAll(
