@@ -4,7 +4,11 @@ import static dev.waypost.engine.Trip.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +38,27 @@ class HiddenGapTest {
   @Test
   void norIsAnyOfARecording() {
     assertThat(skipByChance(0, 30_000).seconds(4).count(Counter.LATE)).isZero();
+  }
+
+  /// The truck stands, and then drives off. One live position parts each of three gaps from the
+  /// next, and all their backlogs come late.
+  @Test
+  @KnownBug("two-gaps-become-the-usual-interval")
+  void twoGapsInARowDoNotHideAThird() {
+    Trip trip = Trip.nearA();
+    trip.stepMillis = 1_000;
+    List<Position> track =
+        IntStream.range(0, 90)
+            .mapToObj(i -> Trip.OUT.east(i * 7 % 5 + 15.0 * Math.max(0, i - 58)))
+            .map(place -> Trip.withoutSeq(trip.record(place, 1).getFirst()))
+            .toList();
+    trip.live(track.subList(0, 28)).live(track.subList(34, 35));
+    trip.seconds(13).send(track.subList(28, 34)).live(track.subList(48, 49));
+    trip.seconds(4).send(track.subList(35, 48)).live(track.subList(56, 60));
+    trip.seconds(1).send(Trip.join(track.subList(49, 56), track.subList(60, 61)));
+    trip.live(track.subList(61, 90)).seconds(120);
+    assertThat(trip.engine.outcome().guesses()).isEmpty();
+    assertThat(trip.count(Counter.RESTARTS)).isZero();
   }
 
   /// A position comes each second. Every tenth is timed just before the last, at a skipped number.
