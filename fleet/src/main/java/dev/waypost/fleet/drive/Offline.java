@@ -114,9 +114,9 @@ public final class Offline {
       } else {
         engine.finish(out);
       }
-      engine.takeOutcome().orThrowFault();
       count += out.alerts();
       alerts.accept(out);
+      engine.takeOutcome().orThrowFault(); // Only now, so that the caller could look at it.
       out.clear();
     }
     return count;

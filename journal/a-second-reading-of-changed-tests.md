@@ -1,0 +1,37 @@
+# A second reading of the tests that changed
+
+Subject: Tests. Status: current.
+
+A model read every line that was removed from a test between 1c6b65fe and 16d388cd, and what took its place. It ran only `OrdinaryFleetsTest`. [Earlier readings](weakened-tests.md) cover the releases before.
+
+## Restored
+
+`OrdinaryFleetsTest.theEngineGuessesAtNothing` could no longer fail. `Offline.judge` had begun to take the engine's outcome on each tick, so the test found it empty at the end.
+It now collects every outcome, and requires that some of them name a mending, which shows that it sees them. Both workloads pass, so no guess had been hidden.
+
+## Objections that stand
+
+| Test | What got weaker | What would restore it |
+|---|---|---|
+| `HiddenGapTest` | A recording may hold 7 positions while its rest is refused, where it held none. The rule changed on purpose, and the test now has stragglers, of which none may be late | A count of the heap for many such devices in the engine's own tests. Now only `AbuseIT` has one |
+| `TrackSorterTest` | It went with its class. `PositionHeadTest` has 200,000 devices of one bin, but only two of one rank | A case with many chosen ids of one rank, and a limit on its work |
+| `PlannerTest` | The new test of an overload no longer asserts that a drain goes on | That assertion, under the new scopes |
+
+## Accepted
+
+| Test | The change | Why |
+|---|---|---|
+| `UnobservedTest` | Two bursts of 20 give one loss, where they gave two | [The rule changed](bugs/pauses-between-long-bursts-are-unobserved.md), and new cases lie on either side of it |
+| `UploadTest` | The rows on either side of a loss stay in one part | It follows the new rule, though it tries fewer ways to part an upload |
+| `WrongClockTest` | A backlog that begins with equal rows need only have its visit's start named | That case is new. The old one was expected to fail, and now must give the exact alerts and no guess |
+| `TwinsTest` | Seed 102,181 may name a guess at a clock, if its twin names the same | It was expected to fail before |
+| `RolesTest` | The test of a warm standby under overload is gone | So is that behaviour |
+| `PlannerSimulation` | Its nodes have been up for 600 s in place of 60 | It is a setting of the fixture, and no limit |
+| `ReferenceModel` | It waits at small gaps | So does the engine now |
+| `Administrator` | It confirms the disks only when asked | That is stricter |
+
+`MembershipTest`, `WitnessesTest`, `JourneyTest`, `WorkdayTest`, `NamingTest`, `SimulationTest`, `ParkedTest`, `SpeedingTest`, `ShardsTest`, `MoveMemoryTest`, `BackupTest`, `LongIdsTest` and `TogetherIT` are as strict as before, or stricter. The other changes follow renamings.
+
+## Not read by another
+
+The reader wrote the changes to `EntryPackingTest`, `RowPackerTest`, `AllowancesTest`, `PeerLinkTest`, `UnfinishedSegmentsTest`, `FlatObjectsTest`, `SchedulerTest`, `CostsIT` and `OrdinaryFleetsTest`. The first was rewritten for [the batch](one-batch.md), and most needs a second reading.
