@@ -15,7 +15,6 @@ It now collects every outcome, and requires that some of them name a mending, wh
 |---|---|---|
 | `HiddenGapTest` | A recording may hold 7 positions while its rest is refused, where it held none. The rule changed on purpose, and the test now has stragglers, of which none may be late | A count of the heap for many such devices in the engine's own tests. Now only `AbuseIT` has one |
 | `TrackSorterTest` | It went with its class. `PositionHeadTest` has 200,000 devices of one bin, but only two of one rank | A case with many chosen ids of one rank, and a limit on its work |
-| `PlannerTest` | The new test of an overload no longer asserts that a drain goes on | That assertion, under the new scopes |
 
 ## Accepted
 

@@ -174,6 +174,20 @@ class PlannerTest {
   }
 
   @Test
+  void underOverloadADrainGoesOn() {
+    PlannerSimulation cluster = new PlannerSimulation(3, 6, _ -> "").settle();
+    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.SPREAD)).isEmpty();
+    Member drained = cluster.members.getFirst();
+
+    cluster.setState(drained, Member.State.DRAINING);
+
+    assertThat(Planner.plan(cluster.view, cluster.health, Planner.Scope.SPREAD))
+        .anyMatch(
+            next ->
+                next.replicas().contains(drained.id()) && !next.wanted().contains(drained.id()));
+  }
+
+  @Test
   void splitsWaitForAnOverloadToEndButNotForEver() {
     Overload overload = new Overload(0);
     long second = 1_000_000_000L;
