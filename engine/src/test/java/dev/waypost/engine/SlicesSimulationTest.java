@@ -161,6 +161,8 @@ class SlicesSimulationTest {
         assertThat(replicas.stream().map(each -> each.engine.digest()).distinct())
             .as("at second %d", second)
             .hasSize(1);
+        assertThat(last.engine.count(Counter.HELD))
+            .isEqualTo(replicas.getFirst().engine.count(Counter.HELD));
         assertThat(last.engine.operatorsBehind())
             .isEqualTo(replicas.getFirst().engine.operatorsBehind());
       }
