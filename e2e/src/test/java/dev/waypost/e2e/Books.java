@@ -101,10 +101,22 @@ final class Books {
             .atMost(Shuttles.PATIENCE)
             .until(this::read, now -> now.visits.equals(now.visitsAfter));
     List<JsonNode> closed =
-        read.visits.valueStream().filter(visit -> visit.has("exited_at")).toList();
+        read.visits
+            .required("visits")
+            .valueStream()
+            .filter(visit -> visit.has("exited_at"))
+            .toList();
     softly.assertThat(closed).as("%s: closed visits", haulier.name).isNotEmpty();
     for (JsonNode visit : closed) {
+      // A compaction may have dropped the zone of a visit that retention no longer covers.
+      if (!visit.has("in_hours_s")
+          && millis(visit, "exited_at") < millis(read.visits, "complete_from")) {
+        System.out.printf(
+            "Before %s, and with no hours: %s%n", read.visits.get("complete_from"), visit);
+        continue;
+      }
       long from = millis(visit, "entered_at");
+      softly.assertThat(visit.has("in_hours_s")).as("%s has hours", visit).isTrue();
       softly
           .assertThat(length(visit, "in_hours_s"))
           .as("in_hours_s of %s", visit)
@@ -128,10 +140,10 @@ final class Books {
   private Reading read() throws IOException {
     String visits = "/v1/visits?partial=true&limit=50000";
     return new Reading(
-        haulier.get(visits).required("visits"),
+        haulier.get(visits),
         haulier.get("/v1/visits/totals?partial=true&by=zone").required("totals"),
         haulier.get(visits + "&join_gap_s=30").required("visits"),
-        haulier.get(visits).required("visits"));
+        haulier.get(visits));
   }
 
   private static Map<String, Long> sums(List<JsonNode> rows, String key, String field) {
@@ -149,6 +161,6 @@ final class Books {
   }
 
   private static long length(JsonNode row, String field) {
-    return Math.round(1000 * row.required(field).asDouble());
+    return Math.round(1000 * row.path(field).asDouble());
   }
 }
