@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.Fills;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
@@ -140,6 +141,7 @@ class ShardsTest {
 
   @Test
   void aStandbyWhoseNotesDifferFromTheOwnersCheckpointNoticesThat() {
+    finishUpgrade();
     NodeId standby = judgingStandby();
     cluster.replica(cluster.owner(FIRST), FIRST).putNote("sink", new byte[] {7}).join();
     checkpointOn(standby);
@@ -263,7 +265,14 @@ class ShardsTest {
     assertThat(save).doesNotExist();
   }
 
+  /// For what needs the latest rules. A run at an earlier level then tests an upgraded shard.
+  private void finishUpgrade() {
+    cluster.control.commit(Level.raise(cluster.control.view(), List.of(Level.KNOWN)));
+    drive(3);
+  }
+
   private Path awaitSave(NodeId owner) {
+    finishUpgrade();
     Path save = cluster.nodes.get(owner).raft().folder(FIRST).resolve("save");
     cluster.replica(owner, FIRST).checkpoint().join();
     drive(130);
