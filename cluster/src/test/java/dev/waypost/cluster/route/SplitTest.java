@@ -10,6 +10,7 @@ import dev.waypost.chaos.FaultyDisk;
 import dev.waypost.chaos.FaultyDisk.Loss;
 import dev.waypost.chaos.SyncAgent;
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.shard.Shard;
@@ -60,6 +61,8 @@ class SplitTest {
   @Test
   void theOwnerHandsItsSlicesOverAsTheyAreOnceEveryFollowerHasACheckpoint() throws IOException {
     start(12_000);
+    // With `-Dwaypost.level`, the shard has got its devices under older rules, in one engine.
+    cluster.control.commit(Level.raise(cluster.control.view(), List.of(Level.KNOWN)));
     NodeId owner = cluster.owner(FIRST);
     await().until(() -> tickedSlices(cluster.replica(owner, FIRST)).size() == 8);
     List<Engine> before = slicesOf(cluster.replica(owner, FIRST));
@@ -111,7 +114,8 @@ class SplitTest {
     }
     start(1_200);
     Shards owner = cluster.nodes.get(cluster.owner(FIRST)).shards();
-    assertThat(slicesOf(owner.local(FIRST))).hasSizeGreaterThan(3);
+    boolean isUpgraded = Level.of(cluster.control.view()) == Level.KNOWN;
+    assertThat(slicesOf(owner.local(FIRST))).hasSizeBetween(isUpgraded ? 4 : 1, isUpgraded ? 8 : 1);
 
     IDS.forEach(id -> disks.get(id).hangAfter(syncs + IDS.indexOf(id)));
     CompletableFuture<Void> split = owner.split(FIRST, slot);
