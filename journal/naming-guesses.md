@@ -77,7 +77,7 @@ At first a trip counted as named if any stretch of it was, and `JourneyTest` and
 | Journey 61000499 | The position that was lost at a step of a late backlog's clock lay 5 s outside the name | The stretch reaches beyond both ends, since what is missing may be by either clock |
 | Journey 383, held up | A clock went back 15 s just after an outage. Our delay lengthened the wait, so two live positions were taken for the outage's last, and nothing was named | The check for a short clock also takes a step that is off the beat and leaves no time for the way |
 
-The first version of that check named a short run that came at its own pace, after the position that it is put before. No sound trip of the generators does that, but a live device whose positions are a few seconds late does, and `TogetherIT` then had a sound truck named. Only the step after shows two clocks.
+The first version of that check named a short run that came at its own pace, after the position that it is put before. No sound trip of the generators does that, but a live device whose positions are a few seconds late does, and `TogetherIT` then had a sound truck named. Only the step after shows two clocks. That step alone named a tracker which resends an old place between true ones, as `CasesTest` showed, so the run must also have come at more than one moment. Asking that it came after that position instead lost journey 383, whose next position came last.
 Keeping those two positions apart from the one that they seemed to lead up to did not mend journey 383. Runs that are in order of time never reach the search, and a rule to send them there would have been one more special case.
 
 ## Garbled runs

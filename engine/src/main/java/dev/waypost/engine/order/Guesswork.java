@@ -25,7 +25,11 @@ record Guesswork(World world) {
     long stepMillis = link.stepMillis();
     if (position.byTime) {
       boolean goesBack = stepMillis < 0 && -stepMillis < Neighbours.WILD_MILLIS;
-      if ((goesBack || Trail.isTooSoon(front, position, rhythm))
+      // What came at one moment has no rows of two clocks, so a jump from it is only a glitch.
+      boolean mayMixClocks =
+          front.arrivedAt - front.firstArrivedAt >= Rhythm.BURST_MILLIS
+              && Trail.isTooSoon(front, position, rhythm);
+      if ((goesBack || mayMixClocks)
           && rhythm.missingIn(front.toMillis - front.fromMillis) + 2 < Patience.RELAPSE_POSITIONS) {
         name(device, Guess.Cause.ORDER, front.times(), position);
       }
