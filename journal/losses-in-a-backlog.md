@@ -47,4 +47,6 @@ The whole of `storm` at scale 0.02 gives as many alerts as before, with no wrong
   I first blamed the position that opened the gap, and then runs that were not plain. The cure was to keep the long wait while any two held runs meet with nothing missing between them.
   The same trip with no loss would presumably go wrong unnamed. That was not tried.
 - Seeds 1 to 1,300 of `theEngineAgreesWithTheReferenceModel` had four mismatches, none among those that CI runs. Seeds 415 and 711 failed with this rule off too, and 711 has since been fixed.
-  Seeds 590 and 1074 fail only with it on, at alerts that lie in no outage. In 1074 only the noise differs, by a metre. In 590 the engine counts a mended gap as observed, and the model does not. Neither was traced further.
+  Seed 590 fails only with it on: the engine counts a mended gap as observed, and the model does not.
+- In seed 1074 only one exit's noise differed, by a metre, and I took that for harmless. It was a fault of this rule, seven minutes earlier. A straggler made the search leave a held position out of the line for a moment, and the gap round it passed for a loss whose wait was over.
+  A gap is now no loss while any held run lies in it.

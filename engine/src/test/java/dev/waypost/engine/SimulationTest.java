@@ -129,6 +129,11 @@ class SimulationTest {
   }
 
   @Test
+  void aStragglerAmidAShuffledBacklogMakesNoHeldPositionSeemLost() {
+    compareWithModel(1_074);
+  }
+
+  @Test
   void aStragglerBeginsNoEpoch() {
     forEach(
         LongStream.of(781_947, 782_413, 5_002_117, 5_004_841), SimulationTest::compareWithModel);

@@ -149,7 +149,19 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
   /// that, so they must be in no doubt.
   boolean isLoss(Run front, Link link) {
     Run next = line.getFirst();
-    return next.gap.isLoss(link) && (!next.byTime || onlyGapsPart(front, ledger.nearest()));
+    return next.gap.isLoss(link)
+        && !holdsAnyBetween(front, next)
+        && (!next.byTime || onlyGapsPart(front, ledger.nearest()));
+  }
+
+  /// A search may leave such a run out of the line for a moment.
+  private boolean holdsAnyBetween(Run front, Run next) {
+    for (Run run : ledger.held.near(next)) {
+      if (run.firstSeq > front.lastSeq && run.lastSeq < next.firstSeq) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean onlyGapsPart(Run front, List<Run> runs) {
