@@ -31,6 +31,23 @@ It now collects every outcome, and requires that some of them name a mending, wh
 
 `MembershipTest`, `WitnessesTest`, `JourneyTest`, `WorkdayTest`, `NamingTest`, `SimulationTest`, `ParkedTest`, `SpeedingTest`, `ShardsTest`, `MoveMemoryTest`, `BackupTest`, `LongIdsTest` and `TogetherIT` are as strict as before, or stricter. The other changes follow renamings.
 
+## New tests whose first bounds failed, and the last changes
+
+These were read as they stood at 80e4dd1a, and not run. The first bounds of the new tests were never committed, so only the present ones could be judged.
+
+| Test | Does it test what its name claims? |
+|---|---|
+| `AdmissionTest`, a catch-up of 20 s in place of 10 | Yes. Its names claim no time for that, and the simulated compiler alone takes 15 s. The limit of 1.5 s on a position's wait is the claim, and is asserted. The 20 s were fitted to the result, so they only guard against a regression |
+| `AdmissionTest`, its control | Partly. The storm is compared with followers that obey at once, and must leave a fifth less. The return at three quarters of the cores has no control, so nothing shows that it would fail without admission |
+| `RehearsalTest` | Partly. Over 1,000 alerts show that vehicles come and go, but one total cannot show "wherever those lie": the depot alone might give them. It needs a count for the pole and the date line |
+| `PlannerTest`, the late machine of 24 | Yes. It must own fewer than its even share of two, and nothing may move for 20 more rounds. It would also pass if that machine lost both shards |
+| `ReferenceModel` | Yes, and it is stricter. A plain straggler beside a correction was exempt, and now must be mended or lie in a reported stretch. Its rule for small gaps repeats the engine's, so it shows agreement and not that the rule is right |
+| `TwinsTest`, its excuses | Yes, and it is stricter. Fourteen seeds may name nothing, and the four that may are listed |
+| `TwinsTest`, seed 102,181 | Yes. The visits must equal the twin's before any name is looked at, and the one name must be the twin's |
+| `CasesTest` | Yes. No case changed. The engine was mended instead, by naming fewer jumps, and that rule has no test in the engine's own module |
+| `ShardsTest`, `SplitTest` | Yes at the newest level. In the stage `upgrading` some now raise the level first, so they test an upgraded shard and not the older rules |
+| `Books`, of `TogetherIT` | It is weaker. A visit from before `complete_from` may lack its hours, and nothing requires that any visit be left to check. A missing length now counts as 0 in the sums, where it failed |
+
 ## Not read by another
 
 The reader wrote the changes to `EntryPackingTest`, `RowPackerTest`, `AllowancesTest`, `PeerLinkTest`, `UnfinishedSegmentsTest`, `FlatObjectsTest`, `SchedulerTest`, `CostsIT` and `OrdinaryFleetsTest`. The first was rewritten for [the batch](one-batch.md), and most needs a second reading.
