@@ -134,6 +134,11 @@ class SimulationTest {
   }
 
   @Test
+  void aRepeatFromBeforeAPositionWithNoFixIsNoNeighbourOfItsGap() {
+    compareWithModel(590);
+  }
+
+  @Test
   void aStragglerBeginsNoEpoch() {
     forEach(
         LongStream.of(781_947, 782_413, 5_002_117, 5_004_841), SimulationTest::compareWithModel);

@@ -26,12 +26,16 @@ final class Gaps {
     /// Whether the row just before was the last of one run, and only a few are missing up to the
     /// position's own.
     boolean passesUp(Run lower, Run own, Costs costs) {
-      return previousMillis == lower.toMillis && areNear(lower, own, costs);
+      return previousMillis == lower.toMillis
+          && lower.toSeq == lower.lastSeq
+          && areNear(lower, own, costs);
     }
 
     /// The same where that row was the first of a later run.
     boolean passesDown(Run upper, Run own, Costs costs) {
-      return previousMillis == upper.fromMillis && areNear(own, upper, costs);
+      return previousMillis == upper.fromMillis
+          && upper.fromSeq == upper.firstSeq
+          && areNear(own, upper, costs);
     }
 
     private boolean areNear(Run lower, Run upper, Costs costs) {
