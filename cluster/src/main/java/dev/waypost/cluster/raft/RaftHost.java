@@ -128,12 +128,17 @@ public final class RaftHost implements AutoCloseable {
   public void found(String name, List<Voter> founders, Voter self, Seed seed) throws IOException {
     if (!replicaFolder(name).exists()) {
       ReplicaFolder draft = draft(name);
-      draft.format(new Identity(self.incarnation(), founders));
-      CheckpointFile.write(
-          draft.checkpoint(),
-          new CheckpointFile.Header(SEED, VoterChanges.entry(SEED, founders)),
-          seed.prepare(draft.root()));
-      DurableFiles.move(draft.root(), folder(name));
+      try {
+        draft.format(new Identity(self.incarnation(), founders));
+        CheckpointFile.write(
+            draft.checkpoint(),
+            new CheckpointFile.Header(SEED, VoterChanges.entry(SEED, founders)),
+            seed.prepare(draft.root()));
+        DurableFiles.move(draft.root(), folder(name));
+      } catch (IOException | RuntimeException e) {
+        DurableFiles.deleteTree(draft.root()); // No erasure looks there.
+        throw e;
+      }
     }
   }
 

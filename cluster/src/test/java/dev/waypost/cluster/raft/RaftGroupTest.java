@@ -631,6 +631,27 @@ class RaftGroupTest {
     }
   }
 
+  @Test
+  void aFoundingThatFailsLeavesNoFiles() {
+    RaftHost host = group.node(A).host();
+    Voter self = Voter.founder(A);
+
+    assertThatThrownBy(
+            () ->
+                host.found(
+                    "child",
+                    List.of(self),
+                    self,
+                    folder -> {
+                      Files.writeString(folder.resolve("segment"), "positions");
+                      throw new IOException("the disk is full");
+                    }))
+        .hasMessage("the disk is full");
+
+    assertThat(host.directory().resolve("passing")).isEmptyDirectory();
+    assertThat(host.folder("child")).doesNotExist();
+  }
+
   /// The save may hold what an erasure has taken out of that checkpoint.
   @Test
   void aSaveIsGoneBeforeAnInstalledCheckpointIsShown() throws IOException {
