@@ -17,6 +17,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Lone positions that others bear out](lone-positions-that-are-not-wild.md) | Current |
 | [Looking up each position that may be a copy](looking-up-each-position.md) | Current |
 | [Telling a replay from a clock that was set back](looking-up-replays.md) | Current |
+| [A position that a backlog has lost is a small gap](losses-in-a-backlog.md) | Current |
 | [Telling users what a clock leaves in doubt](marks-of-doubt.md) | Current |
 | [The order stage names its guesses](naming-guesses.md) | Current |
 | [Old or new: counters and clocks that go wrong](old-or-new.md) | Superseded by [runs-and-holes](runs-and-holes.md) |
@@ -71,12 +72,17 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 
 | Entry | Status |
 |---|---|
+| [Testing shapes in the look-ahead gains nothing](answers-in-the-look-ahead.md) | Current |
 | [Laying out four million devices](engine-memory.md) | Current |
 | [Episodes in flat cells](flat-episodes.md) | Current |
 | [Look-ups that filled the heap](look-ups-that-filled-the-heap.md) | Current |
 | [What one judgment of live traffic costs](one-judgment.md) | Current |
 | [The ordinary position: a third off, and no single cause](ordinary-positions.md) | Current |
 | [Devices' pasts on disk](pasts-on-disk.md) | Current |
+| [Positions that keep step go by their number](positions-in-step.md) | Current |
+| [Pasts that rest](resting-pasts.md) | Current |
+| [A shard is judged in slices](slices.md) | Current |
+| [One form for a shard's state, packed in one pass](state-in-one-form.md) | Current |
 | [A backlog's rows skip the sorting](uploads.md) | Current |
 
 ## Visits and recomputing
@@ -108,15 +114,19 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 
 | Entry | Status |
 |---|---|
+| [A fast start](a-fast-start.md) | Current |
 | [A standby writes the devices of a checkpoint itself](a-standby-writes-its-own-devices.md) | Current |
-| [A cold start, and what did not shorten it](cold-start.md) | Current |
+| [A cold start, and what did not shorten it](cold-start.md) | Superseded by [a-fast-start](a-fast-start.md) |
 | [Resting standbys are deleted](deleting-resting-standbys.md) | Current |
 | [A living majority must get a leader](elections.md) | Current |
 | [An owner, a standby and a keeper](fixed-roles.md) | Current |
 | [Judging once: hand-offs to the standby's memory](hand-offs.md) | Superseded by [deleting-resting-standbys](deleting-resting-standbys.md) |
 | [Liveness apart from load](liveness.md) | Current |
 | [Undoing the loss after a disk went back](overruled-entries.md) | Current |
+| [Owners get the cores](owners-first.md) | Current |
 | [The replicated log: Ratis, with our own transport and checkpoints](replicated-log.md) | Current |
+| [Saves between checkpoints, and fewer checkpoints for keepers](saves.md) | Current |
+| [A split hands its slices over](splits.md) | Current |
 | [A stale owner cannot alert, because it cannot commit](stale-owners.md) | Current |
 | [Knowing what is on disk](what-is-on-disk.md) | Current |
 | [Followers rest on a busy shard](who-evaluates.md) | Superseded by [fixed-roles](fixed-roles.md) |
@@ -160,6 +170,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [History in a bucket](history-in-a-bucket.md) | Current |
 | [How history is laid out on disk](history-layout.md) | Current |
 | [History is coded once, and merged without coding it again](history-once.md) | Current |
+| [Alert segments have indexes, for reviews and for reads that used to scan](indexes-of-alerts.md) | Current |
 | [Saying that a period is no longer whole](periods-cut-by-retention.md) | Current |
 | [The position archive: one bit stream per device, coded when a segment is written](position-archive.md) | Current |
 
@@ -171,6 +182,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Data lost at the edges](edges-that-lose-data.md) | Current |
 | [A feed cursor that is short at any size, with nothing stored](feed-cursor.md) | Current |
 | [An OpenAPI file that clients can be generated from](generated-clients.md) | Current |
+| [Hours, groups, totals and shared sites are worked out at read time](hours-groups-and-totals.md) | Current |
 | [Where the list of malformed messages lives](malformed-list.md) | Current |
 | [Making a sink cost what it delivers](many-sinks.md) | Current |
 | [What a sink holds while its receiver fails](pages-of-sinks.md) | Current |
@@ -190,8 +202,13 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [What a byte costs between the socket and the engine](byte-cost.md) | Current |
 | [What a row costs outside the engine](decode-once.md) | Current |
 | [What an entry costs: batch interval, shard count and the collector](entry-cost.md) | Current |
+| [The newest positions lie in bins of words, whose memory is used again](head-in-bins.md) | Current |
 | [Many small senders](many-small-senders.md) | Current |
+| [One batch for the log, the engine and the history](one-batch.md) | Current |
+| [One position a message](one-position-a-message.md) | Current |
 | [Packing the rows of a log entry](packed-entries.md) | Current |
+| [A shard's watch brings the alerts with it, and readers ask a few at a time](pushing-alerts.md) | Current |
+| [Reading senders at the owners' turn](reading-on-the-turn.md) | Current |
 | [Passing over a row without decoding it](row-ends.md) | Current |
 | [What each way in costs](ways-in.md) | Current |
 | [What a node pays at any rate](what-a-node-pays.md) | Current |
@@ -206,10 +223,12 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [What the fixes of 0.6.0 cost](cost-of-the-fixes-of-0.6.0.md) | A record of runs |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | A record of runs |
 | [What the new order stage and corrected visits cost](cost-of-the-new-order-stage.md) | A record of runs |
+| [Kills, returns, restarts and the storm on three machines](disasters-on-three-machines.md) | A record of runs |
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | A record of runs |
 | [The figures of 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md) | A record of runs |
 | [The runs behind the figures of 0.4.0](figures-of-0.4.0.md) | A record of runs |
 | [All three disasters on three small machines](full-scale.md) | A record of runs |
+| [The main number after the first rebuild](main-number-of-0.6.0.md) | A record of runs |
 | [The main number: where 0.2.0 stands, and why](main-number.md) | A record of runs |
 | [From 6 to 100 machines: what held, and what did not](many-nodes.md) | A record of runs |
 | [How the benchmark measures](measuring.md) | Current |
@@ -219,11 +238,13 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [A fleet that misbehaves](rough-workload.md) | Current |
 | [A simulator that stores nothing, and a truth that can be argued with](simulator-and-truth.md) | Current |
 | [Two figures that looked like held positions](two-misleading-figures.md) | A record of runs |
+| [Where the time of the main job goes](where-the-time-goes.md) | A record of runs |
 
 ## Tests
 
 | Entry | Status |
 |---|---|
+| [A second reading of the tests that changed](a-second-reading-of-changed-tests.md) | Current |
 | [A second checker, written from the documentation](black-box-audit.md) | Current |
 | [How long CI takes](ci-time.md) | Current |
 | [A fault test that uses every feature at once](every-feature-at-once.md) | Current |
@@ -242,13 +263,11 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 [bugs/](bugs/) has a file for each. These are open:
 
 - [Two reads can look into every object of the archive](bugs/archive-is-read-whole.md)
-- [a bad first fix splits a long stay whose places have four decimals and no noise](bugs/bad-first-fix-splits-a-stay-of-four-decimals.md)
 - [A busy catalog runs out of numbers](bugs/busy-catalog-runs-out-of-numbers.md)
 - [A busy node corrects single late positions up to an hour late](bugs/busy-node-corrects-late.md)
 - [A compaction stopped all shards at once](bugs/compaction-stops-all-shards.md)
 - [delays that no simulation shows](bugs/delays-that-no-simulation-shows.md)
 - [No budget counted the dossiers](bugs/dossiers-are-not-counted.md)
-- [a visit amid rows that equal a later clock's has no alerts](bugs/equal-rows-of-two-clocks-hide-a-visit.md)
 - [A run of erasures stopped a webhook, and flooded it with repeats](bugs/erasures-starve-webhook.md)
 - [in an upgrade, a fault can decide which release's rules judge a backlog](bugs/fault-in-upgrade-changes-a-backlogs-rules.md)
 - [A device first heard at a high `seq` got no late visits from before that](bugs/first-heard-has-no-late-visits.md)
@@ -264,12 +283,11 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [Stalled MQTT uploads held up live positions](bugs/mqtt-stalled-uploads-stop-live-positions.md)
 - [history that is already past a new retention of under 8 hours stays too long](bugs/new-retention-keeps-old-history.md)
 - [A revoked key read and sent positions through a node that had just thawed](bugs/ops-revoked-key-reads-through-thawed-node.md)
-- [with no `seq`, the pauses between long or uneven bursts count as unobserved](bugs/pauses-between-long-bursts-are-unobserved.md)
-- [a feed that is timed by its polls hides speeding of under a third](bugs/polled-feed-hides-slight-speeding.md)
-- [A few seeded stories differ from their twins](bugs/rare-stories-differ-from-their-twins.md)
 - [A removal's episode tells the erased visit's zone](bugs/removal-tells-erased-zone.md)
 - [A restore stops when its backup is replaced](bugs/restore-stops-when-backup-is-replaced.md)
+- [Two rows that came again were put into an outage, and the track was named](bugs/retried-rows-are-named-as-another-clock.md)
 - [an operator that is held up holds up the others on a shared Java sender](bugs/shared-sender-holds-up-other-operators.md)
 - [Over slow links a large post failed on every try, and was stored again each time](bugs/slow-link-large-post-always-503.md)
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)
+- [with no `seq`, two gaps in a row hide a third](bugs/two-gaps-become-the-usual-interval.md)
 - [a very wide or an unnamed gateway holds up other operators' waits](bugs/wide-or-unnamed-gateway-holds-up-others.md)

@@ -106,7 +106,10 @@ final class Books {
             .valueStream()
             .filter(visit -> visit.has("exited_at"))
             .toList();
-    softly.assertThat(closed).as("%s: closed visits", haulier.name).isNotEmpty();
+    softly
+        .assertThat(closed)
+        .as("%s: closed visits", haulier.name)
+        .anyMatch(visit -> visit.path("in_hours_s").asDouble() > 0);
     for (JsonNode visit : closed) {
       // A compaction may have dropped the zone of a visit that retention no longer covers.
       if (!visit.has("in_hours_s")
@@ -161,6 +164,7 @@ final class Books {
   }
 
   private static long length(JsonNode row, String field) {
-    return Math.round(1000 * row.path(field).asDouble());
+    JsonNode seconds = field.equals("in_hours_s") ? row.path(field) : row.required(field);
+    return Math.round(1000 * seconds.asDouble());
   }
 }
