@@ -20,3 +20,5 @@ Against the median of 154,128 that 0.5.0 had [on other seeds](cost-of-the-fixes-
 
 The wrong guess was that [the profile's](where-the-time-goes.md) factor of two would show here. Much of it came from small heaps, on which the old build spilled its devices' pasts and collected all the time. These runs have large heaps.
 The new build also does better there, with 231,000 on three nodes of four cores, than here, where each node sees all 32 cores. That is another machine, so the cause is not shown, but threads that are sized by the cores are the first thing to look at.
+
+The alert of 51 s is untraced, as that run's logs were not kept. Seed 7206 was run again on another machine with 17d50a04, and its first ten seconds had a p99 of 1.6 s and the rest 0.2 s. So the seed does not cause it.
