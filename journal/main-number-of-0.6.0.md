@@ -21,4 +21,9 @@ Against the median of 154,128 that 0.5.0 had [on other seeds](cost-of-the-fixes-
 The wrong guess was that [the profile's](where-the-time-goes.md) factor of two would show here. Much of it came from small heaps, on which the old build spilled its devices' pasts and collected all the time. These runs have large heaps.
 The new build also does better there, with 231,000 on three nodes of four cores, than here, where each node sees all 32 cores. That is another machine, so the cause is not shown, but threads that are sized by the cores are the first thing to look at.
 
-The alert of 51 s is untraced, as that run's logs were not kept. Seed 7206 was run again on another machine with 17d50a04, and its first ten seconds had a p99 of 1.6 s and the rest 0.2 s. So the seed does not cause it.
+## The alert of 51 s
+
+I first took it for a cold start. But seed 7206 gave the very same 51,199 ms on another machine, with 17d50a04, while the cold first seconds took 2.0 s at most.
+It is one group of alerts, whose deciding position was due in second 53, and that second's p99 was 174 ms. So one device's positions make the engine wait, where 0.5.0 did not.
+That fits a gap which is given an outage's 60 s in place of 3 s, but the device and the rule are not yet known. To find the device, have `AlertTimer.timePosition` print any prompt alert that takes over 10 s.
+The 12 s of seed 7205 may be of the same kind, or the host's.
