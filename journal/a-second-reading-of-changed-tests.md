@@ -51,3 +51,6 @@ These were read as they stood at 80e4dd1a, and not run. The first bounds of the 
 ## Not read by another
 
 The reader wrote the changes to `EntryPackingTest`, `RowPackerTest`, `AllowancesTest`, `PeerLinkTest`, `UnfinishedSegmentsTest`, `FlatObjectsTest`, `SchedulerTest`, `CostsIT` and `OrdinaryFleetsTest`. The first was rewritten for [the batch](one-batch.md), and most needs a second reading.
+
+`TakeoverCostTest` was changed after these readings. It failed in one run of five, since its follower had never begun to judge: a node now takes on no standby of a busy shard in its first 12 s,
+and the test's load raced with the first order. It now waits for the standby before it sends, and its bounds are the same. It then passed 14 times in 14.

@@ -52,7 +52,7 @@ alerts and pauses with the reason. Dropping at once would make a short outage of
   user's putting it back in the meantime, so it now does that only for restored orders.
 - I expected every listed visit to have its zone's hours. In the combined fault test one had none, just after a compaction. With a `--backlog` of
   1 s, visits to jobs are logged up to 45 s after their ends, and so outlast their zones by that long. Tags and properties have always gone the same
-  way. The test now requires hours of every visit from `complete_from` on. That cause fits the saved feeds, but the failing visit was not printed, and the next run had none.
+  way. The test now requires hours of every visit from `complete_from` on. A later run printed eight or more such visits, all to jobs and all from before `complete_from`.
   The full cure is a horizon that goes by the earliest end of any kept visit.
 
 ## Left open

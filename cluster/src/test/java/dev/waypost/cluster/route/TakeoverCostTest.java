@@ -35,6 +35,8 @@ class TakeoverCostTest {
     try (var cluster = new TestShards(directory)) {
       IDS.forEach(id -> cluster.zones(id).add("yard", 22));
       NodeId first = cluster.owner(FIRST);
+      // A node that has just started takes on no standby of a shard that is busy already.
+      await().until(() -> IDS.stream().anyMatch(id -> standbys(cluster, id) > 0));
       for (int seq = 1; seq <= ENTRIES; seq++) {
         send(cluster, seq);
       }
@@ -76,6 +78,10 @@ class TakeoverCostTest {
         .ignoreExceptions()
         .untilAsserted(
             () -> cluster.any().append(SlotRange.ALL, seq, 0, Origin.anonymous(0), entry).join());
+  }
+
+  private static double standbys(TestShards cluster, NodeId id) {
+    return cluster.nodes.get(id).metrics().get("waypost.shard.standbys").gauge().value();
   }
 
   private static long applied(TestShards cluster, NodeId id) {
