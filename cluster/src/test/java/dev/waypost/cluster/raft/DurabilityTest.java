@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,9 +82,18 @@ class DurabilityTest {
     await().until(() -> group.write(first, 0).join() == null && Files.exists(save));
     Path draft = DurableFiles.draftOf(save);
     first.stallSyncs(50);
+    // A write takes as long as a draft lasts, so the draft is also looked for during one.
+    var writing = new AtomicReference<CompletableFuture<?>>(group.write(first, 0));
     await()
         .pollInterval(Duration.ofMillis(1))
-        .until(() -> group.write(first, 0).join() == null && Files.exists(draft));
+        .until(
+            () -> {
+              if (writing.get().isDone()) {
+                writing.get().join();
+                writing.set(group.write(first, 0));
+              }
+              return Files.exists(draft);
+            });
 
     group.cutPower(List.of(first), loss, new Random(1));
     group.heal();
