@@ -1,6 +1,7 @@
 package dev.waypost.cli;
 
 import static dev.waypost.cli.InProcessNodes.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -206,6 +207,31 @@ class BucketTest {
       assertThat(store.replace("list", first, new byte[4])).isFalse();
       assertThat(store.read("list", 0, 10)).hasSize(3);
     }
+  }
+
+  /// A bucket has no empty folders, so its folder of files goes with the last of them.
+  @Test
+  void aPlaceThatHasLostEveryFileButItsListIsMended() throws Exception {
+    Path saved = folder.resolve("saved");
+    try (var nodes = new InProcessNodes(folder.resolve("old"), 1)) {
+      fill(nodes, "dock", "van");
+      assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+      DurableFiles.deleteTree(saved.resolve("backup-files"));
+
+      InProcessNodes.Outcome next = nodes.run("backup", saved.toString());
+
+      assertThat(next.exitCode()).as(next.err()).isZero();
+    }
+    try (var nodes = new InProcessNodes(folder.resolve("new"), 1, new FolderStore(saved))) {
+      assertThat(nodes.get("positions?format=json&device=van").path("positions")).hasSize(1);
+    }
+  }
+
+  @Test
+  void anotherProgramsFileWithTheNameOfTheListIsLeftAlone() throws Exception {
+    bucket.write("backup.json", out -> out.write("{\"photos\": 3}".getBytes(UTF_8)));
+    assertThatThrownBy(() -> BackupWriter.beginIn(bucket))
+        .hasMessageContaining("something other than a backup");
   }
 
   @Test

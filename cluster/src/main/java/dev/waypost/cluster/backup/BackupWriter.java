@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.cluster.objects.ObjectStore.Stat;
 import dev.waypost.model.DurableFiles.Content;
+import dev.waypost.model.UnknownFormatException;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.SegmentStream;
 import java.io.Closeable;
@@ -51,10 +52,11 @@ public final class BackupWriter implements Closeable {
     found = new HashMap<>(store.list(Backup.FILES));
   }
 
-  /// Finishing deletes unlisted files, so the place must hold nothing else.
+  /// Finishing deletes unlisted files, so the place must hold nothing else. A backup is known by
+  /// its list too, since a bucket keeps no folder that has lost all its files.
   public static BackupWriter beginIn(ObjectStore store) throws IOException {
     Set<String> top = store.list("").keySet();
-    if (!top.isEmpty() && !top.contains(Backup.FILES)) {
+    if (!top.isEmpty() && !top.contains(Backup.FILES) && !isListed(store)) {
       throw new IOException(store + " holds something other than a backup; give an empty folder");
     }
     Closeable claim = store.claim(Backup.FILES, LOCK).orElse(null);
@@ -67,6 +69,14 @@ public final class BackupWriter implements Closeable {
     } catch (IOException | RuntimeException e) {
       claim.close();
       throw e;
+    }
+  }
+
+  private static boolean isListed(ObjectStore store) throws IOException {
+    try {
+      return Backup.usableIn(store).isPresent();
+    } catch (UnknownFormatException _) {
+      return false;
     }
   }
 

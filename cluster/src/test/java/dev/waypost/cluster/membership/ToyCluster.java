@@ -89,9 +89,21 @@ final class ToyCluster implements AutoCloseable {
     addresses.set(node, TestPeers.freeAddress());
   }
 
+  /// Fails as soon as one of them does, since the others may wait for it for ever.
   ToyCluster start(int... nodes) {
-    Arrays.stream(nodes).mapToObj(this::startLater).toList().forEach(Peers::await);
+    var all = new CompletableFuture<Void>();
+    CompletableFuture<?>[] each =
+        Arrays.stream(nodes)
+            .mapToObj(node -> startLater(node).exceptionally(failure -> fail(all, failure)))
+            .toArray(CompletableFuture[]::new);
+    var _ = CompletableFuture.allOf(each).thenAccept(all::complete);
+    Peers.await(all);
     return this;
+  }
+
+  private static Void fail(CompletableFuture<Void> all, Throwable failure) {
+    all.completeExceptionally(failure);
+    return null;
   }
 
   NodeConfig config(int node) {

@@ -2,27 +2,17 @@ package dev.waypost.cluster.peer;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /// Nodes in one JVM that talk over real loopback connections.
 public final class TestPeers implements AutoCloseable {
-  /// Below Linux's ephemeral range, or an outgoing connection could take a stopped node's port.
-  private static final int LOWEST_PORT = 13_000;
-
-  private static final int PORTS = 2_000;
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORTS));
+  private static final ClaimedPorts PORTS = new ClaimedPorts();
 
   /// Its own, so that no node of another test can pass for one of these.
   private final PeerTls tls = PeerTls.of(JoinSecret.random());
@@ -32,17 +22,9 @@ public final class TestPeers implements AutoCloseable {
   private final Map<NodeId, Address> directory = new ConcurrentHashMap<>();
   private final List<Peers> started = new ArrayList<>();
 
-  /// An address whose peer port is free.
+  /// An address whose peer port is free, and which no other process that asks here will get.
   public static Address freeAddress() throws IOException {
-    for (int left = PORTS; left > 0; left--) {
-      int port = LOWEST_PORT + NEXT_PORT.getAndIncrement() % PORTS;
-      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return new Address("127.0.0.1", port - 2);
-      } catch (BindException _) {
-        // Another process has it.
-      }
-    }
-    throw new IOException("found no free port");
+    return new Address("127.0.0.1", PORTS.next() - 2);
   }
 
   /// Starts the node, or starts it again at a new address.
@@ -65,16 +47,7 @@ public final class TestPeers implements AutoCloseable {
 
   /// Starts a node that finds the others its own way.
   public Peers start(NodeId id, Function<NodeId, Optional<Address>> others) throws IOException {
-    for (int tries = 1; ; tries++) {
-      try {
-        return listen(id, freeAddress(), tls, others);
-      } catch (IOException e) {
-        // Another test may take a port between its being found and bound.
-        if (!(e.getCause() instanceof BindException) || tries == 10) {
-          throw e;
-        }
-      }
-    }
+    return listen(id, freeAddress(), tls, others);
   }
 
   private Peers listen(
