@@ -27,3 +27,5 @@ I first took it for a cold start. But seed 7206 gave the very same 51,199 ms on 
 It is one group of alerts, whose deciding position was due in second 53, and that second's p99 was 174 ms. So one device's positions make the engine wait, where 0.5.0 did not.
 That fits a gap which is given an outage's 60 s in place of 3 s, but the device and the rule are not yet known. To find the device, have `AlertTimer.timePosition` print any prompt alert that takes over 10 s.
 The 12 s of seed 7205 may be of the same kind, or the host's.
+
+[It was a late first position](bugs/late-first-position-begins-a-count.md), taken for a restart, and is fixed.

@@ -80,6 +80,21 @@ class HiddenGapTest {
     return trip;
   }
 
+  /// It cannot hold nothing: up to its first straggler, the recording below looks just the same.
+  @Test
+  void aRecordingHoldsOnlyItsLastThreeSecondsWhileItsRestIsRefused() {
+    Trip trip = Trip.nearA();
+    Random random = new Random(1);
+    long seq = 0;
+    for (int round = 0; round < 60; round++) {
+      seq += 5 + random.nextInt(50);
+      (round < 20 ? trip.seconds(1) : trip.storm(1))
+          .send(Trip.at(OUT, seq, Trip.START_MILLIS + (round - 120) * 30_000L));
+      assertThat(trip.count(Counter.HELD)).isLessThanOrEqualTo(round < 6 ? 5 : 3);
+    }
+    assertThat(trip.seconds(3).count(Counter.HELD)).isZero();
+  }
+
   /// A position comes each second. Every tenth is timed just before the last, at a skipped number.
   @Test
   void aRecordingLosesNoneAndHoldsNoMoreWhileItsRestIsRefused() {
@@ -93,7 +108,7 @@ class HiddenGapTest {
       millis += fills ? 0 : 30_000;
       (round < 20 ? trip.seconds(1) : trip.storm(1))
           .send(fills ? Trip.at(OUT, seq - 1, millis - 1_000) : Trip.at(OUT, seq, millis));
-      assertThat(trip.count(Counter.HELD)).isLessThanOrEqualTo(7);
+      assertThat(trip.count(Counter.HELD)).isLessThanOrEqualTo(round < 10 ? 7 : 6);
     }
     assertThat(trip.seconds(4).count(Counter.HELD)).isZero();
     assertThat(trip.count(Counter.LATE)).isZero();

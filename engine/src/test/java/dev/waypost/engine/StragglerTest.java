@@ -6,15 +6,19 @@ import static dev.waypost.engine.Trip.timeOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.model.Alert;
 import dev.waypost.model.CloseCall;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Mending.Stay;
 import dev.waypost.model.Position;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Positions that come a little after their wait.
 class StragglerTest {
@@ -35,6 +39,48 @@ class StragglerTest {
     assertThat(late.count(Counter.LATE)).isOne();
     assertThat(late.status().place()).isEqualTo(timely.status().place());
     assertThat(late.status().episodes()).isEqualTo(timely.status().episodes());
+  }
+
+  /// The truck is in the zone from its 31st position. Its very first comes at some moment before
+  /// that, and one or two that were due next are lost. No time is a whole second.
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "1, 2, 0", "1, 2, 40", "2, 1, 0", "2, 1, 40", "2, 2, 0", "3, 2, 40"})
+  void aFirstPositionThatComesLateBeginsNoNewCount(int firstHeard, int lostNext, double stride) {
+    for (int second = 25; second < 130; second++) {
+      Trip trip = Trip.nearA();
+      trip.timeMillis += 636;
+      List<Position> track = new ArrayList<>();
+      for (int i = 0; i < 35; i++) {
+        track.addAll(trip.record(i < 30 ? OUT.east(stride * (29 - i) + i * 7 % 5) : IN, 1));
+      }
+      int lost = second / 5 + 1;
+      trip.live(track.subList(firstHeard, lost)).seconds(second % 5).send(track.getFirst());
+      trip.live(track.subList(lost + lostNext, track.size()));
+
+      assertThat(trip.count(Counter.RESTARTS)).as("at second %d", second).isZero();
+      assertThat(trip.alerts()).as("at second %d", second).map(Alert::seq).containsExactly(31L);
+    }
+  }
+
+  /// The truck stands, and drives out at its tenth position. By its place, the late first one could
+  /// as well be the seventh, which is lost.
+  @Test
+  void norDoesItWhenTheTruckSetsOffJustAfter() {
+    int[] east = {0, 0, 1, -3, 1, 0, 2, -10, -47, -102, -177};
+    int[] north = {0, -2, -3, 2, 2, 2, 3, -10, -44, -99, -175};
+    Trip trip = Trip.nearA();
+    trip.timeMillis += 3_636;
+    List<Position> track = new ArrayList<>();
+    for (int i = 0; i < east.length; i++) {
+      track.addAll(
+          trip.record(new Trip.Place(IN.lon(), IN.lat() + north[i] / 111_320.0).east(east[i]), 1));
+    }
+    trip.live(track.subList(1, 6)).pass(Duration.ofMillis(3_800)).send(track.getFirst());
+    trip.seconds(1).live(track.subList(8, 9)).seconds(1).send(track.get(7)).seconds(1);
+    trip.live(track.subList(9, 11));
+
+    assertThat(trip.alerts()).map(Alert::seq).containsExactly(2L, 10L);
+    assertThat(trip.seconds(120).count(Counter.RESTARTS)).isZero();
   }
 
   @Test

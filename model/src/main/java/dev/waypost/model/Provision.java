@@ -129,6 +129,9 @@ public enum Provision {
   /// A few positions that are missing between two of a backlog are a small gap.
   LOSSES_ARE_SMALL_GAPS(Rules.V6),
 
+  /// A position that keeps step up to a device's first is a straggler, and begins no new count.
+  FIRST_POSITIONS_MAY_STRAGGLE(Rules.V6),
+
   /// While a counter and a clock keep step, positions are ordered with no search, and a small gap
   /// leaves only notes.
   POSITIONS_IN_STEP_GO_BY_NUMBER(Rules.V6),

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.order.Placement.Slot;
 import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +24,7 @@ final class Stragglers {
   /// before all that was heard if a counted run leads up to that.
   static @Nullable Slot holeOf(Ledger ledger, Run run, Costs costs) {
     List<Run> judged = ledger.judged;
-    if (!run.byTime
-        && judged.size() == 1
-        && costs.rhythm().adjoins(run, judged.getFirst())
-        && Trail.areInStep(run, judged.getFirst(), costs.rhythm())) {
+    if (!run.byTime && !judged.isEmpty() && leadsUpToFirst(judged, run, costs.rhythm())) {
       return new Slot(null, judged.getFirst());
     }
     for (int i = judged.size() - 1;
@@ -45,8 +44,17 @@ final class Stragglers {
     return null;
   }
 
-  /// The same, if the run cannot be the present by another clock: the device has gone on without
-  /// it, it just fills the hole, or it took longer than we have waited for it.
+  private static boolean leadsUpToFirst(List<Run> judged, Run run, Rhythm rhythm) {
+    Run first = judged.getFirst();
+    return (judged.size() == 1 && rhythm.adjoins(run, first) && Trail.areInStep(run, first, rhythm))
+        || (rhythm.rules().has(Provision.FIRST_POSITIONS_MAY_STRAGGLE)
+            && rhythm.link(run, first).kind() == Link.Kind.COUNTS_ON
+            && first.fromSeq - run.toSeq <= Limits.SMALL_GAP_POSITIONS + 1
+            && Trail.keepsStepUpToFirst(run, first, rhythm));
+  }
+
+  /// As [#holeOf], if the run cannot be the present by another clock: the device has gone on
+  /// without it, it just fills the hole, or it took longer than we have waited for it.
   ///
   /// @param alone whether nothing else has come with it
   static @Nullable Slot sureHoleOf(Ledger ledger, Run run, Costs costs, boolean alone) {

@@ -116,11 +116,23 @@ final class Trail {
   /// Whether counter and clock both go on from one run to another, by the same number of steps. A
   /// jump between them is then a glitch, and says nothing of their order.
   static boolean areInStep(Run before, Run after, Rhythm rhythm) {
+    return areInStep(before, after, 0, rhythm);
+  }
+
+  /// The same up to a device's very first position, whose time is kept only to the second.
+  static boolean keepsStepUpToFirst(Run before, Run first, Rhythm rhythm) {
+    long dueMillis = before.toMillis + (first.fromSeq - before.toSeq) * rhythm.intervalMillis();
+    return areInStep(
+        before, first, Math.clamp(dueMillis - first.fromMillis, 0, Limits.SECOND - 1), rhythm);
+  }
+
+  private static boolean areInStep(Run before, Run after, long laterMillis, Rhythm rhythm) {
     if (after.byTime || !before.isTimed() || !after.isTimed()) {
       return false;
     }
     double steps = (double) after.fromSeq - before.toSeq;
-    double beats = (double) (after.fromMillis - before.toMillis) / rhythm.intervalMillis();
+    double beats =
+        (double) (after.fromMillis + laterMillis - before.toMillis) / rhythm.intervalMillis();
     return steps > 0 && Math.abs(beats - steps) <= steps * BEAT_TOLERANCE;
   }
 
