@@ -27,7 +27,7 @@ public final class CarrierWatch implements Chore.Task {
   public static Chore start() {
     var watch = new CarrierWatch();
     watch.run(); // Links all that a look needs.
-    return new Chore("watch virtual threads", LOOK, watch);
+    return Chore.punctual("watch virtual threads", LOOK, watch);
   }
 
   @Override

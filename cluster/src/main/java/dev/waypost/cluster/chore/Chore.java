@@ -3,14 +3,12 @@ package dev.waypost.cluster.chore;
 import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/// A task repeated on a thread of its own. A failure is logged unless it repeats the last one, and
-/// the task runs again all the same.
+/// A task that is repeated, one round at a time but not always on one thread. A failure is logged
+/// unless it repeats the last one, and the task runs again all the same.
 public final class Chore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chore.class);
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(2);
@@ -27,15 +25,32 @@ public final class Chore implements AutoCloseable {
     void take(T item) throws IOException;
   }
 
-  private final Semaphore wakeUps = new Semaphore(0);
-  private final Thread thread;
+  private final String name;
+  private final Task task;
+  private final Schedule schedule;
   private volatile boolean closed;
+  private String lastFailure = "";
 
-  /// Starts at once.
+  /// Starts at once. A pause may be up to 50 ms shorter than is asked, and as much longer if
+  /// another chore blocks.
   ///
-  /// @param name completes "Cannot ...", and names the thread
+  /// @param name completes "Cannot ..."
   public Chore(String name, Duration pause, Task task) {
-    thread = Thread.ofPlatform().daemon().name(name).start(() -> repeat(name, pause, task));
+    this(name, pause, task, pause.compareTo(Ticker.TICK) < 0);
+  }
+
+  private Chore(String name, Duration pause, Task task, boolean isPunctual) {
+    this.name = name;
+    this.task = task;
+    schedule =
+        isPunctual
+            ? new OwnThread(name, pause, this::round)
+            : Metronome.TICKER.add(name, pause, this::round);
+  }
+
+  /// One that no other can hold up, for about 35 µs more a round.
+  public static Chore punctual(String name, Duration pause, Task task) {
+    return new Chore(name, pause, task, true);
   }
 
   /// Takes the step for every item, so that one which fails holds up no other. It then throws the
@@ -56,13 +71,13 @@ public final class Chore implements AutoCloseable {
 
   /// Cuts the present pause short, or else the next one.
   public void wake() {
-    wakeUps.release();
+    schedule.wake();
   }
 
   /// Has the present round be the last, and does not wait for it.
   public void stop() {
     closed = true;
-    wake();
+    schedule.stop();
   }
 
   /// Lets the present round end. It is not interrupted, since that would close files under it.
@@ -70,33 +85,23 @@ public final class Chore implements AutoCloseable {
   public void close() {
     stop();
     try {
-      thread.join(CLOSE_PATIENCE);
+      schedule.awaitEnd(CLOSE_PATIENCE);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void repeat(String name, Duration pause, Task task) {
-    String lastFailure = "";
-    while (!closed) {
-      try {
-        task.run();
-        lastFailure = "";
-      } catch (Exception | Error e) {
-        String failure = Peers.messageOf(e);
-        if (!closed && !failure.equals(lastFailure)) {
-          LOG.warn("Cannot {} for now: {}", name, failure);
-          LOG.atLevel(e instanceof Error ? Level.ERROR : Level.DEBUG).setCause(e).log("The cause");
-        }
-        lastFailure = failure;
+  private void round() {
+    try {
+      task.run();
+      lastFailure = "";
+    } catch (Exception | Error e) {
+      String failure = Peers.messageOf(e);
+      if (!closed && !failure.equals(lastFailure)) {
+        LOG.warn("Cannot {} for now: {}", name, failure);
+        LOG.atLevel(e instanceof Error ? Level.ERROR : Level.DEBUG).setCause(e).log("The cause");
       }
-      try {
-        if (wakeUps.tryAcquire(pause.toNanos(), TimeUnit.NANOSECONDS)) {
-          wakeUps.drainPermits();
-        }
-      } catch (InterruptedException _) {
-        return;
-      }
+      lastFailure = failure;
     }
   }
 }

@@ -84,9 +84,9 @@ public final class RaftHost implements AutoCloseable {
     leaders.serve(SUBMIT, RaftGroup::submit);
     heartbeats =
         new Heartbeats(peers, strain, request -> receive(new ByteReader(request)).resultNow());
-    pulse = new Chore("send heartbeats", RatisSettings.PULSE, this::pulse);
+    pulse = Chore.punctual("send heartbeats", RatisSettings.PULSE, this::pulse);
     watch =
-        new Chore(
+        Chore.punctual(
             "watch the replicas", RatisSettings.PULSE, () -> running().forEach(Replica::pulse));
   }
 

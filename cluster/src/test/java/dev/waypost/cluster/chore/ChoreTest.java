@@ -3,6 +3,9 @@ package dev.waypost.cluster.chore;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +23,25 @@ class ChoreTest {
         };
     try (var _ = new Chore("pass", Duration.ofMillis(1), task)) {
       await().until(() -> rounds.get() > 2);
+    }
+  }
+
+  @Test
+  void itGoesOnWhileAnyNumberOfOthersBlock() {
+    var gate = new Semaphore(0);
+    var rounds = new AtomicInteger();
+    List<Chore> chores = new ArrayList<>();
+    try (var _ = new Chore("count", Ticker.TICK, rounds::incrementAndGet)) {
+      for (int i = 1; i <= 6; i++) {
+        gate.release(3);
+        chores.add(new Chore("block", Ticker.TICK, gate::acquire));
+        await().until(() -> gate.getQueueLength() == chores.size());
+        int before = rounds.get();
+        await().until(() -> rounds.get() > before + 1);
+      }
+    } finally {
+      chores.forEach(Chore::stop);
+      gate.release(chores.size());
     }
   }
 }
