@@ -1,11 +1,12 @@
 package dev.waypost.engine.query;
 
+import static java.util.Comparator.comparingLong;
+
 import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,8 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/// The few operators of a shard that have much. All the others are looked at only when the shard
-/// has grown, and now and then.
+/// The operators of a shard that have much. All but the very largest are looked at only when the
+/// shard has grown, and now and then.
 public final class LargeOperators {
   /// Bytes, pairs and held positions together. Even in thousands of shards, that is far from any
   /// limit.
@@ -25,9 +26,13 @@ public final class LargeOperators {
 
   private static final int CALLS_BETWEEN_LOOKS = 30;
 
+  /// So many are counted afresh at every call, for about ten cache misses in each slice.
+  private static final int LARGEST = 8;
+
   private final Supplier<List<World>> slices;
   private final Supplier<Set<String>> behind;
-  private final List<String> large = new ArrayList<>();
+  private final Map<String, Usage> large = new HashMap<>();
+  private List<String> largest = List.of();
   private long smallBytes;
   private long sizeAtLook;
   private int callsUntilLook;
@@ -38,25 +43,28 @@ public final class LargeOperators {
   }
 
   /// What the operators have that are named, have much, or are behind. The memory of the rest is
-  /// summed under [Tick#EVERYONE].
+  /// summed under [Tick#EVERYONE]. Those that are named or behind have it as of now.
   public Map<String, Usage> usage(Set<String> named) {
     List<World> worlds = slices.get();
-    long size = worlds.stream().mapToLong(LargeOperators::sizeOf).sum();
+    long size = worlds.stream().mapToLong(LargeOperators::growthOf).sum();
     if (--callsUntilLook < 0 || size > sizeAtLook + GROWTH) {
       lookAtAll(worlds);
       sizeAtLook = size;
       callsUntilLook = CALLS_BETWEEN_LOOKS;
     }
-    Set<String> shown = new HashSet<>(large);
-    shown.addAll(behind.get());
-    shown.addAll(named);
-    Map<String, Usage> usage = new HashMap<>();
-    worlds.forEach(world -> shown.forEach(name -> add(world.operators.select(name), usage)));
+    Set<String> watched = new HashSet<>(largest);
+    watched.addAll(behind.get());
+    watched.addAll(named);
+    Map<String, Usage> fresh = new HashMap<>();
+    worlds.forEach(world -> watched.forEach(name -> add(world.operators.select(name), fresh)));
+    large.keySet().removeAll(watched);
+    large.putAll(fresh);
+    Map<String, Usage> usage = new HashMap<>(large);
     usage.put(Tick.EVERYONE, new Usage(0, 0, 0, 0, 0, smallBytes));
     return usage;
   }
 
-  private static long sizeOf(World world) {
+  private static long growthOf(World world) {
     return world.counts[Counter.DEVICES.ordinal()]
         + world.counts[Counter.HELD.ordinal()]
         + world.jobs.fetched;
@@ -73,11 +81,21 @@ public final class LargeOperators {
     smallBytes = 0;
     all.forEach(
         (name, own) -> {
-          if (own.heapBytes() + own.openPairs() + own.heldPositions() < SMALL) {
+          if (sizeOf(own) < SMALL) {
             smallBytes += own.heapBytes();
           } else {
-            large.add(name);
+            large.put(name, own);
           }
         });
+    largest =
+        large.entrySet().stream()
+            .sorted(comparingLong(each -> -sizeOf(each.getValue())))
+            .limit(LARGEST)
+            .map(Map.Entry::getKey)
+            .toList();
+  }
+
+  private static long sizeOf(Usage own) {
+    return own.heapBytes() + own.openPairs() + own.heldPositions();
   }
 }
