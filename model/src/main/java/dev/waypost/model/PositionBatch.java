@@ -3,7 +3,9 @@ package dev.waypost.model;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.model.Position.UNKNOWN;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// Rows of positions decoded and hashed once, for the log, the engine and the history. The getters
 /// take a row's number, and give the units of [Position].
@@ -52,7 +54,10 @@ public final class PositionBatch {
   /// False for the rows of a file, whose readers mostly have no use for them.
   private boolean hasKeyHashes = true;
 
+  private @Nullable ByteBuffer packed;
+
   public PositionBatch clear() {
+    packed = null;
     bytes = own;
     whole = this;
     hollow = false;
@@ -79,6 +84,7 @@ public final class PositionBatch {
 
   private PositionBatch decodeMore(int offset, int length) {
     int first = size;
+    packed = null;
     end = offset + length;
     for (PositionCursor row = cursor.wrap(bytes, offset, length); row.next(); ) {
       add(row);
@@ -166,6 +172,12 @@ public final class PositionBatch {
 
   public int size() {
     return size;
+  }
+
+  /// The bytes that it was unpacked from, or null. They last only until the unpacker's caller goes
+  /// on to its next batch.
+  public @Nullable ByteBuffer packed() {
+    return packed;
   }
 
   /// Has the [DeviceKey] of each row at its [#offset], but perhaps nothing else.
@@ -304,9 +316,10 @@ public final class PositionBatch {
     return field == TIME || field == RECEIVED_AT;
   }
 
-  /// Replaces the contents by what is then given to the result.
-  public Filler fill() {
+  /// Replaces the contents by what is then given to the result, from these [#packed] bytes.
+  public Filler fill(ByteBuffer source) {
     clear();
+    packed = source;
     hollow = true;
     return new Filler();
   }

@@ -17,8 +17,8 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/// The newest positions. They are sorted and coded only when they are written or read, which a
-/// standby seldom does.
+/// The newest positions. They are sorted and coded only when they are written or read. A standby
+/// seldom does either, so its rows are not even dealt into bins until then.
 final class PositionHead implements Head {
   /// Rows that come from no entry are added about so many at a time.
   static final int BATCH_BYTES = 64 << 10;
@@ -26,6 +26,7 @@ final class PositionHead implements Head {
   private final long afterStamp;
   private final SegmentSizes sizes;
   private final RowLog log;
+  private final UndealtRows undealt;
 
   /// The bins in which each operator has rows. Only those who read a whole operator need this, so
   /// they fill it in. Its lock covers the next two fields too.
@@ -42,13 +43,22 @@ final class PositionHead implements Head {
     this.afterStamp = afterStamp;
     this.sizes = sizes;
     log = new RowLog(slots, previous == null ? 0 : previous.log.words());
+    undealt = new UndealtRows(log, previous == null ? 0 : previous.undealt.words());
     if (previous != null) {
       log.changeHindrances(previous.log.latestHindrances());
     }
   }
 
-  void append(long arrival, long version, PositionBatch batch) {
-    log.add(arrival, version, batch);
+  /// @param isRead whether the head is likely to be read or written
+  void append(long arrival, long version, PositionBatch batch, boolean isRead) {
+    if (batch.size() > 0) {
+      undealt.add(log.count(arrival, version, batch), batch, !isRead);
+    }
+  }
+
+  private RowLog.Rows rows(int firstBin, int endBin) {
+    undealt.deal();
+    return log.rows(firstBin, endBin);
   }
 
   /// These operators have these in the rows that are appended from now on.
@@ -59,7 +69,7 @@ final class PositionHead implements Head {
   /// For rows that hold their own times and version.
   void append(PositionWriter rows) {
     if (rows.rows() > 0) {
-      append(0, 0, new PositionBatch().decode(rows.array(), 0, rows.size()));
+      append(0, 0, new PositionBatch().decode(rows.array(), 0, rows.size()), true);
     }
   }
 
@@ -80,7 +90,7 @@ final class PositionHead implements Head {
   /// In order of name.
   SortedSet<String> operators() {
     synchronized (binsByOperator) {
-      listOperators(log.rows(0, RowLog.BINS));
+      listOperators(rows(0, RowLog.BINS));
       return new TreeSet<>(operators);
     }
   }
@@ -91,7 +101,7 @@ final class PositionHead implements Head {
     RowLog.Rows rows;
     BitSet bins;
     synchronized (binsByOperator) {
-      rows = log.rows(0, RowLog.BINS);
+      rows = rows(0, RowLog.BINS);
       listOperators(rows);
       if (!operators.contains(operator)) {
         return true;
@@ -113,7 +123,7 @@ final class PositionHead implements Head {
   /// Visits the track of the device with this key, if it has one, and returns whether to go on.
   boolean forDevice(byte[] key, CodedTrack.Visitor visitor) throws IOException {
     int bin = log.binOf(CodedTrack.rankOf(key, 0));
-    return new BinSorter(afterStamp, log.rows(bin, bin + 1))
+    return new BinSorter(afterStamp, rows(bin, bin + 1))
         .takeDevice(bin, log.wordsOf(key))
         .forEach(_ -> true, 0, CodedTrack.RANKS, visitor);
   }
@@ -144,7 +154,7 @@ final class PositionHead implements Head {
 
   @Override
   public Image capture() {
-    RowLog.Rows rows = log.rows(0, RowLog.BINS);
+    RowLog.Rows rows = rows(0, RowLog.BINS);
     return out -> {
       var segment = new PositionSegment.Writer(out);
       var sorter = new BinSorter(afterStamp, rows);
@@ -159,6 +169,7 @@ final class PositionHead implements Head {
 
   @Override
   public void recycle() {
+    undealt.recycle();
     log.recycle();
   }
 

@@ -77,27 +77,26 @@ final class RowLog {
     return hindrances.latest();
   }
 
-  synchronized void add(long arrival, long version, PositionBatch batch) {
-    int count = batch.size();
-    if (count == 0) {
-      return;
-    }
+  /// Counts a batch that has rows, and returns its number, by which it is then to be dealt.
+  synchronized int count(long arrival, long version, PositionBatch batch) {
     if (batchCount == batches.length) {
       batches = Arrays.copyOf(batches, 2 * batchCount);
     }
-    var logging = Logging.ofEntry(arrival, version, hindrances.ofEveryone());
-    batches[batchCount] = logging;
-    long sentBytes = 0;
-    for (int row = 0; row < count; row++) {
-      add(batch, row, logging.receivedMillis());
-      sentBytes += batch.length(row);
-    }
-    batchCount++;
-    rowCount += count;
-    bytes += Long.BYTES + Integer.BYTES * (count + 1L) + sentBytes;
+    batches[batchCount] = Logging.ofEntry(arrival, version, hindrances.ofEveryone());
+    rowCount += batch.size();
+    bytes += Long.BYTES + Integer.BYTES * (batch.size() + 1L) + batch.rowBytes();
+    return batchCount++;
   }
 
-  private void add(PositionBatch batch, int row, long receivedMillis) {
+  /// Batches come in the order of their numbers.
+  synchronized void deal(int number, PositionBatch batch) {
+    long receivedMillis = batches[number].receivedMillis();
+    for (int row = 0; row < batch.size(); row++) {
+      add(batch, row, number, receivedMillis);
+    }
+  }
+
+  private void add(PositionBatch batch, int row, int number, long receivedMillis) {
     byte[] keys = batch.keys();
     int keyAt = batch.offset(row);
     int keyBytes = DeviceKey.length(keys, keyAt);
@@ -111,7 +110,7 @@ final class RowLog {
             HeadRow.KEY + keyWords + HeadRow.extraWords(shape));
     long[] words = WordLog.block(chunks.blocks(), address);
     writeKey(keys, keyAt, keyBytes, held, words, offset(address) + HeadRow.KEY);
-    HeadRow.write(batch, row, shape, batchCount, receivedMillis, words, offset(address));
+    HeadRow.write(batch, row, shape, number, receivedMillis, words, offset(address));
   }
 
   private static void writeKey(byte[] keys, int from, int length, int held, long[] words, int at) {

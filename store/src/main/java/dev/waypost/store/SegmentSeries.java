@@ -103,6 +103,10 @@ final class SegmentSeries<H extends Head> {
     this.writesAtOnce = writesAtOnce;
   }
 
+  boolean writesAtOnce() {
+    return writesAtOnce;
+  }
+
   boolean hasHeadOlderThan(long stamp) {
     View<H> now = view;
     return now.headAfterStamp() < stamp && !now.head().isEmpty();

@@ -162,7 +162,7 @@ public final class ShardHistory {
   }
 
   /// Whether finished positions are coded here. Otherwise they wait for [#adopt], and are coded
-  /// only if that does not come.
+  /// only if that does not come. The first read of the newest then takes longer.
   public void setCodesPositions(boolean codes) {
     positionSeries.setWritesAtOnce(codes);
   }
@@ -337,7 +337,10 @@ public final class ShardHistory {
     }
     alertHead.append(stamp, groups, 0, groupsLength);
     if (context == null) {
-      positionSeries.view().head().append(Arrival.of(stamp), 0, rows);
+      positionSeries
+          .view()
+          .head()
+          .append(Arrival.of(stamp), 0, rows, positionSeries.writesAtOnce());
     } else {
       appendWithEvents(Arrival.of(stamp, context.editMillis(), context.rules()), rows, context);
     }
@@ -364,7 +367,7 @@ public final class ShardHistory {
     if (context.hindrances() != null) {
       head.changeHindrances(context.hindrances());
     }
-    head.append(arrival, context.version(), rows);
+    head.append(arrival, context.version(), rows, positionSeries.writesAtOnce());
     events.clear();
     context.retired().forEach(key -> events.addRetirement(key, logged, context.version()));
     head.append(events);

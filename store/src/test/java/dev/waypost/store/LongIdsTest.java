@@ -77,7 +77,8 @@ class LongIdsTest {
       for (var row = rows.cursor(); row.next(); ) {
         sent.add(row.toPosition());
       }
-      log.add(0, 0, new PositionBatch().decode(rows.array(), 0, rows.size()));
+      PositionBatch decoded = new PositionBatch().decode(rows.array(), 0, rows.size());
+      log.deal(log.count(0, 0, decoded), decoded);
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LittleEndian;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Varints;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /// Gives back the rows that [RowPacker] packed, whose bytes must have passed a checksum. They go
@@ -23,7 +24,8 @@ public final class RowUnpacker {
   /// Replaces the contents of `batch` by all that is left in the reader.
   public PositionBatch unpack(ByteReader reader, PositionBatch batch) {
     var in = new BitReader(reader.array(), reader.position(), reader.remaining());
-    PositionBatch.Filler rows = batch.fill();
+    PositionBatch.Filler rows =
+        batch.fill(ByteBuffer.wrap(reader.array(), reader.position(), reader.remaining()));
     for (int count; (count = (int) in.take(RowBlock.ROWS_BITS)) > 0; ) {
       readBlock(in, count, rows);
     }
