@@ -52,13 +52,32 @@ alerts and pauses with the reason. Dropping at once would make a short outage of
   user's putting it back in the meantime, so it now does that only for restored orders.
 - I expected every listed visit to have its zone's hours. In the combined fault test one had none, just after a compaction. With a `--backlog` of
   1 s, visits to jobs are logged up to 45 s after their ends, and so outlast their zones by that long. Tags and properties have always gone the same
-  way. The test now requires hours of every visit from `complete_from` on. A later run printed eight or more such visits, all to jobs and all from before `complete_from`.
-  The full cure is a horizon that goes by the earliest end of any kept visit.
+  way. That is fixed, as below, and the test requires hours of every visit.
 
-## Left open
+## A visit keeps its zone
 
-- Notes of members are charged to no operator's memory. Their number is bounded, but former members only for each shard and once a minute.
-- Past those bounds a former member's old alerts stop passing the filter. Refusing the change would be safer for a sink that is behind.
+A compaction's horizon went by when the oldest kept alert was logged, less `--backlog`. A visit that was logged later than that after its end named a revision which the next compaction dropped.
+An operator that uploads a month's file once a month, with job zones and a retention of 35 days, would have lost most of its hours and customers before the visits expired.
+
+| Option | Why not, or what it costs |
+|---|---|
+| The horizon goes by the earliest end of any kept visit | One tracker that says 2007, as after a GPS week rollover, stops every compaction for all operators until the catalog is full |
+| Keep descriptions back to the horizon before last | It needs no scan, but the catalog is twice as large, and the first compaction frees nothing |
+| Keep the old generation until no alert needs it | Backups and new nodes lack it, so answers would differ between nodes, and an operator's erasure would wait a whole retention |
+| Copy the dropped descriptions to the control tables | A day's outage of one large gateway with job zones makes a million rows |
+| **The horizon goes by the revisions that late visits name** | Each segment is read once, through its filters. The catalog can hold twice the retention at worst |
+
+`NamedRevisions` goes by when the named revision ended, and not by the visit's time. So an old recording among zones that are still in force holds nothing back.
+A visit holds the horizon only if it was logged within the retention and the backlog of that end. One that is later still is a backlog from before the horizon, which meets whatever is kept.
+That bound also closes the race with visits that are logged while a compaction is under way, since a visit that needs what is being dropped is beyond it.
+The filters know only exits, so an enter or a linger counts if it shares a chunk of 32 records with an old exit, or is not in a segment yet.
+
+## Past members are charged
+
+Shards forgot a device's spells beyond 2,000, and an operator's former members beyond 50,000. A sink that was behind then lost their pages in silence.
+Now nothing goes before its alerts do. The notes count against the node's memory and the limit `group_bytes`, at which devices can leave groups but not join them.
+A note that holds 16 spells is put away under its last stamp, so each change and look-up reads one short note, and tidying only ever deletes whole ones.
+A hundred thousand trailers that join and leave twice a day take about 5 MB a day. With no retention that meets the default limit in seven weeks, and an administrator must set one or raise the limit.
 
 ## Times
 

@@ -2023,7 +2023,7 @@ components:
         set: { type: boolean, description: An administrator has set it. }
     LimitChanges:
       type: object
-      propertyNames: { type: string, enum: [devices, open_pairs, held_positions, open_gaps, late_positions, zones, zone_bytes, zone_dates, group_devices, grouped_devices, readers] }
+      propertyNames: { type: string, enum: [devices, open_pairs, held_positions, open_gaps, late_positions, zones, zone_bytes, zone_dates, group_devices, grouped_devices, group_bytes, readers] }
       additionalProperties: { type: [integer, "null"], format: int64, minimum: 0 }
     AdminKey:
       type: object

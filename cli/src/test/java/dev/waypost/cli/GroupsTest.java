@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.AlertFeed;
 import dev.waypost.client.HttpApi;
 import dev.waypost.model.Alert;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,6 +99,25 @@ class GroupsTest {
   }
 
   @Test
+  void pastMembersAreChargedAndKeptAndOnlyJoiningIsRefused() throws IOException {
+    nodes.call("PUT", "groups/parked", "{'devices': ['stolen', 'other']}");
+    nodes.park("stolen");
+    await().until(() -> devices("alerts").size() == 1);
+    nodes.call("PUT", "groups/parked", "{'devices': [" + ids(300, "'van-%d'", ",") + "]}");
+    nodes.call("PUT", "groups/parked", "{'devices': ['a', 'b']}");
+    long used = nodes.get("operators/acme/limits").at("/limits/group_bytes/used").asLong();
+    assertThat(used).isBetween(304 * 100L, 304 * 200L);
+    Gauge charged =
+        nodes.first().registry().get("waypost.memory.held.bytes").tag("use", "groups").gauge();
+    await().until(() -> charged.value() == used);
+
+    nodes.call("PATCH", "operators/acme/limits", "{'group_bytes': " + used + "}");
+    assertRefused(403, "group_bytes", () -> nodes.call("PATCH", "groups/parked", "{'add': ['c']}"));
+    nodes.call("PUT", "groups/parked", "{'devices': ['a']}");
+    assertThat(devices("alerts?group=parked")).containsExactly("stolen");
+  }
+
+  @Test
   void mistakesAreRefusedByName() throws IOException {
     nodes.call("PUT", "groups/parked", "{'devices': []}");
     for (String path : List.of("alerts", "visits", "devices", "zones/yard/devices")) {
@@ -142,7 +162,10 @@ class GroupsTest {
 
   @Test
   void erasingAWholeDeviceLeavesNoTraceOfItsMembership() throws IOException {
-    nodes.call("PUT", "groups/staff", "{'devices': ['anna', 'jan']}");
+    for (int spell = 0; spell < 17; spell++) {
+      nodes.call("PUT", "groups/staff", "{'devices': ['jan']}");
+      nodes.call("PUT", "groups/staff", "{'devices': ['anna', 'jan']}");
+    }
     nodes.park("anna");
     nodes.park("jan");
     erase("{'device': 'jan', 'from': '2020-01-01', 'to': '2020-01-02'}");

@@ -178,7 +178,7 @@ final class InProcessNodes implements AutoCloseable {
   /// A request of the operator `acme`. The body may have single quotes for double ones.
   JsonNode call(String method, String path, String body) throws IOException {
     String query =
-        path.matches("retention|cluster|backup/.*")
+        path.matches("retention|cluster|(backup|operators)/.*")
             ? ""
             : (path.contains("?") ? "&" : "?") + "operator=acme";
     byte[] bytes = body.replace('\'', '"').getBytes(UTF_8);

@@ -111,13 +111,6 @@ final class Books {
         .as("%s: closed visits", haulier.name)
         .anyMatch(visit -> visit.path("in_hours_s").asDouble() > 0);
     for (JsonNode visit : closed) {
-      // A compaction may have dropped the zone of a visit that retention no longer covers.
-      if (!visit.has("in_hours_s")
-          && millis(visit, "exited_at") < millis(read.visits, "complete_from")) {
-        System.out.printf(
-            "Before %s, and with no hours: %s%n", read.visits.get("complete_from"), visit);
-        continue;
-      }
       long from = millis(visit, "entered_at");
       softly.assertThat(visit.has("in_hours_s")).as("%s has hours", visit).isTrue();
       softly

@@ -5,7 +5,9 @@ import dev.waypost.cluster.catalog.EditRescue;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.PauseWatch;
 import dev.waypost.cluster.group.GroupKeeper;
+import dev.waypost.cluster.group.GroupMemory;
 import dev.waypost.cluster.identity.NotRestored;
+import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.Readers;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.rescue.LostErasures;
@@ -130,9 +132,12 @@ public final class Server implements AutoCloseable {
     var alerts =
         new AlertsApi(node.feed(), node.shares().readers(), details, hours, names, node.control());
     var groups = new GroupKeeper(node.shards(), node.control());
+    var groupMemory = new GroupMemory(node.shards(), node.shares());
+    node.usage().track(Limit.GROUP_BYTES, groupMemory::estimates);
     grouping =
         List.of(
             new Chore("follow groups of devices", Duration.ofSeconds(1), groups::followAll),
+            new Chore("weigh groups of devices", Duration.ofSeconds(3), groupMemory::measure),
             new Chore("tidy groups of devices", Duration.ofMinutes(1), groups::tidy));
     ingest = new Ingest(shards, budget, credit);
     ticking =
@@ -219,7 +224,7 @@ public final class Server implements AutoCloseable {
             cursors)
         .addTo(routes);
     new VisitChangesApi(node.feed(), node.control(), readers, details, shower).addTo(routes);
-    new GroupsApi(node.control(), groups, node.shares().limits()).addTo(routes);
+    new GroupsApi(node.control(), groups, groupMemory, node.shares().limits()).addTo(routes);
     new TrackerApi(ingest, node.catalog()::agreedMillis, node.stateFolder(), malformed, registry)
         .addTo(routes);
     new MalformedApi(malformedCopies).addTo(routes);
@@ -238,7 +243,7 @@ public final class Server implements AutoCloseable {
     new ClusterApi(node.admin()).addTo(routes);
     new ActivityApi(node, shards.saving()).addTo(routes);
     new OperatorsApi(edits, keys, node.queries(), node.control(), names).addTo(routes);
-    new LimitsApi(node.shares(), node.usage(), names).addTo(routes);
+    new LimitsApi(node.shares(), node.usage(), groupMemory, names).addTo(routes);
     new KeysApi(keys).addTo(routes);
     new HealthApi(node, sinks::metrics).addTo(routes);
     new Console(options.tileUrl(), options.tileAttribution()).addTo(routes.router());

@@ -504,6 +504,10 @@ public final class AlertLog {
     }
   }
 
+  SegmentSeries.View<AlertHead> view() {
+    return series.view();
+  }
+
   Erased erased() {
     return erased;
   }

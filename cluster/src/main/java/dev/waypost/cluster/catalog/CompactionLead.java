@@ -58,8 +58,9 @@ final class CompactionLead {
     /// not need all.
     OptionalLong neededFromMillis();
 
-    /// That time, or an earlier one if positions from before it are still undecided.
-    long withUndecided(long fromMillis);
+    /// That time, or an earlier one if positions from before it are still undecided, or visits that
+    /// were logged late name what it would drop.
+    long withLatecomers(long fromMillis);
 
     /// For each erased operator whose zones are due to leave the catalog, its last revision.
     List<Integer> erasedRevisions(ZoneCatalog zones);
@@ -124,7 +125,7 @@ final class CompactionLead {
     return worthwhileFrom(from.getAsLong(), plan)
         .flatMap(
             next -> {
-              long millis = cluster.withUndecided(next.timeMillis());
+              long millis = cluster.withLatecomers(next.timeMillis());
               return millis < next.timeMillis() ? worthwhileFrom(millis, plan) : Optional.of(next);
             });
   }

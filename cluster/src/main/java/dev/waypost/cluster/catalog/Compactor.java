@@ -155,8 +155,8 @@ public final class Compactor implements AutoCloseable {
     }
 
     @Override
-    public long withUndecided(long fromMillis) {
-      return needed.withUndecided(fromMillis, catalog.nowMillis());
+    public long withLatecomers(long fromMillis) {
+      return needed.withLatecomers(fromMillis, catalog.nowMillis());
     }
 
     @Override

@@ -1,9 +1,5 @@
 package dev.waypost.cluster.group;
 
-import static java.util.Comparator.comparing;
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
-
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
@@ -24,6 +20,7 @@ import dev.waypost.model.Erasure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,9 +41,6 @@ public final class GroupKeeper {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private static final int DEVICES_PER_COMMAND = 200;
-
-  /// In one shard, an operator's former members beyond so many are forgotten, the earliest first.
-  private static final int MOST_FORMER_MEMBERS = 50_000;
 
   /// How far one shard has followed, under one owner.
   private static final class Following {
@@ -172,6 +166,10 @@ public final class GroupKeeper {
     Following state = following.get(shard);
     if (state != null) {
       synchronized (state) {
+        if (state.view == null) {
+          // A member may have joined again, in an entry that is yet to be applied.
+          var _ = follow(shard, 0L);
+        }
         members.get().stream()
             .map(member -> state.owner.log(new Command.Note(member.noteKey(), null)))
             .toList()
@@ -181,29 +179,18 @@ public final class GroupKeeper {
   }
 
   private static List<Member> needless(Shard shard) {
-    List<Member> needless = new ArrayList<>();
-    List<Member> former = new ArrayList<>();
-    for (Member member : new Memberships(shard.notes()).members(null)) {
-      if (!isIn(shard, member.operator(), member.device())) {
-        needless.add(member);
-      } else if (member.leftStamp() != null) {
-        former.add(member);
-      }
-    }
-    former.sort(comparing((Member member) -> requireNonNull(member.leftStamp())).reversed());
-    former.stream()
-        .collect(groupingBy(Member::operator))
-        .forEach(
-            (operator, newestFirst) -> {
-              long oldest = shard.history().alerts().oldest(operator).stamp();
-              long kept =
-                  newestFirst.stream()
-                      .limit(MOST_FORMER_MEMBERS)
-                      .takeWhile(member -> requireNonNull(member.leftStamp()) >= oldest)
-                      .count();
-              needless.addAll(newestFirst.subList((int) kept, newestFirst.size()));
-            });
-    return needless;
+    Map<String, Long> oldest = new HashMap<>();
+    return new Memberships(shard.notes())
+        .all().stream()
+            .filter(
+                member ->
+                    !isIn(shard, member.operator(), member.device())
+                        || (member.leftStamp() != null
+                            && member.leftStamp()
+                                < oldest.computeIfAbsent(
+                                    member.operator(),
+                                    operator -> shard.history().alerts().oldest(operator).stamp())))
+            .toList();
   }
 
   /// Takes a device that is about to be erased as a whole out of its groups.
@@ -222,13 +209,13 @@ public final class GroupKeeper {
     for (Shard shard : owned()) {
       if (isWhole(order)
           && order.hasDeviceIn(shard.slots())
-          && !new Memberships(shard.notes()).members(null).isEmpty()) {
+          && !new Memberships(shard.notes()).all().isEmpty()) {
         var _ = follow(shard, control.refresh().version());
         drop(
             shard,
             () ->
                 new Memberships(shard.notes())
-                    .members(null).stream()
+                    .all().stream()
                         .filter(member -> member.leftStamp() != null)
                         .filter(
                             member ->

@@ -17,6 +17,7 @@ public enum Limit {
   ZONE_DATES(100_000, "different seconds at which zone revisions are yet to take effect"),
   GROUP_DEVICES(100_000, "devices in one group"),
   GROUPED_DEVICES(500_000, "devices in all groups together"),
+  GROUP_BYTES(256L << 20, "bytes of groups' members, with the past ones whose alerts are kept"),
   READERS(1_000, "exports, queries and feed readers on one node");
 
   private final String key = name().toLowerCase(Locale.ROOT);

@@ -40,6 +40,8 @@ public final class MemoryBudget {
     ZONES(true),
     /// Devices, with their episodes, gaps and held positions.
     DEVICES(true),
+    /// Who has been in which group of devices.
+    GROUPS(true),
     /// What [JobMemory] reserves until it is counted among [#DEVICES].
     NEW_DEVICES(true);
 

@@ -8,23 +8,34 @@ import dev.waypost.store.AlertSieve;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// When a shard's devices joined and left their groups, in its notes. Changes are logged among the
 /// positions, so whether an alert was a member's is the same on every replica, and for good.
 ///
 /// A note holds the stamps of the entries at which one device joined and left one group, in turn.
+/// One that is full is put away under its last stamp, and never changes again.
 public record Memberships(NavigableMap<String, byte[]> notes) {
   /// A group's devices are dealt into so many pages.
   public static final int PAGES = 64;
 
   private static final String PREFIX = "member\n";
 
-  /// Of a device that joins more often, the earliest times are forgotten.
-  private static final int MOST_JOINS = 2_000;
+  private static final String PUT_AWAY = "member before\n";
+
+  /// A note that is in use keeps its expired spells, so it must be short.
+  private static final int MOST_STAMPS = 32;
+
+  /// On the heap, besides its key's and its value's contents.
+  private static final int NOTE_BYTES = 110;
 
   /// What one note says.
   ///
@@ -48,6 +59,10 @@ public record Memberships(NavigableMap<String, byte[]> notes) {
     return PREFIX + pageKey + "\n" + device;
   }
 
+  private static String putAwayKey(String pageKey, String device, long lastStamp) {
+    return PUT_AWAY + pageKey + "\n" + device + "\n" + HexFormat.of().toHexDigits(lastStamp);
+  }
+
   public static final Memberships NONE = new Memberships(Collections.emptyNavigableMap());
 
   /// Keeps the alerts of these groups' members. With no groups it keeps all.
@@ -61,7 +76,7 @@ public record Memberships(NavigableMap<String, byte[]> notes) {
   boolean wasInAny(String operator, Collection<String> groups, String device, long stamp) {
     int page = pageOf(operator, device);
     for (String group : groups) {
-      long[] stamps = stampsIn(notes.get(noteKey(pageKey(operator, group, page), device)));
+      long[] stamps = stampsBefore(stamp, pageKey(operator, group, page), device);
       if (Arrays.stream(stamps).filter(each -> each < stamp).count() % 2 == 1) {
         return true;
       }
@@ -69,35 +84,102 @@ public record Memberships(NavigableMap<String, byte[]> notes) {
     return false;
   }
 
-  /// Present and former ones, of one page or of all.
+  /// Those of the one note that can hold a spell round a stamp.
+  private long[] stampsBefore(long stamp, String pageKey, String device) {
+    long[] newest = stampsIn(notes.get(noteKey(pageKey, device)));
+    if (newest.length > 0 && newest[0] < stamp) {
+      return newest;
+    }
+    var older = notes.ceilingEntry(putAwayKey(pageKey, device, stamp));
+    boolean isOwn =
+        older != null && older.getKey().compareTo(putAwayKey(pageKey, device, Long.MAX_VALUE)) < 0;
+    return stampsIn(isOwn ? older.getValue() : null);
+  }
+
+  /// The newest note of each present and former member, of one page or of all.
   public List<Member> members(@Nullable String pageKey) {
-    String prefix = pageKey == null ? PREFIX : noteKey(pageKey, "");
-    String beyond = prefix.substring(0, prefix.length() - 1) + (char) ('\n' + 1);
-    return notes.subMap(prefix, beyond).entrySet().stream()
-        .map(note -> member(note.getKey(), stampsIn(note.getValue())))
+    return under(pageKey == null ? PREFIX : noteKey(pageKey, "")).entrySet().stream()
+        .map(note -> member(note, note.getKey().substring(PREFIX.length())))
         .toList();
   }
 
-  private static Member member(String key, long[] stamps) {
-    int cut = key.lastIndexOf('\n');
+  /// Every note, so that a device may come several times.
+  public List<Member> all() {
+    Stream<Member> putAway =
+        under(PUT_AWAY).entrySet().stream()
+            .map(
+                note ->
+                    member(
+                        note,
+                        note.getKey()
+                            .substring(PUT_AWAY.length(), note.getKey().lastIndexOf('\n'))));
+    return Stream.concat(members(null).stream(), putAway).toList();
+  }
+
+  private static Member member(Map.Entry<String, byte[]> note, String pageAndDevice) {
+    long[] stamps = stampsIn(note.getValue());
+    int cut = pageAndDevice.lastIndexOf('\n');
     return new Member(
-        key,
-        key.substring(PREFIX.length(), cut),
-        key.substring(cut + 1),
+        note.getKey(),
+        pageAndDevice.substring(0, cut),
+        pageAndDevice.substring(cut + 1),
         stamps.length % 2 == 0 ? stamps[stamps.length - 1] : null);
   }
 
-  void apply(long stamp, Command.Members change) {
-    change
-        .devices()
-        .forEach(device -> set(noteKey(change.pageKey(), device), change.join(), stamp));
+  /// The most that a device's joining and later leaving add to [#heapBytes].
+  public static long bytesOfSpell(String pageKey, String device) {
+    return NOTE_BYTES + putAwayKey(pageKey, device, 0).length() + 2L * Long.BYTES;
   }
 
-  private void set(String key, boolean isMember, long stamp) {
-    long[] stamps = stampsIn(notes.get(key));
+  public long heapBytes(String operator) {
+    long bytes = 0;
+    for (String prefix : List.of(PREFIX, PUT_AWAY)) {
+      for (Map.Entry<String, byte[]> note : under(prefix + operator + "\n").entrySet()) {
+        bytes += NOTE_BYTES + note.getKey().length() + note.getValue().length;
+      }
+    }
+    return bytes;
+  }
+
+  /// By operator.
+  public Map<String, Long> heapBytes() {
+    Map<String, Long> bytes = new HashMap<>();
+    for (String prefix : List.of(PREFIX, PUT_AWAY)) {
+      String key = notes.ceilingKey(prefix);
+      while (key != null && key.startsWith(prefix)) {
+        String operator = key.substring(prefix.length(), key.indexOf('\n', prefix.length()));
+        bytes.computeIfAbsent(operator, this::heapBytes);
+        key = notes.ceilingKey(beyond(prefix + operator + "\n"));
+      }
+    }
+    return bytes;
+  }
+
+  private SortedMap<String, byte[]> under(String prefix) {
+    return notes.subMap(prefix, beyond(prefix));
+  }
+
+  /// For a prefix that ends with a line end.
+  private static String beyond(String prefix) {
+    return prefix.substring(0, prefix.length() - 1) + (char) ('\n' + 1);
+  }
+
+  void apply(long stamp, Command.Members change) {
+    change.devices().forEach(device -> set(change.pageKey(), device, change.join(), stamp));
+  }
+
+  /// Readers take no lock, so a full note is put away before it is replaced.
+  private void set(String pageKey, String device, boolean isMember, long stamp) {
+    String key = noteKey(pageKey, device);
+    byte[] note = notes.getOrDefault(key, new byte[0]);
+    long[] stamps = stampsIn(note);
     if (isMember != (stamps.length % 2 == 1)) {
       var out = new ByteWriter();
-      Arrays.stream(stamps).skip(stamps.length < 2 * MOST_JOINS ? 0 : 2).forEach(out::varint);
+      if (stamps.length == MOST_STAMPS) {
+        notes.put(putAwayKey(pageKey, device, stamps[MOST_STAMPS - 1]), note);
+      } else {
+        out.raw(note, 0, note.length);
+      }
       notes.put(key, out.varint(stamp).toByteArray());
     }
   }

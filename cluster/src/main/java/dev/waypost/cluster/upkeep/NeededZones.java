@@ -1,6 +1,7 @@
 package dev.waypost.cluster.upkeep;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
@@ -9,9 +10,11 @@ import dev.waypost.engine.Engine;
 import dev.waypost.engine.pipeline.UndecidedPositions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.ExpiringTimes;
 import dev.waypost.store.SegmentId;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -19,11 +22,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /// Finds out how much of the zones' history the shards need: that of every position and alert which
-/// they keep or have yet to decide, and of a backlog that came with the oldest.
+/// they keep or have yet to decide, of a backlog that came with the oldest, and the
+/// [NamedRevisions].
 public final class NeededZones {
   private static final String QUESTION = "oldest-history";
   private static final String UNDECIDED = "oldest-undecided/1";
+  private static final String NAMED = "oldest-named/1";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration READING = TIMEOUT.dividedBy(2);
 
   /// One shard's history, in milliseconds.
   ///
@@ -34,6 +40,7 @@ public final class NeededZones {
 
   private final Shards shards;
   private final Control control;
+  private final NamedRevisions named = new NamedRevisions();
 
   public NeededZones(Shards shards, Control control) {
     this.shards = shards;
@@ -48,6 +55,19 @@ public final class NeededZones {
                     new ByteWriter()
                         .i64(undecidedSinceMillis((CurrentEngine) engine))
                         .toByteArray()));
+    shards.serve(NAMED, Shards.Freshness.CURRENT, this::answerNamed);
+  }
+
+  private byte[] answerNamed(Shard shard, byte[] question) throws IOException {
+    var in = new ByteReader(question);
+    long endNanos = System.nanoTime() + READING.toNanos();
+    long millis =
+        named.latestHorizonMillis(
+            shard.history().alerts(),
+            shard.zones().revisions(),
+            new NamedRevisions.Lateness(in.varint(), in.varint()),
+            () -> System.nanoTime() - endNanos < 0);
+    return new ByteWriter().i64(millis).toByteArray();
   }
 
   private static long undecidedSinceMillis(CurrentEngine engine) {
@@ -81,19 +101,28 @@ public final class NeededZones {
     return fromMillis(RetentionPolicy.in(control.refresh()), all, nowMillis);
   }
 
-  /// Takes a time from [#fromMillis] back as far as [UndecidedPositions] need. The shards may have
-  /// to look at every device. It blocks, and throws unless they all answer.
-  public long withUndecided(long fromMillis, long nowMillis) {
-    long earliestMillis = nowMillis - UndecidedPositions.LONGEST_MILLIS;
-    if (fromMillis < earliestMillis) {
-      return fromMillis;
-    }
-    long sinceMillis =
-        Peers.await(shards.askAll(SlotRange.ALL, UNDECIDED, new byte[0], TIMEOUT)).stream()
-            .mapToLong(answer -> new ByteReader(answer.bytes()).i64())
-            .reduce(nowMillis, Math::min);
+  /// Takes a time from [#fromMillis] back as far as [UndecidedPositions] and [NamedRevisions] need.
+  /// The shards may have to look at every device and segment. It blocks, and throws unless they all
+  /// answer.
+  public long withLatecomers(long fromMillis, long nowMillis) {
     long backlogMillis = RetentionPolicy.in(control.view()).backlogMillis();
-    return Math.min(fromMillis, Math.max(sinceMillis, earliestMillis) - backlogMillis);
+    long millis = fromMillis;
+    long earliestMillis = nowMillis - UndecidedPositions.LONGEST_MILLIS;
+    if (fromMillis >= earliestMillis) {
+      long sinceMillis = earliest(UNDECIDED, new ByteWriter(), nowMillis);
+      millis = Math.min(millis, Math.max(sinceMillis, earliestMillis) - backlogMillis);
+    }
+    // Release 0.5.0 does not know the question, and a compaction can wait for an upgrade.
+    return Level.rules(control.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)
+        ? earliest(
+            NAMED, new ByteWriter().varint(backlogMillis).varint(nowMillis - fromMillis), millis)
+        : 0;
+  }
+
+  private long earliest(String name, ByteWriter question, long latestMillis) {
+    return Peers.await(shards.askAll(SlotRange.ALL, name, question.toByteArray(), TIMEOUT)).stream()
+        .mapToLong(answer -> new ByteReader(answer.bytes()).i64())
+        .reduce(latestMillis, Math::min);
   }
 
   /// Zones do not go merely because no position came in their time: retention must have passed

@@ -150,7 +150,7 @@ class CompactionLeadTest implements CompactionLead.Cluster {
   }
 
   @Override
-  public long withUndecided(long fromMillis) {
+  public long withLatecomers(long fromMillis) {
     return Math.min(fromMillis, undecidedFromMillis);
   }
 

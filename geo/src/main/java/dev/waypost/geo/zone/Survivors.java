@@ -52,6 +52,18 @@ public final class Survivors {
     horizon.erased().forEach(last -> erasedThrough.put(revisions.operator(last), last));
   }
 
+  /// The earliest time of a horizon that drops a revision, or `Long.MAX_VALUE` if none does so far.
+  public static long droppedFromMillis(Revisions revisions, int revision) {
+    long millis = Long.MAX_VALUE;
+    for (int later = revisions.next(revision);
+        later != NONE && revisions.editMillis(later) < millis;
+        later = revisions.next(later)) {
+      millis =
+          Math.min(millis, Math.max(revisions.editMillis(later), revisions.effectiveMillis(later)));
+    }
+    return millis;
+  }
+
   public Horizon horizon() {
     return horizon;
   }

@@ -8,11 +8,13 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.group.DeviceGroups;
+import dev.waypost.cluster.group.GroupMemory;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.shard.Memberships;
 import dev.waypost.model.Provision;
 import dev.waypost.server.problem.Problem;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,10 +48,14 @@ final class GroupEdit {
     return "groups of " + operator;
   }
 
-  void commit(Control control, OperatorLimits limits) {
+  void commit(Control control, OperatorLimits limits, GroupMemory memory) {
     var groups = new DeviceGroups(control.refresh(), operator);
     if (!Level.rules(groups.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)) {
       throw new Problem(409, "groups can be made once every node has been upgraded");
+    }
+    long moreBytes = bytesOfJoining(groups);
+    if (moreBytes > 0) {
+      memory.requireRoom(operator, moreBytes);
     }
     int first = 0;
     long bytes = 0;
@@ -66,6 +72,19 @@ final class GroupEdit {
         bytes = 0;
       }
     }
+  }
+
+  private long bytesOfJoining(DeviceGroups groups) {
+    long bytes = 0;
+    for (Map.Entry<Integer, List<String>> added : addedByPage.entrySet()) {
+      List<String> members = groups.page(name, added.getKey());
+      String pageKey = Memberships.pageKey(operator, name, added.getKey());
+      for (String id : added.getValue()) {
+        bytes +=
+            Collections.binarySearch(members, id) < 0 ? Memberships.bytesOfSpell(pageKey, id) : 0;
+      }
+    }
+    return bytes;
   }
 
   private Change changeOf(DeviceGroups groups, int fromPage, int toPage, OperatorLimits limits) {

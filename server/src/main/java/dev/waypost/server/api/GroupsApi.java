@@ -11,6 +11,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.group.GroupKeeper;
+import dev.waypost.cluster.group.GroupMemory;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.model.Ids;
 import dev.waypost.server.auth.RequestControl;
@@ -28,7 +29,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/groups`: an operator's groups of devices.
-public record GroupsApi(Control control, GroupKeeper keeper, OperatorLimits limits) {
+public record GroupsApi(
+    Control control, GroupKeeper keeper, GroupMemory memory, OperatorLimits limits) {
   record Whole(@Nullable List<@Nullable String> devices) {}
 
   record Patch(@Nullable List<@Nullable String> add, @Nullable List<@Nullable String> remove) {}
@@ -77,7 +79,7 @@ public record GroupsApi(Control control, GroupKeeper keeper, OperatorLimits limi
   }
 
   private void save(Call call, GroupEdit edit) {
-    edit.commit(new RequestControl(control, call), limits);
+    edit.commit(new RequestControl(control, call), limits, memory);
     call.json(status(), brief(new DeviceGroups(control.view(), call.operator()), nameIn(call)));
   }
 

@@ -6,6 +6,7 @@ import static io.vertx.core.http.HttpMethod.PATCH;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.group.DeviceGroups;
+import dev.waypost.cluster.group.GroupMemory;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.LimitVerdict;
 import dev.waypost.cluster.limit.OperatorLimits;
@@ -23,7 +24,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// An operator's limits, and how much of each it has used.
-public record LimitsApi(Shares shares, UsageWatch usage, KnownNames names) {
+public record LimitsApi(Shares shares, UsageWatch usage, GroupMemory groups, KnownNames names) {
   private static final String PATH = "/v1/operators/:name/limits";
 
   record Shown(long limit, @Nullable Long used, boolean set) {}
@@ -41,6 +42,7 @@ public record LimitsApi(Shares shares, UsageWatch usage, KnownNames names) {
     ControlView view = shares.limits().control().refresh();
     Map<Limit, Long> used = new HashMap<>(usage.of(operator));
     used.put(Limit.GROUPED_DEVICES, new DeviceGroups(view, operator).sizeOfAll());
+    used.put(Limit.GROUP_BYTES, groups.used(operator));
     Map<String, Shown> shown = new LinkedHashMap<>();
     for (Limit limit : Limit.values()) {
       boolean set = shares.limits().set(operator).containsKey(limit.key());
