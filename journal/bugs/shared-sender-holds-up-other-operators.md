@@ -1,17 +1,9 @@
-# Open: an operator that is held up holds up the others on a shared Java sender
+# An operator at a limit held up the others on a shared Java sender
 - **Found by:** a developer, a model, by reading.
-- **How it shows:** Other operators' rows wait behind a refused batch of their shard. Once the unsaved rows fill the sender's window, `send` blocks for every operator.
-- **Cause:** `PositionSender` has one window, which bounds its memory.
-- **Tried:** An `OrderedSender` for each operator, behind the one window. It passes the test below, but was not kept, for the reasons in the table. Where one thread sends for all, the sender can only block on the held operator's next row, keep such rows without bound, or give them back unsaved. Blocking is the one choice that loses nothing. A program can use a sender for each operator, each on a thread of its own. [MQTT](mqtt-limit-stops-connection.md) has the same choice.
-- **Wrong guesses:** None.
-- **Test:** `RefusalsTest.anOperatorAtALimitHoldsUpNoOtherOnItsSender`, marked as a known bug.
-
-Each figure is from one run against a node with simulated shards.
-
-| | One sender for all | One for each operator |
-|---|---|---|
-| Batches for 20 rounds of one row from each of 1,000 operators | 60 | 20,000 |
-| Another operator's rows that are saved beside a refused one, when one thread sends as many for each | None | 680,000, and none after 8 s, when the refused rows have filled the window |
-| When a patience of 15 s runs out | The sender ends for all | The same |
-
-So every sound gateway would pay for a reprieve of seconds. Parting operators only after a refusal would spare that cost, but the window and the patience would end it just as soon. A real fix must give one operator's rows back unsaved, which changes what `send` and `flush` promise.
+- **How it showed:** Other operators' rows waited behind a refused batch of their shard. After two minutes the sender ended for all.
+- **Cause:** A sender had one lane for each shard, and a refusal did not say whose rows it was for.
+- **Fix:** A refusal names the operator. Its rows move to a lane apart (`ShardLanes`), under another sender's number, so that their age stops nobody else's waits. Only they keep their part of the window, and their patience runs only while nothing else is saved.
+  They still fill the window in the end, after about 500,000 rows. A sender that has `RefusedRows` gives them back at their second refusal, and so never stops.
+- **Wrong guesses:** A sender for each operator passed the first test, but made 20,000 batches where one sender makes 60. Failing only that operator's sends by default would lose rows unnoticed in any program that relies on the sender's ending, as our own `send` does.
+- **Cost:** Each refusal that sets an operator apart costs the others a round trip. Beyond 64 refused operators in a shard, the rest wait together. An operator that is only slowed still holds up a lane if a batch has its rows alone.
+- **Test:** `RefusalsTest.anOperatorAtALimitHoldsUpNoOtherOnItsSender` and `SharedSenderTest`.

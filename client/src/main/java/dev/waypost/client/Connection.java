@@ -224,8 +224,9 @@ final class Connection {
     synchronized (this) {
       answer = pending.remove(frame.request());
     }
-    if (frame.message() instanceof Message.Refused(int status, int retryMillis, String reason)) {
-      var refusal = new WaypostException(status, reason, Duration.ofMillis(retryMillis));
+    if (frame.message()
+        instanceof Message.Refused(int status, int retryMillis, String reason, String whose)) {
+      var refusal = new WaypostException(status, reason, Duration.ofMillis(retryMillis), whose);
       if (answer != null) {
         answer.completeExceptionally(refusal);
       } else {

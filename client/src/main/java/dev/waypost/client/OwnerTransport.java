@@ -65,9 +65,30 @@ final class OwnerTransport implements Transport {
     return view.ranges();
   }
 
-  /// Every other failure in a row goes round the owner, which may be cut off without knowing it.
   @Override
   public Route route(SlotRange slots, int failures) {
+    return route(slots, failures, sender);
+  }
+
+  /// To the shards, it is another sender.
+  @Override
+  public Transport apartFor(String operator) {
+    long other = new SplittableRandom(sender + operator.hashCode()).nextLong(1, Long.MAX_VALUE);
+    return new Transport() {
+      @Override
+      public List<SlotRange> ranges() {
+        return view.ranges();
+      }
+
+      @Override
+      public Route route(SlotRange slots, int failures) {
+        return OwnerTransport.this.route(slots, failures, other);
+      }
+    };
+  }
+
+  /// Every other failure in a row goes round the owner, which may be cut off without knowing it.
+  private Route route(SlotRange slots, int failures, long asSender) {
     if (failures > 0) {
       refresh(URGENT_NANOS);
     }
@@ -75,6 +96,7 @@ final class OwnerTransport implements Transport {
     Connection first = owner != null ? owner : carrier(slots, failures);
     return new Path(
         slots,
+        asSender,
         first != null ? first : nodes.next(),
         failures > 0 ? CARRIED_NANOS : REVIEW_NANOS,
         failures % 2 == 1 ? view.owners().get(slots) : null);
@@ -159,6 +181,7 @@ final class OwnerTransport implements Transport {
 
   private final class Path implements Route {
     private final SlotRange slots;
+    private final long asSender;
     private final Connection connection;
 
     /// The owner that this path goes round. Slowness alone is no reason to go back to it.
@@ -170,7 +193,13 @@ final class OwnerTransport implements Transport {
     private long reviewNanos;
     private boolean retired;
 
-    Path(SlotRange slots, Connection connection, long keptNanos, @Nullable BinaryAddress avoided) {
+    Path(
+        SlotRange slots,
+        long asSender,
+        Connection connection,
+        long keptNanos,
+        @Nullable BinaryAddress avoided) {
+      this.asSender = asSender;
       this.avoided = avoided;
       reviewNanos = System.nanoTime() + keptNanos;
       this.slots = slots;
@@ -180,7 +209,7 @@ final class OwnerTransport implements Transport {
 
     @Override
     public CompletableFuture<?> append(long stream, long batch, int ageMillis, byte[] rows) {
-      var origin = new Origin(sender, ageMillis, lastWasBacklog);
+      var origin = new Origin(asSender, ageMillis, lastWasBacklog);
       long sentMillis = 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       lastRequest = connection.lastRequest() + 1;
       return connection

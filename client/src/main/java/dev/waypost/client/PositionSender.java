@@ -7,10 +7,17 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /// An ordered, pipelined stream of positions. Each device's positions are first saved in the order
 /// they were sent, whatever fails on the way; a retry may save some twice, which is harmless.
+///
+/// If the cluster refuses one of several operators, for a limit or for its sinks, that operator's
+/// rows wait and the others go on, for as long as the window has room. [ClientOptions#onRetry] is
+/// told, and [WaypostException#operator] names it. A sender with [RefusedRows] gives them back when
+/// they are refused again, so the others always go on. Their sends then fail, but not [#flush], and
+/// later rows of their devices may pass them.
 ///
 /// After a refusal that a retry cannot cure, or once the client's patience has run out, everything
 /// unacknowledged fails and so does every later call. Thread-safe.
@@ -23,7 +30,7 @@ public final class PositionSender implements AutoCloseable {
   private final Semaphore window;
   private final SourceLag lag = new SourceLag(System.nanoTime());
 
-  PositionSender(ClientOptions options) {
+  PositionSender(ClientOptions options, @Nullable RefusedRows refusedRows) {
     windowBytes = options.windowBytes();
     window = new Semaphore(windowBytes, true);
     nodes = new Nodes(options);
@@ -32,7 +39,10 @@ public final class PositionSender implements AutoCloseable {
       sender =
           new OrderedSender(
               transport,
-              options.withOnRetry(options.onRetry().andThen(this::onRetry)).sendPolicy(),
+              options
+                  .withOnRetry(options.onRetry().andThen(this::onRetry))
+                  .sendPolicy()
+                  .givingBackTo(refusedRows),
               pump);
     } catch (WaypostException e) {
       nodes.close();
@@ -76,17 +86,25 @@ public final class PositionSender implements AutoCloseable {
     long sinceNanos = waited == null ? nowNanos - guessedNanos : calledNanos - waited.toNanos();
     // The caller's own, since it may time it out, cancel it or complete it.
     var told = new CompletableFuture<Void>();
+    var held = new AtomicInteger(reserved);
     var _ =
         sender
-            .send(rows, offset, length, sinceNanos)
+            .send(rows, offset, length, sinceNanos, bytes -> free(held, bytes))
             .whenComplete(
                 (_, failure) -> {
                   lag.onAnswered(System.nanoTime());
                   var _ =
                       failure == null ? told.complete(null) : told.completeExceptionally(failure);
-                  window.release(reserved);
+                  window.release(held.get());
                 });
     return told;
+  }
+
+  /// A send keeps some of the window until it ends, which is what [#flush] waits for.
+  private void free(AtomicInteger held, int bytes) {
+    int freed = Math.min(bytes, held.get() - 1);
+    held.addAndGet(-freed);
+    window.release(freed);
   }
 
   /// Waits until everything sent so far is durable.
@@ -108,7 +126,7 @@ public final class PositionSender implements AutoCloseable {
   private void onRetry(WaypostException cause) {
     if (cause.status() == WaypostException.MISDIRECTED) {
       lag.onMisdirected(System.nanoTime());
-    } else {
+    } else if (cause.operator() == null) {
       lag.onFailure(System.nanoTime());
     }
   }

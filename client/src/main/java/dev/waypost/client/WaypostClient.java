@@ -38,7 +38,12 @@ public final class WaypostClient implements AutoCloseable {
 
   /// Opens an ordered stream of positions with its own connections. The caller closes it.
   public PositionSender newSender() {
-    return new PositionSender(options);
+    return new PositionSender(options, null);
+  }
+
+  /// The same for many operators, of which one that stays at a limit is never to stop the others.
+  public PositionSender newSender(RefusedRows refusedRows) {
+    return new PositionSender(options, refusedRows);
   }
 
   /// Opens the alert log. The caller closes it.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.waypost.model.Causes;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /// A request that the cluster refused or could not be brought to answer. The message is fit to show
 /// to a user.
@@ -30,9 +31,16 @@ public class WaypostException extends RuntimeException {
 
   private final int status;
   private final Duration retryAfter;
+  private final @Nullable String operator;
 
   public WaypostException(int status, String message, Duration retryAfter) {
+    this(status, message, retryAfter, null);
+  }
+
+  public WaypostException(
+      int status, String message, Duration retryAfter, @Nullable String operator) {
     super(message);
+    this.operator = operator;
     this.status = status;
     this.retryAfter = retryAfter;
   }
@@ -64,6 +72,12 @@ public class WaypostException extends RuntimeException {
   /// Returns how long the cluster asked to be left alone, or zero.
   public Duration retryAfter() {
     return retryAfter;
+  }
+
+  /// Returns the operator for whose sake positions that were sent with the admin key are refused,
+  /// or null if there is no such one.
+  public @Nullable String operator() {
+    return operator;
   }
 
   /// Returns whether the same request may succeed later.

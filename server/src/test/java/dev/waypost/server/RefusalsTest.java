@@ -9,7 +9,6 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.ingest.SlowSaves;
 import dev.waypost.server.problem.Problem;
-import dev.waypost.testing.KnownBug;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -151,7 +150,6 @@ class RefusalsTest {
   }
 
   @Test
-  @KnownBug("shared-sender-holds-up-other-operators")
   void anOperatorAtALimitHoldsUpNoOtherOnItsSender() {
     try (var client = WaypostClient.connect(nodes.options(nodes.secret.adminKey()));
         var sender = client.newSender()) {

@@ -101,8 +101,12 @@ public record Frame(long request, Message message) {
           out.blob(hours.bytes());
         }
       }
-      case Refused(int status, int retryAfterMillis, String reason) ->
-          out.u8(REFUSED).varint(status).varint(retryAfterMillis).text(reason);
+      case Refused(int status, int retryAfterMillis, String reason, String operator) -> {
+        out.u8(REFUSED).varint(status).varint(retryAfterMillis).text(reason);
+        if (operator != null) {
+          out.text(operator);
+        }
+      }
       case Heartbeat() -> out.u8(HEARTBEAT);
     }
     out.patchI32(start, out.size() - start - Integer.BYTES);
@@ -134,7 +138,9 @@ public record Frame(long request, Message message) {
           case ALERTS ->
               new Alerts(
                   in.text(), in.bool(), in.blob(), in.hasMore() ? new HourMarks(in.blob()) : null);
-          case REFUSED -> new Refused(in.count(), in.count(), in.text());
+          case REFUSED ->
+              new Refused(
+                  in.count(), in.count(), in.text(), in.hasMore() ? orNull(in.text()) : null);
           case HEARTBEAT -> new Heartbeat();
           default -> throw new MalformedException("no message has type " + type);
         };

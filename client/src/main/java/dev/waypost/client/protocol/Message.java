@@ -90,7 +90,10 @@ public sealed interface Message {
       implements Message {}
 
   /// May answer any request. `status` is the HTTP status of the same meaning.
-  record Refused(int status, int retryAfterMillis, String reason) implements Message {}
+  ///
+  /// @param operator given if a batch of the admin key's would be taken but for that one's rows
+  record Refused(int status, int retryAfterMillis, String reason, @Nullable String operator)
+      implements Message {}
 
   /// Sent by a node that owes answers and has none yet, so that silence means failure.
   record Heartbeat() implements Message {}

@@ -1,6 +1,9 @@
 package dev.waypost.client.send;
 
+import dev.waypost.client.WaypostException;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// The rows of one or more sends, for one shard.
 ///
@@ -51,6 +55,51 @@ record Batch(byte[] rows, List<Part> parts, long sealedNanos) {
         .filter(i -> !offsets.get(parts.get(i).offset, end(i)).isEmpty())
         .mapToObj(i -> parts.get(i).receipt)
         .collect(Collectors.toSet());
+  }
+
+  boolean hasRowOf(byte[] operator) {
+    for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
+      if (DeviceKey.hasOperator(rows, row.offset(), operator)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Takes the place of this batch by some with only that operator's rows, and some with the rest.
+  void separate(byte[] operator, List<Batch> its, List<Batch> others) {
+    for (Batch piece : split()) {
+      ByteWriter own = new ByteWriter();
+      ByteWriter rest = new ByteWriter();
+      for (PositionCursor row = PositionCursor.over(piece.rows); row.next(); ) {
+        (DeviceKey.hasOperator(piece.rows, row.offset(), operator) ? own : rest)
+            .raw(piece.rows, row.offset(), row.length());
+      }
+      if (own.size() == 0 || rest.size() == 0) {
+        (own.size() == 0 ? others : its).add(piece);
+      } else {
+        piece.parts.getFirst().receipt.hold();
+        its.add(new Batch(own.toByteArray(), piece.parts, sealedNanos));
+        others.add(new Batch(rest.toByteArray(), piece.parts, sealedNanos));
+      }
+    }
+  }
+
+  /// Tells the sends that their rows in it are saved, or have failed.
+  void settle(@Nullable Throwable failure) {
+    for (int i = 0; i < parts.size(); i++) {
+      if (failure == null) {
+        parts.get(i).receipt.release(end(i) - parts.get(i).offset);
+      } else {
+        parts.get(i).receipt.fail(WaypostException.from(failure));
+      }
+    }
+  }
+
+  /// Tells the sends that their rows in it have been given back unsaved.
+  void giveUp(WaypostException cause) {
+    parts.forEach(part -> part.receipt.onGivenUp(cause));
+    settle(null);
   }
 
   private int end(int part) {

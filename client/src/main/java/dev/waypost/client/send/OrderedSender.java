@@ -1,5 +1,6 @@
 package dev.waypost.client.send;
 
+import dev.waypost.client.RefusedRows;
 import dev.waypost.client.WaypostException;
 import dev.waypost.model.Columns;
 import dev.waypost.model.Origin;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -17,10 +19,11 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/// Sorts rows into one [ShardLane] per shard and drives the lanes from one thread, the pump, which
-/// many senders may share.
+/// Sorts rows into the [ShardLanes] of their shards and drives the lanes from one thread, the pump,
+/// which many senders may share.
 ///
 /// Each device's rows are first saved in the order of the `send` calls, through refusals, failovers
 /// and splits. The caller bounds how much is outstanding. Thread-safe.
@@ -52,10 +55,10 @@ public final class OrderedSender implements AutoCloseable {
   private final char[] firstLane = new char[SlotRange.SLOTS / SLOTS_PER_BUCKET];
 
   private List<SlotRange> ranges = List.of();
-  private ShardLane[] lanes = {};
+  private ShardLanes[] lanes = {};
 
   /// Only these cost anything, so a sender that has few shards' devices is as quick in any cluster.
-  private final List<ShardLane> usedLanes = new ArrayList<>();
+  private final List<ShardLanes> usedLanes = new ArrayList<>();
 
   private long nextRoundNanos = System.nanoTime();
   private boolean roundPlanned;
@@ -83,11 +86,15 @@ public final class OrderedSender implements AutoCloseable {
   /// Copies the rows, which must be well formed, and never blocks on the network. The future
   /// completes on the pump thread once all of them are durable; its callbacks must not block.
   public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
-    return send(rows, offset, length, System.nanoTime());
+    return send(rows, offset, length, System.nanoTime(), _ -> {});
   }
 
   /// The same for rows that have been waiting since `sinceNanos`, by [System#nanoTime].
-  public CompletableFuture<Void> send(byte[] rows, int offset, int length, long sinceNanos) {
+  ///
+  /// @param onFreed is told of bytes that are saved while others of these rows wait for their
+  ///   operator's limit. It runs on the pump thread, and must neither block nor call back
+  public CompletableFuture<Void> send(
+      byte[] rows, int offset, int length, long sinceNanos, IntConsumer onFreed) {
     if (length == 0) {
       return CompletableFuture.completedFuture(null);
     }
@@ -95,7 +102,7 @@ public final class OrderedSender implements AutoCloseable {
       if (ended != null) {
         return CompletableFuture.failedFuture(ended);
       }
-      Receipt receipt = distribute(rows, offset, length, sinceNanos);
+      Receipt receipt = distribute(rows, offset, length, new Receipt(sinceNanos, onFreed));
       if (!roundPlanned) {
         roundPlanned = true;
         wakePump();
@@ -125,8 +132,7 @@ public final class OrderedSender implements AutoCloseable {
     }
   }
 
-  private Receipt distribute(byte[] rows, int offset, int length, long sinceNanos) {
-    var receipt = new Receipt(sinceNanos);
+  private Receipt distribute(byte[] rows, int offset, int length, Receipt receipt) {
     cursor.wrap(rows, offset, length);
     while (cursor.next()) {
       int slot = cursor.slot();
@@ -162,7 +168,7 @@ public final class OrderedSender implements AutoCloseable {
       WaypostException cause = ended;
       if (cause != null) {
         sleepNanos = Long.MAX_VALUE;
-        for (ShardLane lane : lanes) {
+        for (ShardLanes lane : lanes) {
           outcomes.failed(lane.drain(), cause);
         }
       }
@@ -194,8 +200,8 @@ public final class OrderedSender implements AutoCloseable {
     boolean watched = false;
     roundPlanned = false;
     transport.spreadOver(usedLanes.size());
-    for (ShardLane lane : usedLanes) {
-      lane.advance(nowNanos, round);
+    for (ShardLanes lane : usedLanes) {
+      lane.advance(nowNanos, round, outcomes.savedNanos);
       roundPlanned |= lane.hasUnsent();
       watched |= lane.awaitsAnswerOrRetry();
     }
@@ -211,44 +217,44 @@ public final class OrderedSender implements AutoCloseable {
     if (latest.equals(ranges)) {
       return;
     }
-    Map<SlotRange, ShardLane> retired = new HashMap<>();
-    for (ShardLane lane : lanes) {
+    Map<SlotRange, ShardLanes> retired = new HashMap<>();
+    for (ShardLanes lane : lanes) {
       retired.put(lane.slots, lane);
     }
     ranges = latest;
-    lanes = new ShardLane[latest.size()];
+    lanes = new ShardLanes[latest.size()];
     for (int i = 0, bucket = 0; i < lanes.length; i++) {
       SlotRange slots = latest.get(i);
-      ShardLane kept = retired.remove(slots);
-      lanes[i] = kept != null ? kept : new ShardLane(slots, transport, policy, outcomes);
+      ShardLanes kept = retired.remove(slots);
+      lanes[i] = kept != null ? kept : new ShardLanes(slots, transport, policy, outcomes);
       while (bucket < firstLane.length && slots.contains(bucket * SLOTS_PER_BUCKET)) {
         firstLane[bucket++] = (char) i;
       }
     }
     usedLanes.removeIf(lane -> retired.containsKey(lane.slots));
-    for (ShardLane lane : retired.values()) {
+    for (ShardLanes lane : retired.values()) {
       for (Batch batch : lane.drain().stream().flatMap(whole -> whole.split().stream()).toList()) {
         var _ =
-            distribute(batch.rows(), 0, batch.rows().length, batch.sealedNanos())
+            distribute(batch.rows(), 0, batch.rows().length, new Receipt(batch.sealedNanos()))
                 .saved
-                .whenComplete((_, failure) -> settle(batch, failure));
+                .whenComplete((_, failure) -> settleMoved(batch, failure));
       }
     }
   }
 
-  private static void settle(Batch batch, @Nullable Throwable failure) {
-    for (Batch.Part part : batch.parts()) {
-      if (failure == null) {
-        part.receipt().release();
-      } else {
-        part.receipt().fail(WaypostException.from(failure));
-      }
+  /// A failure that has not ended the sender is of rows that were given back, if any are.
+  private void settleMoved(Batch batch, @Nullable Throwable failure) {
+    if (failure != null && policy.refusedRows() != null && ended == null) {
+      batch.giveUp(WaypostException.from(failure));
+    } else {
+      batch.settle(failure);
     }
   }
 
   /// Gathers what lanes report under the lock, so that callers' code runs outside it.
-  private final class Outcomes implements ShardLane.Owner {
+  private final class Outcomes implements ShardLanes.Owner {
     private final List<Runnable> reports = new ArrayList<>();
+    private long savedNanos = System.nanoTime();
 
     @Override
     public void wake() {
@@ -257,18 +263,30 @@ public final class OrderedSender implements AutoCloseable {
 
     @Override
     public void saved(Batch batch) {
-      reports.add(() -> settle(batch, null));
+      savedNanos = System.nanoTime();
+      reports.add(() -> batch.settle(null));
     }
 
     @Override
     public void retrying(WaypostException cause) {
-      reports.add(() -> tellOfRetry(cause));
+      reports.add(() -> tell(() -> policy.onRetry().accept(cause)));
+    }
+
+    @Override
+    public void givenUp(List<Batch> batches, WaypostException cause) {
+      RefusedRows taker = Objects.requireNonNull(policy.refusedRows());
+      Batch all = Batch.join(batches);
+      reports.add(
+          () -> {
+            tell(() -> taker.takeBack(cause, all.rows()));
+            all.giveUp(cause);
+          });
     }
 
     /// A listener that throws ends the sender, as it ends any other request.
-    private void tellOfRetry(WaypostException cause) {
+    private void tell(Runnable listener) {
       try {
-        policy.onRetry().accept(cause);
+        listener.run();
       } catch (RuntimeException e) {
         synchronized (lock) {
           end(WaypostException.from(e));
@@ -282,7 +300,7 @@ public final class OrderedSender implements AutoCloseable {
       if (policy.endsOnFailure()) {
         end(cause);
       }
-      batches.forEach(batch -> reports.add(() -> settle(batch, cause)));
+      batches.forEach(batch -> reports.add(() -> batch.settle(cause)));
     }
 
     void report() {

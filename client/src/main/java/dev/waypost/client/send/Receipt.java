@@ -2,6 +2,8 @@ package dev.waypost.client.send;
 
 import dev.waypost.client.WaypostException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /// The outcome of one `send`, whose rows may lie in many batches.
 ///
@@ -13,19 +15,52 @@ final class Receipt {
   /// Since when its rows have been waiting to be saved, by [System#nanoTime].
   final long sinceNanos;
 
+  private final IntConsumer onFreed;
   private int holds;
+  private int savedBytes;
+  private boolean partlyApart;
+  private @Nullable WaypostException refusal;
 
   Receipt(long sinceNanos) {
+    this(sinceNanos, _ -> {});
+  }
+
+  /// @param onFreed is told of bytes that are saved while others of the send wait apart
+  Receipt(long sinceNanos, IntConsumer onFreed) {
     this.sinceNanos = sinceNanos;
+    this.onFreed = onFreed;
   }
 
   void hold() {
     holds++;
   }
 
-  void release() {
-    if (--holds == 0) {
+  void release(int bytes) {
+    savedBytes += bytes;
+    if (--holds > 0) {
+      free();
+    } else if (refusal == null) {
       saved.complete(null);
+    } else {
+      fail(refusal);
+    }
+  }
+
+  /// Some of its rows will be released unsaved. It fails only once the rest are saved.
+  void onGivenUp(WaypostException cause) {
+    refusal = cause;
+  }
+
+  /// Some of its rows wait for their operator's sake, perhaps for long.
+  void onSetApart() {
+    partlyApart = true;
+    free();
+  }
+
+  private void free() {
+    if (partlyApart && savedBytes > 0 && !saved.isDone()) {
+      onFreed.accept(savedBytes);
+      savedBytes = 0;
     }
   }
 

@@ -47,11 +47,15 @@ final class ShardLane {
     void failed(List<Batch> batches, WaypostException cause);
   }
 
-  final SlotRange slots;
+  /// Has the first say on a batch that has failed.
+  @FunctionalInterface
+  interface Diversion {
+    /// Returns whether it has dealt with the failure.
+    boolean takes(Batch batch, WaypostException cause, long nowNanos);
+  }
 
-  /// Whether it has ever been given a row.
-  boolean used;
-
+  private final SlotRange slots;
+  private final Diversion diversion;
   private final Transport transport;
   private final long patienceNanos;
   private final Owner owner;
@@ -67,12 +71,19 @@ final class ShardLane {
   private int window = MAX_IN_FLIGHT;
   private int failures;
   private boolean waiting;
+  private boolean operatorRefused;
   private long progressNanos;
   private long heardNanos;
   private long resumeNanos = System.nanoTime();
 
   ShardLane(SlotRange slots, Transport transport, SendPolicy policy, Owner owner) {
+    this(slots, transport, policy, owner, (_, _, _) -> false);
+  }
+
+  ShardLane(
+      SlotRange slots, Transport transport, SendPolicy policy, Owner owner, Diversion diversion) {
     this.slots = slots;
+    this.diversion = diversion;
     this.transport = transport;
     this.patienceNanos = TimeUnit.NANOSECONDS.convert(policy.patience());
     this.owner = owner;
@@ -97,6 +108,11 @@ final class ShardLane {
 
   boolean awaitsAnswerOrRetry() {
     return !inFlight.isEmpty() || !queued.isEmpty();
+  }
+
+  /// Returns whether it holds nothing, and would send a new row at once.
+  boolean isIdle(long nowNanos) {
+    return !hasUnsent() && inFlight.isEmpty() && nowNanos - resumeNanos >= 0;
   }
 
   /// Takes in answers and sends what may be sent. Rows short of a full batch leave only if `round`.
@@ -165,22 +181,46 @@ final class ShardLane {
     return batches;
   }
 
+  /// Gives an empty lane batches that are to be sent again at once.
+  void startOver(List<Batch> batches) {
+    queued.addAll(batches);
+    window = 1;
+  }
+
+  /// Gives an empty lane batches that have just been refused.
+  void takeRefused(List<Batch> batches, WaypostException cause, long nowNanos) {
+    queued.addAll(batches);
+    waiting = !batches.isEmpty();
+    progressNanos = nowNanos;
+    retry(nowNanos, cause);
+  }
+
+  /// While its operator is refused, its patience runs only from then. To end a sender that serves
+  /// others would hold them up.
+  void bearRefusalsFrom(long nanos) {
+    if (operatorRefused && nanos - progressNanos > 0) {
+      progressNanos = nanos;
+    }
+  }
+
   private void collectAnswers(long nowNanos) {
     while (!inFlight.isEmpty() && inFlight.element().answer().isDone()) {
       CompletableFuture<?> answer = inFlight.element().answer();
       if (answer.isCompletedExceptionally()) {
         WaypostException cause = WaypostException.from(answer.exceptionNow());
-        Set<Receipt> refused = inFlight.element().batch().sendsAt(transport.refusedRows(cause));
-        if (refused.isEmpty()) {
-          retry(nowNanos, cause);
-        } else {
+        Batch batch = inFlight.element().batch();
+        Set<Receipt> refused = batch.sendsAt(transport.refusedRows(cause));
+        if (!refused.isEmpty()) {
           failOnly(refused, cause);
+        } else if (!diversion.takes(batch, cause, nowNanos)) {
+          retry(nowNanos, cause);
         }
         return;
       }
       owner.saved(inFlight.remove().batch());
       window = Math.min(MAX_IN_FLIGHT, window + 1);
       failures = 0;
+      operatorRefused = false;
       progressNanos = nowNanos;
       heardNanos = nowNanos;
       waiting = !inFlight.isEmpty();
@@ -200,6 +240,7 @@ final class ShardLane {
   }
 
   private void retry(long nowNanos, WaypostException cause) {
+    operatorRefused = cause.operator() != null;
     long backOffNanos = Math.min(MAX_BACK_OFF_NANOS, failures * MAX_BACK_OFF_NANOS / 8);
     long pauseNanos =
         cause.retryAfter().toNanos() + ThreadLocalRandom.current().nextLong(backOffNanos + 1);

@@ -29,6 +29,12 @@ public interface Transport {
     return new BitSet(0);
   }
 
+  /// Returns the way for rows that wait for their operator's sake. The shards must not take their
+  /// age for that of the sender's other rows.
+  default Transport apartFor(String operator) {
+    return this;
+  }
+
   /// Marks the end of a round of appends, which may now leave together.
   default void flush() {}
 

@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -312,16 +313,30 @@ final class Session {
     return service
         .shards()
         .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows))
-        .whenComplete(
+        .handle(
             (saved, failure) -> {
               held.answered(failure);
               if (failure != null || saved.relayed()) {
                 reader.hurry(Duration.ZERO);
               }
-            })
-        .thenApply(
-            saved ->
-                new Message.Saved(saved.relayed(), saved.loadPercent(), behind, spacingMillis));
+              if (failure != null) {
+                throw namingOperator(failure, sender, rows);
+              }
+              return new Message.Saved(saved.relayed(), saved.loadPercent(), behind, spacingMillis);
+            });
+  }
+
+  /// A sender that may mix operators can then go on with the others.
+  private static RuntimeException namingOperator(Throwable failure, Caller sender, byte[] rows) {
+    return sender.operator() == null
+            && Causes.unwrap(failure) instanceof Problem refusal
+            && refusal.refusesSomeRows()
+        ? new WaypostException(
+            refusal.status(),
+            String.valueOf(refusal.getMessage()),
+            refusal.retryAfter(),
+            DeviceKey.operator(rows, refusal.rows().nextSetBit(0)))
+        : new CompletionException(Causes.unwrap(failure));
   }
 
   /// Throws unless the sender may send each row. The same pass finds the batch's flow.
@@ -400,6 +415,7 @@ final class Session {
     return new Message.Refused(
         refusal.status(),
         (int) refusal.retryAfter().toMillis(),
-        String.valueOf(refusal.getMessage()));
+        String.valueOf(refusal.getMessage()),
+        refusal.operator());
   }
 }
