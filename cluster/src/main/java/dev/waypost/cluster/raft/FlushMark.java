@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.waypost.model.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -33,11 +34,44 @@ final class FlushMark {
 
   private static final int TERMS_AHEAD = 16;
 
+  /// Raises the index for the log's writer. A mapped page that changes at each entry costs a fault
+  /// and an interrupt of every core that runs the process, which is more than the sync. Other
+  /// threads go through the mapping, since an interrupt of theirs would close a channel.
+  final class Writer implements Closeable {
+    private final FileChannel channel;
+    private final ByteBuffer bytes =
+        ByteBuffer.allocateDirect(Long.BYTES).order(ByteOrder.nativeOrder());
+
+    private Writer(FileChannel channel) {
+      this.channel = channel;
+    }
+
+    void raise(long index) throws IOException {
+      synchronized (FlushMark.this) {
+        if (index > index()
+            && channel.write(bytes.clear().putLong(0, word(index + 1)), NEXT_INDEX) < Long.BYTES) {
+          throw new IOException("cannot write " + file);
+        }
+      }
+    }
+
+    void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+
+  private final Path file;
   private final MemorySegment words;
   private volatile long syncedTerm = -1;
   private boolean slow;
 
-  private FlushMark(MemorySegment words) {
+  private FlushMark(Path file, MemorySegment words) {
+    this.file = file;
     this.words = words;
   }
 
@@ -52,12 +86,17 @@ final class FlushMark {
     }
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
       FlushMark mark =
-          new FlushMark(channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES, Arena.ofAuto()));
+          new FlushMark(
+              file, channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES, Arena.ofAuto()));
       if (!mark.isIntact(TERM) || !mark.isIntact(NEXT_INDEX)) {
         throw new DamageException(file + " fails its check");
       }
       return mark;
     }
+  }
+
+  Writer newWriter() throws IOException {
+    return new Writer(FileChannel.open(file, WRITE));
   }
 
   long term() {

@@ -32,6 +32,7 @@ public final class SyncedLog {
 
   private final Path directory;
   private final FlushMark mark;
+  private final FlushMark.Writer marker;
   private final Ballot ballot;
   private final Consumer<IOException> onFailure;
   private final NavigableMap<Long, CompletableFuture<Boolean>> waiting = new TreeMap<>();
@@ -52,6 +53,7 @@ public final class SyncedLog {
     this.onFailure = onFailure;
     this.directory = directory.toRealPath();
     this.mark = mark;
+    marker = mark.newWriter();
     this.ballot = ballot;
     this.index = index;
     OPEN.put(this.directory, this);
@@ -83,18 +85,18 @@ public final class SyncedLog {
 
   /// The writer has synced the entries up to this one, which may have been truncated meanwhile.
   public void onSynced(long written) {
-    synchronized (this) {
-      long kept = Math.min(written, firstTruncated - 1);
-      if (closed || kept <= index) {
-        return;
-      }
-      mark.raise(kept);
-      markedIndex = kept;
-    }
     try {
-      mark.sync();
-    } catch (UncheckedIOException e) {
-      throw failure(Objects.requireNonNull(e.getCause()));
+      synchronized (this) {
+        long kept = Math.min(written, firstTruncated - 1);
+        if (closed || kept <= index) {
+          return;
+        }
+        marker.raise(kept);
+        markedIndex = kept;
+      }
+      marker.sync();
+    } catch (IOException e) {
+      throw failure(e);
     }
 
     List<CompletableFuture<Boolean>> reached;
@@ -177,11 +179,12 @@ public final class SyncedLog {
 
   /// Once Ratis has closed the log. It gives up on a writer whose disk hangs, and that one would go
   /// on to change the files under the next run.
-  void awaitWriter() throws InterruptedException {
+  void awaitWriter() throws InterruptedException, IOException {
     OPEN.remove(directory, this);
     Thread last = writer;
-    if (last != null) {
-      last.join(WRITER_PATIENCE);
+    // Closing would wait for a sync that hangs. The collector closes what that thread lets go of.
+    if (last == null || last.join(WRITER_PATIENCE)) {
+      marker.close();
     }
   }
 
