@@ -20,6 +20,11 @@ public final class Porch implements AutoCloseable {
   private static final int EVENT_LOOPS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
+  /// A loop reads five million rows of the binary protocol a second, which keeps 16 cores busy.
+  /// More loops would all wake at the owners' turn, and wait for each other's locks.
+  private static final int BINARY_LOOPS =
+      Math.min(EVENT_LOOPS, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 16));
+
   private final Vertx vertx =
       Vertx.vertx(
           new VertxOptions()
@@ -40,7 +45,7 @@ public final class Porch implements AutoCloseable {
       throws IOException, InterruptedException {
     Porch porch = new Porch(listen, options);
     try {
-      porch.deploy(() -> new HttpListener(porch.binding, () -> porch.routes));
+      porch.deploy(() -> new HttpListener(porch.binding, () -> porch.routes), EVENT_LOOPS);
       return porch;
     } catch (IOException e) {
       porch.close();
@@ -55,14 +60,17 @@ public final class Porch implements AutoCloseable {
   /// The other ports open last, so whoever finds one open is served on all.
   void serve(Routes http, List<Listeners.Port> ports) throws IOException, InterruptedException {
     routes = http;
-    deploy(() -> new Listeners(binding, ports));
+    for (Listeners.Port port : ports) {
+      int loops = port.number() == listen.binaryPort() ? BINARY_LOOPS : EVENT_LOOPS;
+      deploy(() -> new Listeners(binding, List.of(port)), loops);
+    }
   }
 
-  private void deploy(Supplier<? extends Deployable> listener)
+  private void deploy(Supplier<? extends Deployable> listener, int loops)
       throws IOException, InterruptedException {
     try {
       vertx
-          .deployVerticle(listener, new DeploymentOptions().setInstances(EVENT_LOOPS))
+          .deployVerticle(listener, new DeploymentOptions().setInstances(loops))
           .toCompletionStage()
           .toCompletableFuture()
           .get();

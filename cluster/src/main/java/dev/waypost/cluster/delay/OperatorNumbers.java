@@ -2,7 +2,7 @@ package dev.waypost.cluster.delay;
 
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -14,7 +14,11 @@ import java.util.List;
 final class OperatorNumbers {
   private static final int UNKNOWN = -1;
 
-  private final Long2IntMap numbers = new Long2IntOpenHashMap();
+  /// It is sparse, since a second probe is a mispredicted branch, and each row of a gateway's
+  /// looks.
+  private final Long2IntOpenHashMap numbers =
+      new Long2IntOpenHashMap(16, Hash.VERY_FAST_LOAD_FACTOR);
+
   private final LongArrayList hashes = new LongArrayList();
   private final List<String> names = new ArrayList<>();
 
