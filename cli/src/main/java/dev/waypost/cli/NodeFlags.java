@@ -72,7 +72,7 @@ final class NodeFlags {
   @Option(
       names = "--initial-shards",
       paramLabel = "N",
-      description = "When founding, start with this many shards. Default: 2 a node, at least 12.")
+      description = "When founding, start with this many shards. Default: 2 a node, at least 6.")
   private int initialShards;
 
   @Option(

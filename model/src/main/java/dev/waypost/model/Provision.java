@@ -206,6 +206,9 @@ public enum Provision {
   /// A straggler that changes none of the engine's visits is a latecomer to a dossier under review.
   MENDED_STRAGGLERS_ARE_LATECOMERS(Rules.V6),
 
+  /// Twice as many positions may gather before they become a segment.
+  ROUNDS_ARE_LONGER(Rules.V6),
+
   /// A segment of alerts has indexes by device, zone, episode and type of notice.
   ALERT_SEGMENTS_ARE_INDEXED(Rules.V6),
 

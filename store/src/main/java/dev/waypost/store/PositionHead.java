@@ -25,6 +25,7 @@ final class PositionHead implements Head {
 
   private final long afterStamp;
   private final SegmentSizes sizes;
+  private boolean mayBeLong;
   private final RowLog log;
   private final UndealtRows undealt;
 
@@ -84,7 +85,13 @@ final class PositionHead implements Head {
 
   @Override
   public boolean isFull() {
-    return log.rowCount() >= sizes.positions() || log.isFull();
+    return log.rowCount() >= (mayBeLong ? sizes.longPositions() : sizes.positions())
+        || log.isFull(mayBeLong);
+  }
+
+  /// Whether the last entry's rules have [dev.waypost.model.Provision#ROUNDS_ARE_LONGER].
+  void setMayBeLong(boolean may) {
+    mayBeLong = may;
   }
 
   /// In order of name.

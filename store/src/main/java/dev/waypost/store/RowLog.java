@@ -31,6 +31,8 @@ final class RowLog {
   /// It also keeps the batches within what a row can name.
   private static final int MOST_BYTES = 192 << 20;
 
+  private static final int MOST_BYTES_IF_LONG = 288 << 20;
+
   private final long firstRank;
 
   /// Bins for each rank, times 2^32.
@@ -146,8 +148,8 @@ final class RowLog {
 
   /// It counts rows in the form in which they are sent, as each release does, so that all replicas
   /// cut alike.
-  synchronized boolean isFull() {
-    return bytes >= MOST_BYTES;
+  synchronized boolean isFull(boolean mayBeLong) {
+    return bytes >= (mayBeLong ? MOST_BYTES_IF_LONG : MOST_BYTES);
   }
 
   /// The words that its rows have for a key.

@@ -349,6 +349,10 @@ public final class ShardHistory {
       signals.signal(Set.of());
     }
     alertSeries.cutIfFull(stamp);
+    positionSeries
+        .view()
+        .head()
+        .setMayBeLong(context != null && context.rules().has(Provision.ROUNDS_ARE_LONGER));
     positionSeries.cutIfFull(stamp);
   }
 

@@ -31,12 +31,13 @@ class LongIdsTest {
 
   @Test
   void theyCountInFullTowardsTheCut() {
-    while (!log.isFull()) {
+    while (!log.isFull(false)) {
       append(1);
       sent.clear();
     }
 
     assertThat(log.rowCount()).isLessThan((192 << 20) / 140);
+    assertThat(log.isFull(true)).as("under the rules of longer rounds").isFalse();
   }
 
   @Test

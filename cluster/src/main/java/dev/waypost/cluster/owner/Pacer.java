@@ -24,7 +24,8 @@ import java.util.function.ToLongFunction;
 final class Pacer {
   static final Duration INTERVAL = Duration.ofMillis(Long.getLong("waypost.interval", 100));
 
-  static final Duration STEADY_INTERVAL = INTERVAL.multipliedBy(3).dividedBy(2);
+  /// With a client's linger of 25 ms, this uses all of [dev.waypost.engine.tick.Delay#LEAST].
+  static final Duration STEADY_INTERVAL = INTERVAL.multipliedBy(7).dividedBy(4);
 
   private static final int TURNS_SAVED = 8;
   private static final Duration WORK_IN_FLIGHT = Duration.ofMillis(80);

@@ -47,7 +47,10 @@ final class PeerAppender extends LogAppenderBase {
 
   /// A follower learns of a commit with the next entry, or else this long after the last. A busy
   /// shard's entries come sooner.
-  private static final Duration LULL = Duration.ofMillis(200);
+  private static final Duration LULL = Duration.ofMillis(250);
+
+  /// They also stand in for its heartbeats, so the first after an entry waits this much longer.
+  private static final Duration NEXT_ENTRY = Duration.ofMillis(75);
 
   private static final int REFUSALS = 3;
 
@@ -62,6 +65,7 @@ final class PeerAppender extends LogAppenderBase {
 
   private volatile boolean heartbeatWanted;
   private volatile long heardNanos = System.nanoTime();
+  private volatile long quietSinceNanos = heardNanos;
   private volatile int quickFailures;
   private volatile boolean hasRoom = true;
   private boolean answering;
@@ -139,7 +143,7 @@ final class PeerAppender extends LogAppenderBase {
   }
 
   boolean needsHeartbeatAfter(Duration silence) {
-    return System.nanoTime() - heardNanos > silence.toNanos()
+    return System.nanoTime() - quietSinceNanos > silence.toNanos()
         && !isRefused()
         && !replica.diskWatch().isSilent();
   }
@@ -156,7 +160,7 @@ final class PeerAppender extends LogAppenderBase {
       byte[] report = in.blob();
       hasRoom = in.bool();
       if (in.bool()) {
-        heard(appliedIndex, report, askedNanos);
+        heard(appliedIndex, report, askedNanos, Duration.ZERO);
         return;
       }
     }
@@ -309,7 +313,7 @@ final class PeerAppender extends LogAppenderBase {
     if (advanced) {
       getFollower().updateMatchIndex(confirmed);
     }
-    heard(appliedIndex, report, sentNanos);
+    heard(appliedIndex, report, sentNanos, advanced ? NEXT_ENTRY : Duration.ZERO);
     if (advanced) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
@@ -329,9 +333,10 @@ final class PeerAppender extends LogAppenderBase {
         });
   }
 
-  private void heard(long appliedIndex, byte[] report, long askedNanos) {
+  private void heard(long appliedIndex, byte[] report, long askedNanos, Duration respite) {
     getFollower().updateLastRpcResponseTime();
     heardNanos = System.nanoTime();
+    quietSinceNanos = heardNanos + respite.toNanos();
     replica.heard(
         new Follower(
             voter, getFollower().getMatchIndex(), appliedIndex, report, askedNanos, heardNanos));

@@ -27,7 +27,7 @@ public final class Checkpoints {
   private static final long POSITIONS_PER_DEVICE = 12;
 
   private static final long LEAST_POSITIONS = 1_000_000;
-  private static final long MOST_POSITIONS = 3_200_000;
+  private static final long MOST_POSITIONS = 6_400_000;
 
   /// The unfinished segments of a node's shards share one part of its heap in this many.
   private static final int HEAP_PARTS = 5;

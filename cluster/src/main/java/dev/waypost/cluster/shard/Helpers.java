@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// it. A calm entry stays on the thread that applies it. A helper takes only a turn that nobody
 /// waits for, and gives it back after any slice if somebody does.
 final class Helpers implements Workers {
-  /// Twice what a calm entry of a full shard takes.
+  /// A calm entry of a full shard takes a little less.
   static final Duration LONG = Duration.ofMillis(30);
 
   /// Waking a thread is not worth it for less.

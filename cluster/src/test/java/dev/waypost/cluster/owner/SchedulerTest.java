@@ -181,17 +181,18 @@ class SchedulerTest {
       run(10, false, false);
     }
     run((Cadence.nextTurnNanos(nowNanos) - nowNanos) / MILLI, false, false);
+    long turnMillis = Cadence.PERIOD.toMillis();
     for (int turn = 0; turn < 10; turn++) {
-      for (int ageMillis = 0; ageMillis < 150; ageMillis += 10) {
+      for (int ageMillis = 0; ageMillis < turnMillis; ageMillis += 10) {
         offer(false, new byte[100], ageMillis);
       }
-      run(150, false, false);
+      run(turnMillis, false, false);
       assertThat(scheduler.isSteady()).isTrue();
     }
 
     offer(false, new byte[100]);
     offer(false, new byte[100]);
-    run(150, false, false);
+    run(turnMillis, false, false);
     assertThat(scheduler.isSteady()).isFalse();
   }
 

@@ -31,7 +31,10 @@ public record Founding(
 
   private static final Table<Founding> TABLE = new Table<>("cluster", Founding.class);
   private static final String KEY = "founding";
-  private static final int MIN_SHARDS = 12;
+
+  /// Each costs CPU at any rate, and its slices use the cores. Two for each of three nodes let a
+  /// dead node's shards fall to both others.
+  private static final int MIN_SHARDS = 6;
 
   public static Founding of(ControlView view) {
     return in(view).orElseThrow();

@@ -46,12 +46,18 @@ final class PlannerSimulation {
   long slotsMoved;
   int mostAtOnce;
 
+  /// With twelve shards or more, as releases up to 0.5.0 founded a cluster.
   PlannerSimulation(long seed, int founders, IntFunction<String> racks) {
+    this(seed, founders, racks, Math.max(12, 2 * founders));
+  }
+
+  /// @param shards 0 for the default
+  PlannerSimulation(long seed, int founders, IntFunction<String> racks, int shards) {
     random = new Random(seed);
     this.racks = racks;
     view = ControlView.EMPTY;
     growTo(founders);
-    view = Founding.firstView(members, 0, null);
+    view = Founding.firstView(members, shards, null);
   }
 
   PlannerSimulation growTo(int nodes) {

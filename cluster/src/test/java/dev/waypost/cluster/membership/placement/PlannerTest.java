@@ -24,9 +24,26 @@ class PlannerTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 6, 24, 100})
   void aNewClusterNeedsNoMoves(int nodes) {
-    PlannerSimulation cluster = new PlannerSimulation(1, nodes, _ -> "").settle();
+    PlannerSimulation cluster = new PlannerSimulation(1, nodes, _ -> "", 0).settle();
     assertThat(cluster.replicasMoved).isZero();
     assertEven(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 6", "4, 6", "5, 12", "9, 24", "24, 48"})
+  void growsFromTheSixShardsOfANewCluster(int nodes, int shards) {
+    PlannerSimulation cluster = new PlannerSimulation(2, 3, _ -> "", 0).growTo(nodes).settle();
+    assertThat(cluster.view.shardMap().all()).hasSize(shards);
+    assertEven(cluster);
+  }
+
+  @Test
+  void withSixShardsADeadOwnersStillFallToBothOtherNodes() {
+    PlannerSimulation cluster = new PlannerSimulation(3, 3, _ -> "", 0).settle();
+    assertThat(cluster.view.shardMap().all())
+        .extracting(shard -> shard.replicas().subList(0, 2))
+        .hasSize(6)
+        .doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
