@@ -1,4 +1,4 @@
-"""What a strict operator's alerts must be: integer geometry and the rules of docs/alerts.md, with no shortcuts."""
+"""What a strict operator's alerts must be: integer geometry and the rules of docs/concepts, with no shortcuts."""
 
 import hashlib
 from dataclasses import dataclass

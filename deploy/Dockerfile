@@ -1,4 +1,4 @@
-# The build context is the folder of an unpacked release archive. See docs/kubernetes.md.
+# The build context is the folder of an unpacked release archive. See docs/operating/kubernetes.md.
 FROM eclipse-temurin:25-jdk
 RUN groupadd --gid 7400 waypost \
     && useradd --uid 7400 --gid 7400 --no-create-home --home-dir /var/lib/waypost waypost \

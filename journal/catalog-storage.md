@@ -88,11 +88,11 @@ each read their first zones from the disk.
 
 ## Where each part lives
 
-These details of 0.4.0 go with [the manual](../docs/zones.md).
+These details of 0.4.0 go with [the manual](../docs/concepts/zones.md).
 
 | Part | Lives in | Bound |
 |---|---|---|
-| Journal | Disk, and memory outside the Java heap | Grows with every revision, until it is [compacted](../docs/storage.md#old-zones). Beyond a fifth of the machine's memory it is in the page cache only |
+| Journal | Disk, and memory outside the Java heap | Grows with every revision, until it is [compacted](../docs/operating/retention.md#old-zones). Beyond a fifth of the machine's memory it is in the page cache only |
 | Index | Memory outside the Java heap | A fifth of the machine's memory; the rest goes to mapped temporary files beside the journal. Its two hash tables stay in memory unless one is over a tenth |
 | Index, once over half of all revisions are deleted or replaced | `zones.index` and page cache | Only the pages that are used or edited are in memory |
 | Tiles and patches | Java heap | An eighth of the heap; the least recently used are dropped |

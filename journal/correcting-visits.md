@@ -121,9 +121,9 @@ and a month needs slices, since a review holds at most 250,000 positions. Import
 
 ## How far a review reaches
 
-These details of 0.4.0 go with [the manual](../docs/visits.md).
+These details of 0.4.0 go with [the manual](../docs/concepts/visits.md).
 
-A review begins at least 512 positions before the late ones, so that the [filter](../docs/alerts.md#what-is-believed) is in the state that it would have had. If any visit moves, it begins at least
+A review begins at least 512 positions before the late ones, so that the [filter](../docs/concepts/alerts.md#what-is-believed) is in the state that it would have had. If any visit moves, it begins at least
 four hours before them. The device stays under review for its next 512 positions, while the live filter still remembers the gap.
 
 A device is also reviewed in these cases:

@@ -29,7 +29,7 @@ Each bug's own file in [bugs](bugs/) says what that fix cost.
 
 | What is new | What it buys |
 |---|---|
-| A device with no `seq`, or with a counter that skips, [waits 3 s](../docs/order.md#waits) in more cases | Positions that overtake others no longer cost those their alerts |
+| A device with no `seq`, or with a counter that skips, [waits 3 s](../docs/concepts/order.md#waits) in more cases | Positions that overtake others no longer cost those their alerts |
 | A node that ran on with one peer waits for that peer after a restart, until `cluster override` | A disk that was rolled back loses nothing |
 | A change of a zone, key or setting takes one more round trip between nodes | It survives a death together with a rolled-back disk |
 | A lone node with a given secret needs `--join` to found a cluster, except on the loopback | A node that lost its disk founds no second cluster |

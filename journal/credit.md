@@ -146,14 +146,14 @@ There are fewer rules, but no fewer numbers.
 
 ## Credit and pace in detail
 
-These details of 0.4.0 go with [the manual](../docs/overload.md).
+These details of 0.4.0 go with [the manual](../docs/operating/overload.md).
 
 | What | Rule |
 |---|---|
 | A node's window | What it has had saved in about the last 3 s, plus 1 MiB. At most a 32nd of the heap |
 | Live positions and backlog | Each have a window. Backlog is what was over 30 s old when its sender got it. Once a connection has sent 128 KiB more of that than of live positions, all that it sends is backlog until it has caught up |
 | An operator's share | No more than it leaves free, so one flood has half. An operator that holds under 64 KiB does not wait for others |
-| A binary connection that waits | Gets heartbeats, for as long as it takes. If its batches do not say [when they were sent](../docs/protocol.md#saying-what-is-on-the-way), those that may have lain for 4 s get a 429, before the client sends them twice |
+| A binary connection that waits | Gets heartbeats, for as long as it takes. If its batches do not say [when they were sent](../docs/reference/protocol.md#saying-what-is-on-the-way), those that may have lain for 4 s get a 429, before the client sends them twice |
 | An HTTP body | Counts by its size unpacked, and queues as backlog if its first 16 KiB hold nothing else. The rest may be live, so its delay lengthens its operator's waits all the same. One of 4 KiB or more that waits gets a 429 after 10 s |
 | An HTTP body of over 64 KiB, unpacked | Is parsed in its operator's turn. Those of over 1 MiB have threads apart |
 | An MQTT packet | Is left unread until it has memory and credit. It is parsed in its operator's turn, and its rows are saved in parts |

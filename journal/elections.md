@@ -116,7 +116,7 @@ These three were judged by reading their patches.
 
 ## Connections and time-outs
 
-These details of 0.4.0 go with [the manual](../docs/replication.md).
+These details of 0.4.0 go with [the manual](../docs/internals/replication.md).
 
 Load should not cause an election, and an election must not cause the next. To keep heartbeats out of the way of both, each node has six connections to each peer that it calls:
 
@@ -127,7 +127,7 @@ Load should not cause an election, and an election must not cause the next. To k
 | Log | Entries to followers | Its own |
 | Ordinary | Relayed batches, queries and the feed | Shared with bulk |
 | Bulk | Checkpoints, segments and zones | |
-| Word | What each node [is holding up](../docs/overload.md#how-our-delay-lengthens-waits) | Shared with bulk |
+| Word | What each node [is holding up](../docs/internals/flow.md#how-our-delay-lengthens-waits) | Shared with bulk |
 
 A follower stands for election after about a second of silence. A node whose own threads keep running late bears a longer silence, of up to 8 s, which
 `waypost_election_timeout_seconds` shows. One pause does not raise it, and it does not apply to an owner whose process has died, since calls to that one fail at once.

@@ -125,7 +125,7 @@ These ran on a busy machine, on builds with the new order stage.
 
 ## Every case that lengthens a wait
 
-These details of 0.4.0 go with [the manual](../docs/overload.md).
+These details of 0.4.0 go with [the manual](../docs/operating/overload.md).
 
 A wait runs down only on evidence that nothing of ours is behind it. Each node asks the nodes with which it shares a shard what they know
 to be held up: four times a second while the cluster takes positions, and once a second otherwise. An answer that is 0.5 s overdue counts as an

@@ -64,7 +64,7 @@ shard down for up to 85 s on a very busy machine. In that longest case it came b
 
 ## What a run consists of
 
-These details of 0.4.0 go with [the manual](../docs/testing.md).
+These details of 0.4.0 go with [the manual](../docs/internals/testing.md).
 
 `faults` starts a local cluster and drives the `all` workload, with dated edits and with backlogs spread through the run.
 One reader follows the feed through failovers, and another stays with each node. At the end it reads the log and every
@@ -74,7 +74,7 @@ That load's edits are sent up to 2 minutes ahead, so that no outage holds it up.
 Two more operators run beside it:
 
 - One moves a zone three times a second. As soon as each move is acknowledged, it sends positions inside the new place through another node. Each must enter by its own movement.
-- One watches for [silence and speeding](../docs/watching.md), on a local cluster of this release only. Its trucks report throughout and must never be `silent`. Its trailers stop once, and must each have one `silent` and one `resumed`.
+- One watches for [silence and speeding](../docs/integrating/watching.md), on a local cluster of this release only. Its trucks report throughout and must never be `silent`. Its trailers stop once, and must each have one `silent` and one `resumed`.
 
 In an upgrade the rules change during the run, so promise 6 accepts several calm runs. Each device may match one whose rules change at
 some moment of the last node's upgrade, or one whose backlogs wait until that upgrade begins. Or all devices may match one that has the current rules throughout.

@@ -4,8 +4,8 @@ Subject: Measurements. Status: a record of runs.
 
 The page of figures that the release had, kept as the base for comparisons. Its commands are those of that release.
 
-Every target, and what was measured against it. [Benchmarks](../docs/benchmarks.md) explains the commands and their keys, and
-[Testing](../docs/testing.md) the workloads. Cluster figures are with three replicas, fsync and default settings, and count the CPU of
+Every target, and what was measured against it. [Benchmarks](../docs/internals/benchmarks.md) explains the commands and their keys, and
+[Testing](../docs/internals/testing.md) the workloads. Cluster figures are with three replicas, fsync and default settings, and count the CPU of
 all nodes. `bench` checks every alert, and a run that breaks a promise gives no figure.
 
 | Hardware | Is |
@@ -59,7 +59,7 @@ another is named. The release differs from it by one fix, to edits that meet a l
 | | `baseline` | 200,000/s | 29,145 (28,975 to 29,518) | 246 to 285 |
 | | Flink + Kafka | | 3,384 (3,160 to 4,077) | |
 
-These rates are high enough for [followers to rest](../docs/replication.md), which is most of the gain on `baseline`. At 1M/s, `day` gave 317,512, and 222,844 with `--rest never`.
+These rates are high enough for [followers to rest](../docs/internals/replication.md), which is most of the gain on `baseline`. At 1M/s, `day` gave 317,512, and 222,844 with `--rest never`.
 They do not rest on a quiet shard, nor in a calm `day` at scale 1, where a failover would take too long: that gives [209,000](#full-scale). Each lap of the files leaves its devices behind, so checkpoints
 grow, and a longer run would score lower.
 
@@ -153,7 +153,7 @@ The plots are of `waypost bench W --scale 0.02 --seed 660417 --timeline FILE.svg
 ![p99 latency each second while a node is frozen and woken](images/latency-pause.svg)
 ![p99 latency each second while a node is cut off and rejoins](images/latency-cut.svg)
 
-These senders use the binary protocol. For others, a hung node [stops the waits](../docs/replication.md) for missing positions for up to 18 s.
+These senders use the binary protocol. For others, a hung node [stops the waits](../docs/internals/replication.md) for missing positions for up to 18 s.
 
 ### Redraw
 
@@ -165,7 +165,7 @@ and so wait for it and then for their next.
 ### Storm
 
 The backlogs were acknowledged in 11.2 s, with a node killed 5 s in. Other devices' alerts had a p99 of 134 ms, and took 1.6 s at most.
-The backlogs' last alert came after 92 s, because a backlog that has lost a position [waits 60 s](../docs/order.md) for it.
+The backlogs' last alert came after 92 s, because a backlog that has lost a position [waits 60 s](../docs/concepts/order.md) for it.
 
 ![p99 latency each second through a storm](images/latency-storm.svg)
 
@@ -280,7 +280,7 @@ All busy. The archive's size is from [ArchiveLayouts](experiments/ArchiveLayouts
 | Kafka sink; Kafka source | 789,000 alerts/s; 364,000 records/s |
 | Webhook, one alert a request | 69,000 alerts/s. To a receiver that takes 50 ms, 1,900, or 27,000 with `--concurrency 512` |
 
-Under the workloads themselves ([SinkBenchmark](../docs/benchmarks.md), commit 38b33be), both receivers ended with exactly the log's ids:
+Under the workloads themselves ([SinkBenchmark](../docs/internals/benchmarks.md), commit 38b33be), both receivers ended with exactly the log's ids:
 
 | Workload | Alerts | Worst lag: batched webhook, Kafka |
 |---|---|---|

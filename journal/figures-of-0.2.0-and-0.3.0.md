@@ -6,7 +6,7 @@ This was the manual's page on performance until release 0.4.0.
 
 A figure is of release 0.2.0 unless it is said to be of 0.3.0, which only fixes bugs. [The journal](cost-of-the-fixes.md) has what those fixes cost.
 
-[Benchmarks](../docs/benchmarks.md) explains the commands, and [Testing](../docs/testing.md) the workloads. Cluster figures are with three replicas, fsync and
+[Benchmarks](../docs/internals/benchmarks.md) explains the commands, and [Testing](../docs/internals/testing.md) the workloads. Cluster figures are with three replicas, fsync and
 default settings, and count the CPU of all nodes. `bench` checks every alert, and a run that breaks a promise gives no figure.
 
 "Separate machines" are virtual ones of 4 cores and 16 GiB, with the load on another. Their speed varied up to twofold. A figure marked † was taken
@@ -28,7 +28,7 @@ on a build shortly before its release. The journal has every run, and the [figur
 | Cold nodes carry the full load | 10 s | 20 to 60 s | Missed |
 | [Engine alone](#zones-and-history), against S2 | 10 times | 8.8 and 6.1 times | Missed |
 
-[Accuracy](../docs/accuracy.md) has the rates of wrong visits, and their targets.
+[Accuracy](../docs/concepts/accuracy.md) has the rates of wrong visits, and their targets.
 
 These have been measured only on 0.1.0: the comparison with Flink and Kafka (6 times on `day` and 30 on `port`), clusters of 100 nodes (half the rate a node of 6), each way in, and the rates of sinks.
 

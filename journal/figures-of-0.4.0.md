@@ -2,7 +2,7 @@
 
 Subject: Measurements. Status: a record of runs.
 
-[Performance](../docs/performance.md) has the results, and [another entry](figures-of-0.2.0-and-0.3.0.md) those of earlier releases. Each section below ran on a fresh virtual machine of 32 AMD EPYC cores and 128 GiB that did nothing else.
+[Performance](../docs/reference/targets.md) has the results, and [another entry](figures-of-0.2.0-and-0.3.0.md) those of earlier releases. Each section below ran on a fresh virtual machine of 32 AMD EPYC cores and 128 GiB that did nothing else.
 Its host had other tenants, though. "Wait" is the time for which its virtual CPUs waited for the host during a run, which is up to 10 s on a quiet host.
 
 ## The main number

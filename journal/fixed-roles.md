@@ -76,7 +76,7 @@ a segment ends, which the history used to do by itself.
 
 A test under load then found a vote that never ended. The keeper had begun from an older checkpoint of a wrong owner than the standby, so all three differed. In that case the followers now start over from the owner's state.
 
-The check is still weaker than in 0.1.0's calm, where three replicas judged. The [manual](../docs/replication.md#catching-a-wrong-replica) has the gaps.
+The check is still weaker than in 0.1.0's calm, where three replicas judged. The [manual](../docs/internals/replication.md#catching-a-wrong-replica) has the gaps.
 
 ## Moves under overload
 

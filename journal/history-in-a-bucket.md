@@ -79,7 +79,7 @@ clock that says 1970, so an object has up to eight runs of hours. A large fleet 
 
 ## The timing of marks
 
-These details of 0.4.0 go with [the manual](../docs/archive.md).
+These details of 0.4.0 go with [the manual](../docs/operating/archive.md).
 
-A cluster that was started from copies of another's disks has the same id, and so do both sides of an [override](../docs/operations.md#override). Each may need objects that the other has dropped or never knew.
+A cluster that was started from copies of another's disks has the same id, and so do both sides of an [override](../docs/operating/failures.md#override). Each may need objects that the other has dropped or never knew.
 So every node writes an empty mark to `PATH/CLUSTER-ID/nodes/` every three seconds, and a cluster deletes objects only after it has seen no marks but its own for twelve seconds.

@@ -8,7 +8,7 @@ The manual held these details, which only a maintainer needs. [history-once.md](
 
 Segments lie in each replica's `history` folder. They never change, are the same on every replica, and are shared by hard link when a
 shard splits. The newest positions and alerts are in memory, protected by the Raft log, until they become a segment. The owner codes
-positions, and the other replicas copy its file with the next [checkpoint](../docs/replication.md#checkpoints).
+positions, and the other replicas copy its file with the next [checkpoint](../docs/internals/replication.md#checkpoints).
 
 | Kind | Finished at | Layout |
 |---|---|---|

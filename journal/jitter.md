@@ -95,7 +95,7 @@ The last row is the trade: its first steps are the same as those of a good recei
 
 ## Thresholds of the filter
 
-These details of 0.4.0 go with [the manual](../docs/alerts.md).
+These details of 0.4.0 go with [the manual](../docs/concepts/alerts.md).
 
 | Kind | How it is known |
 |---|---|

@@ -59,7 +59,7 @@ We also meant to call a row a copy if the archive has it twice. But our own fail
 
 ## Which positions are looked up
 
-These details of 0.4.0 go with [the manual](../docs/order.md).
+These details of 0.4.0 go with [the manual](../docs/concepts/order.md).
 
 A **run** is a stretch of positions in which counter and clock rise together. A position that goes on from the latest run is judged at once, and one that lies inside
 a run is a copy. All others are held, and are put where the fewest counters and clocks must have gone wrong. Positions that arrive at the pace at which they were taken

@@ -37,7 +37,7 @@ The whole of `storm` at scale 0.02 gives as many alerts as before, with no wrong
 
 ## What it costs
 
-- **A shuffled backlog that takes longer than 3 s now loses alerts.** Its holes narrow to three positions long before it is whole. The visits are corrected, as for any late position. `docs/order.md` says so.
+- **A shuffled backlog that takes longer than 3 s now loses alerts.** Its holes narrow to three positions long before it is whole. The visits are corrected, as for any late position. `docs/concepts/order.md` says so.
 - **The storm's last alert still comes a minute after the drain.** About 0.7% of backlogs lose their first or their last row. One neighbour of that gap is a live position, so it cannot be told from a part that is yet to come. The target of 75 s needs a drain of 15 s, or a change to the contract.
 
 ## Wrong guesses

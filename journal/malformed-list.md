@@ -25,7 +25,7 @@ An item shows the start of its message, which may hold a place. Whatever erases 
 
 ## How the list is kept
 
-These details of 0.4.0 go with [the manual](../docs/trackers.md).
+These details of 0.4.0 go with [the manual](../docs/integrating/trackers.md).
 
 Any node gives the whole cluster's list. An item is copied to another node before its message is acknowledged, and is on disk within 5 s.
 A node keeps up to 100 items of each operator for 7 days, and lists up to 20 rows of one message. When the list is full, the commonest kind of cause makes room.

@@ -81,7 +81,7 @@ Standstill notices were 2 or 3 a second during trouble, and go only to neighbour
 
 ## Bottlenecks met on the way to 100
 
-The final figures are in [performance](../docs/sizing.md#more-nodes).
+The final figures are in [performance](../docs/reference/targets.md#scale).
 
 1. **The compiler, again, and for longer than I thought.** C2 took 55 s of a node's first 160 CPU-seconds, and a quarter of its samples after two minutes. After two minutes of warm-up, 100 nodes failed at 50,000 positions a second each, with
    the median node 80% busy and p99 at 21 s. Seven minutes later they held 70,000 at 55%. Other load on the hosts may have had a part.

@@ -74,10 +74,10 @@ Cutting the journal would save that fetch, but would tie this to the journal's l
 
 ## The rule in full
 
-These details of 0.4.0 go with [the manual](../docs/replication.md).
+These details of 0.4.0 go with [the manual](../docs/internals/replication.md).
 
 A replica that returns may hold entries that the others have gone on without. As a rule they were never acknowledged, and their senders have sent the positions again.
-But the disks look the same if they were, and one of the others was [rolled back](../docs/operations.md#vouching-for-a-folder). So the replica writes those positions to disk before it drops the entries.
+But the disks look the same if they were, and one of the others was [rolled back](../docs/operating/failures.md#vouching-for-a-folder). So the replica writes those positions to disk before it drops the entries.
 After 20 s it asks the shard which of them it lacks, and saves those. `waypost_positions_rescued_total` counts them. A position that got a 503 may thus be saved later.
 
 It does the same with positions that are already in its checkpoint, and before it takes the owner's checkpoint or is deleted. Each shard remembers where its last 1,000 owners stopped, which shows where two histories part.

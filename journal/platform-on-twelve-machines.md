@@ -13,7 +13,7 @@ It has run only at scale 0.002. So the runs climb, on three nodes while those ar
 
 ## The answers
 
-Both targets are missed. `platform` has a p99 under 1 s at scale 0.25, and at 0.5 in a run that could not be checked, a lost rack's slowest alert takes 17 s, and 24 nodes hold 57 and 63% of the rate for each of 6. [Sizing](../docs/sizing.md) has the main figures.
+Both targets are missed. `platform` has a p99 under 1 s at scale 0.25, and at 0.5 in a run that could not be checked, a lost rack's slowest alert takes 17 s, and 24 nodes hold 57 and 63% of the rate for each of 6. [Sizing](../docs/operating/sizing.md) has the main figures.
 
 ## Method
 

@@ -8,5 +8,5 @@ All 246 scripts with which testers had shown bugs of 0.4.0 and earlier releases 
 |---|---|---|
 | `metering-changes-garbled-devices-alerts` | Shows its bug | It is a [known issue](../docs/known-issues.md#order-clocks-silence-and-speeding) |
 | `known-replay-differs-after-failover` | Shows its bug | It is a known issue too |
-| `rescue-loses-imported-history`, `rescue-makes-imported-history-live` | Could not set up | They expect two nodes to serve after a disk was rolled back. Those now [wait](../docs/operations.md#disk-snapshots) for the third, or for an override |
+| `rescue-loses-imported-history`, `rescue-makes-imported-history-live` | Could not set up | They expect two nodes to serve after a disk was rolled back. Those now [wait](../docs/operating/failures.md#disk-snapshots) for the third, or for an override |
 | `upgrade-forgets-backlog-setting` | Could not set up | It upgrades from 0.3.0 one node at a time, which only 0.4.0 allows |

@@ -39,4 +39,4 @@ Teaching the search how uneven a device is was not tried. It would still pick a 
 
 ## Costs
 
-Up to 256 held positions are decoded again when a doubted batch settles. Repeats with no `seq` are looked up more often. Two new [waits](../docs/order.md#waits) delay alerts by 0.5 s and 3 s. Throughput was not measured.
+Up to 256 held positions are decoded again when a doubted batch settles. Repeats with no `seq` are looked up more often. Two new [waits](../docs/concepts/order.md#waits) delay alerts by 0.5 s and 3 s. Throughput was not measured.

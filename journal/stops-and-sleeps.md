@@ -61,7 +61,7 @@ An old place that can be driven to is held with its repeats, as a leap is, and b
 
 ## Accuracy, before and after
 
-The commands are those of [the manual](../docs/accuracy.md). The second build is 0.5.0 with only these fixes and [those of speeds](speeds-and-steps-that-mislead.md).
+The commands are those of [the manual](../docs/concepts/accuracy.md). The second build is 0.5.0 with only these fixes and [those of speeds](speeds-and-steps-that-mislead.md).
 
 | Wrong per 10,000 | 0.5.0 | With the fixes |
 |---|---|---|

@@ -26,7 +26,7 @@ That was wrong too, as far as the engine alone shows. In 150 s of all 4 million 
 In 900 s of 400,000 devices with their zones, 122 of 2.4 million alerts took over 1 s, or over 4 s behind a gap. Presumed ones apart, all were `late`: a whole past visit that a straggler had shown.
 Of those, 13 counted as awaiting no gap, since their `decided_seq` had not waited.
 
-One visit took 60 s from its straggler. That lay beside a lost position, so the gap was never filled, and was read [a minute after the last of it came](../docs/order.md#late-positions).
+One visit took 60 s from its straggler. That lay beside a lost position, so the gap was never filled, and was read [a minute after the last of it came](../docs/concepts/order.md#late-positions).
 We left that wait. The visit is over by then, and to read sooner would log it from half a gap whenever the other straggler is yet to come.
 
 The benchmark now counts a `late` alert among those that awaited a gap. The run on a cluster was not repeated.

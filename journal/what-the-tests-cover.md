@@ -2,7 +2,7 @@
 
 Subject: Tests. Status: current.
 
-The manual held these details, which only a maintainer needs. [Testing](../docs/testing.md) says how to run the tests.
+The manual held these details, which only a maintainer needs. [Testing](../docs/internals/testing.md) says how to run the tests.
 
 ## Power cuts
 
@@ -32,7 +32,7 @@ ends of open episodes with what that release gave. A release adds its own archiv
 
 ## The engine
 
-Each rule of [alerts](../docs/alerts.md) and [order](../docs/order.md) is a short story in the `engine` module's tests. These tests go further:
+Each rule of [alerts](../docs/concepts/alerts.md) and [order](../docs/concepts/order.md) is a short story in the `engine` module's tests. These tests go further:
 
 | Test | What it does |
 |---|---|
@@ -40,7 +40,7 @@ Each rule of [alerts](../docs/alerts.md) and [order](../docs/order.md) is a shor
 | `JourneyTest` | Scores seeded trips with outages against the truth |
 | `DeafnessTest` | Runs seeded trackers whose counters and clocks go wrong in turn |
 | `IndifferenceTest`, `EditIndifferenceTest` | Check that unusable positions, corrected clocks, late backlogs, repeats and zones that are saved again change no visit |
-| `TroubledTripsTest` | Sends seeded trips in time, and again delayed, repeated and shuffled, and compares their [visits](../docs/visits.md). It also checks that reviews change nothing for a wrong clock with no late position |
+| `TroubledTripsTest` | Sends seeded trips in time, and again delayed, repeated and shuffled, and compares their [visits](../docs/concepts/visits.md). It also checks that reviews change nothing for a wrong clock with no late position |
 | `CorrectedVisitsIT` | Does the same on a cluster, through two kills and a split |
 | `SimulationTest` | Compares the engine with a plain reference model, on seeded fleets with bad links and edits. It varies the order of arrival and the cluster's delays, and compares replicas that restart from snapshots, split, and differ in their caches |
 

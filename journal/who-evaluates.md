@@ -49,7 +49,7 @@ One build (3a6619b), `--rest never` against `--rest auto`, alternately on a quie
 | Its p99, ms | 551, 283, 397 | 220, 273, 255 |
 | `port` at 300,000/s, per CPU-second | 28,311, 32,688, 33,300 | 34,049, 33,261, 32,786 |
 
-In that build the port gained nothing, and neither side kept up reliably. It gained once [its checkpoints were cheap](hot-cells.md). [Performance](../docs/performance.md) has the final code, and the failover.
+In that build the port gained nothing, and neither side kept up reliably. It gained once [its checkpoints were cheap](hot-cells.md). [Performance](../docs/reference/targets.md) has the final code, and the failover.
 
 ## What it costs
 

@@ -110,7 +110,7 @@ In the profile of `port` the index is 61%, spread thinly over cache misses, and 
 
 ## How an edit is dated
 
-These details of 0.4.0 go with [the manual](../docs/zones.md).
+These details of 0.4.0 go with [the manual](../docs/concepts/zones.md).
 
 Edits are dated by the cluster's clock: a node that is over 2 s out uses the clocks of the catalog's replicas. If it has only ever heard two clocks of three, and they are over 2 s apart, it answers edits with 503 until the third answers.
 An edit is never dated before the previous one, unless that one is over a minute ahead of the cluster's clock.

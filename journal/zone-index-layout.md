@@ -21,7 +21,7 @@ The code is in module `geo`; start at `search.ZoneProbe`. Its packages depend on
 4. **Exact tests.** Each shape carries a tree of boxes over its edges, so its size hardly matters.
 
 Tiles and patches that would take over a few milliseconds are compiled in the background, by operators in turn, and searches go on without them
-meanwhile. An operator with thousands of zones in one cell, or with shapes that one line crosses thousands of times, pays for them in its [share of work](../docs/limits.md#work).
+meanwhile. An operator with thousands of zones in one cell, or with shapes that one line crosses thousands of times, pays for them in its [share of work](../docs/internals/flow.md#work).
 
 A look-up also returns a distance within which no edge lies, and the engine skips the index until the device has used
 it up. Cells, tiles, patches and that distance only save work: no alert depends on them.

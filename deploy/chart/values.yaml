@@ -8,13 +8,13 @@ joinSecret: ""
 # A Secret of the type kubernetes.io/tls. With it, clients are served over TLS.
 tlsSecret: ""
 
-# A Secret whose keys are the AWS_* settings, for history in a bucket. See docs/archive.md.
+# A Secret whose keys are the AWS_* settings, for history in a bucket. See docs/operating/archive.md.
 bucketSecret: ""
 
 # A ServiceAccount of yours, such as one that has a role for the bucket. Empty for the namespace's default.
 serviceAccount: ""
 
-# Drain the pods with the highest numbers before you lower this. See docs/kubernetes.md.
+# Drain the pods with the highest numbers before you lower this. See docs/operating/kubernetes.md.
 replicas: 3
 
 # Spreads the pods evenly over at least three availability zones, and makes each zone a rack.

@@ -7,7 +7,7 @@ So where the cost of real code is the whole fault, a simulation would only give 
 |---|---|---|
 | A shard with no standby fails over slowly | [Owners first](../owners-first.md) | It is the time that loading a checkpoint and replaying a round take on full cores |
 | Nodes that all start at once need 45 s | [Cold nodes](k11-cold-nodes-are-slow.md) | It is the speed of code that is not yet compiled |
-| A small cluster that loses a node in a storm takes minutes to drain | [Performance](../../docs/performance.md#a-storm-a-redraw-and-a-crash-at-once) | It is the storm's size divided by what the remaining cores can judge |
+| A small cluster that loses a node in a storm takes minutes to drain | [Performance](../../docs/reference/targets.md#failures) | It is the storm's size divided by what the remaining cores can judge |
 | With 1,000 senders and too little CPU or heap, p99 is 21 to 139 s | [Many small senders](../many-small-senders.md) | It is partly the compiler and the collector. The rest was not traced, and did not recur on a calmer machine |
 | A node with narrow links keeps its shards while the others are behind | [Slow nodes](../slow-nodes.md) | The cause is inferred from one run. No simulation has both links and changes of owner, and a test of the rule alone could not say that moving the shards would be better |
 | Devices that several gateways number in their own way are judged slowly | [Look-ups](../look-ups-that-filled-the-heap.md) | It is the time that real look-ups in the stored track take |

@@ -22,12 +22,11 @@ scene() {
     *'cluster drain '* | *'cluster remove '*) echo with_a_spare_node ;;
     *--slice*--start*) echo in_two_slices ;;
     *'waypost check DIR'*) echo after_faults ;;
-    *--url* | *'waypost retention --'* | *'operators create '[!-]*) echo with_a_cluster ;;
+    *--url* | *'waypost retention --'*) echo with_a_cluster ;;
     *'waypost bench '* | *'waypost faults '* | *'waypost demo '* | 'openssl rand '*) echo as_it_is ;;
     'waypost replay --zones FILE --positions FILE') echo with_two_files ;;
     'waypost replay --strict') echo with --zones zones.csv --positions FILE ;;
     'waypost operators create --strict') echo with acme ;;
-    'waypost zones import --reclassify') echo with zones.csv ;;
     'waypost sinks redeliver --from') echo with_a_sink ;;
     *) if [[ $EXAMPLE =~ $name ]]; then echo only_a_name; fi ;;
   esac
@@ -93,10 +92,6 @@ as_a_request() {
     *'/v1/devices/{id}'*) path=${path/'{id}'/truck} ;;
     *'/v1/zones/{id}'*) path=${path/'{id}'/depot} ;;
     *'/v1/edits/{id}'*) path=${path/'{id}'/$(api /v1/zones/depot -X DELETE | jq -r .edit)} ;;
-    *'/v1/sources/{name}')
-      path=/v1/sources/trips
-      api $path -X PUT -d "{\"bootstrap_servers\": \"127.0.0.1:$((PORT + 9))\", \"topic\": \"trips\"}"
-      ;;
     'POST /v1/erasures') body=(-d '{"device": "truck"}') ;;
     *'/v1/erasures/{id}') path=${path/'{id}'/$(api /v1/erasures -d '{"device": "truck"}' | jq -r .id)} ;;
     'DELETE /v1/operators/{name}') path=/v1/operators/default ;;
@@ -231,13 +226,13 @@ install_the_service() {
   (cd / && eval "exec ${user[*]} $(setting ExecStart | sed "s|%d|$credentials|")") &
 }
 
-# In a copy, since a build would replace the jar that other examples are running. The copy keeps its classes.
 with_the_chart() {
   cp -r "$CHECKOUT/deploy" .
   KUBECONFIG=/dev/null as_it_is
   grep 'waypost-0.waypost-nodes.fleet.svc:7400' waypost.yaml
 }
 
+# In a copy, since a build would replace the jar that other examples are running. The copy keeps its classes.
 in_a_checkout() {
   mkdir checkout
   tar -C "$CHECKOUT" -c --exclude={'./cli/target/waypost*',node_modules,.git,./local} . | tar -C checkout -x

@@ -196,7 +196,7 @@ final class RecomputeCommand {
     System.err.println(
         "Some of the period could not be judged for "
             + count(now, "unjudged_devices", "device")
-            + ": see docs/recomputing.md.");
+            + ": see docs/integrating/recomputing.md.");
     return 1;
   }
 

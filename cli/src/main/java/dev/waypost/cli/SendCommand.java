@@ -180,7 +180,7 @@ final class SendCommand implements Callable<Integer> {
     }
     if (any) {
       err.println(
-          "All positions are saved, but the alerts and visits of such a stretch may be wrong: see docs/order.md and docs/visits.md.");
+          "All positions are saved, but the alerts and visits of such a stretch may be wrong: see docs/concepts/order.md and docs/concepts/visits.md.");
     }
     return any;
   }

@@ -46,7 +46,7 @@ class ArchiveIT {
       shell.export("WAYPOST_KEY", shell.lines("waypost operators create buses").getFirst());
       shell.write("zones.csv", "id,lat,lon,radius_m\nterminus,52.2297,21.0122,100\n");
       shell.lines("waypost zones import zones.csv");
-      assertThat(ManualPage.runJava("docs/protocol.md", shell, "release/client/*"))
+      assertThat(ManualPage.runJava("docs/integrating/java-client.md", shell, "release/client/*"))
           .singleElement()
           .asString()
           .contains("ENTER", "bus-7", "terminus");

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/// The commands of `docs/operations.md`, typed as an administrator would.
+/// The commands of `docs/operating/cluster.md`, typed as an administrator would.
 @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
 class ClusterCommandsIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

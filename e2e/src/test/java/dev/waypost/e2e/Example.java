@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /// A fenced block of the manual, or a command or request in its running text.
 ///
@@ -38,15 +39,20 @@ record Example(String page, String kind, String text) {
           "NODE", "127.0.0.1:\\$PORT",
           "URLS", "\\$WAYPOST_URL");
 
-  static List<Example> all() throws IOException {
-    List<Path> pages = new ArrayList<>(List.of(ROOT.resolve("README.md")));
-    try (var docs = Files.list(ROOT.resolve("docs"))) {
-      docs.filter(file -> file.toString().endsWith(".md")).sorted().forEach(pages::add);
+  /// The README and every page under `docs`, relative to the repository.
+  static List<String> pages() throws IOException {
+    try (var docs = Files.walk(ROOT.resolve("docs"))) {
+      return Stream.concat(Stream.of(ROOT.resolve("README.md")), docs.sorted())
+          .map(file -> ROOT.relativize(file).toString())
+          .filter(page -> page.endsWith(".md"))
+          .toList();
     }
+  }
+
+  static List<Example> all() throws IOException {
     List<Example> examples = new ArrayList<>();
-    for (Path file : pages) {
-      String page = ROOT.relativize(file).toString();
-      for (var code : CODE.matcher(Files.readString(file)).results().toList()) {
+    for (String page : pages()) {
+      for (var code : CODE.matcher(Files.readString(ROOT.resolve(page))).results().toList()) {
         if (code.group(3) == null) {
           examples.add(new Example(page, code.group(1), code.group(2)));
         } else if (COMMAND.matcher(code.group(3).replace('\n', ' ')).matches()) {

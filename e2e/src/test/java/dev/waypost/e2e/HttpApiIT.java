@@ -60,7 +60,7 @@ class HttpApiIT {
 
   @Test
   void theManualsExamplesGiveItsAnswers(@TempDir Path scratch) throws Exception {
-    ManualPage.run("docs/http.md", cluster, scratch);
+    ManualPage.run("docs/integrating/http.md", cluster, scratch);
   }
 
   @Test
@@ -79,7 +79,7 @@ class HttpApiIT {
 
   @Test
   void aLimitRefusesNewDevicesUntilOneIsRetired(@TempDir Path scratch) throws Exception {
-    ManualPage.run("docs/limits.md", cluster, scratch);
+    ManualPage.run("docs/reference/limits.md", cluster, scratch);
     String key =
         send(admin.http(), "POST", "/v1/operators", "{\"name\": \"limited\"}").get("key").asText();
     try (var hasty =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.waypost.fleet.local.FreePorts;
 import dev.waypost.fleet.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,19 +25,18 @@ final class ManualPage {
       Pattern.compile("(?s)```sh\n((?:(?!```).)*)```\n(?:\n```json\n(.*?)```)?");
   private static final Pattern JAVA_EXAMPLE = Pattern.compile("(?s)```java\n(.*?)```");
 
+  /// Where a page's own webhook receiver listens. A free port stands in for it.
+  private static final Pattern RECEIVER_PORT = Pattern.compile("\\b8080\\b");
+
   private ManualPage() {}
 
-  /// The pages that have examples to run, relative to the repository.
+  /// The pages under `docs` that have examples to run, relative to the repository.
   static List<String> all() throws IOException {
-    List<String> pages = new ArrayList<>();
-    try (var docs = Files.list(ROOT.resolve("docs"))) {
-      for (Path file : docs.sorted().toList()) {
-        if (file.toString().endsWith(".md") && EXAMPLE.matcher(Files.readString(file)).find()) {
-          pages.add("docs/" + file.getFileName());
-        }
-      }
-    }
-    return pages;
+    return Example.all().stream()
+        .filter(example -> example.kind().equals("sh") && example.page().startsWith("docs/"))
+        .map(Example::page)
+        .distinct()
+        .toList();
   }
 
   /// `page` is relative to the repository; the shell runs in `folder`, with `waypost` on its path.
@@ -53,7 +53,8 @@ final class ManualPage {
     }
     assertThat(answers).as("examples in " + page).isNotEmpty();
 
-    shell.lines(script.toString());
+    Matcher port = RECEIVER_PORT.matcher(script);
+    shell.lines(port.find() ? port.replaceAll("" + FreePorts.find(1)) : script.toString());
     for (int i = 0; i < answers.size(); i++) {
       if (answers.get(i) != null) {
         JsonNode printed = values(shell.read("out-" + i));

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /// Runs `waypost bench` on three nodes with a batched webhook and a Kafka sink, prints their lag
 /// each second, and checks that each ends with exactly the log's ids. It runs only when named: see
-/// `docs/benchmarks.md`.
+/// `docs/internals/benchmarks.md`.
 class SinkBenchmark {
   private static final String BENCH = System.getProperty("bench", "port");
   private static final String OPERATOR = BENCH.startsWith("port") ? "port" : "op0";

@@ -215,7 +215,7 @@ class WaysInIT {
         var readers = Executors.newVirtualThreadPerTaskExecutor()) {
       for (String page : ManualPage.all()) {
         // HttpApiIT runs that one, on a cluster of its own.
-        if (!page.equals("docs/http.md")) {
+        if (!page.equals("docs/integrating/http.md")) {
           Shell reader =
               new Shell(folder.resolve(page))
                   .use(cluster)
@@ -224,7 +224,7 @@ class WaysInIT {
           var run =
               readers.submit(
                   () -> {
-                    if (page.equals("docs/trackers.md")) {
+                    if (page.matches("docs/integrating/(trackers|queues).md")) {
                       assumeMosquitto();
                     }
                     ManualPage.run(page, reader);

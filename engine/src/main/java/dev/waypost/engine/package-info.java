@@ -1,4 +1,4 @@
-/// The rules, as a deterministic state machine. `docs/alerts.md` and `docs/order.md` state them.
+/// The rules, as a deterministic state machine. `docs/concepts` and `docs/internals` state them.
 ///
 /// `Engine`, a `ShardEngine`, and `Replay` are the ways in. Each package depends only on those
 /// below it.

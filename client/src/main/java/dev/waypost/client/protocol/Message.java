@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// What client and node say to each other. `docs/protocol.md` gives the bytes.
+/// What client and node say to each other. `docs/reference/protocol.md` gives the bytes.
 ///
 /// Arrays are handed over, not copied: nobody changes one after putting it in a message.
 public sealed interface Message {

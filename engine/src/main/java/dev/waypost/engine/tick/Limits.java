@@ -1,7 +1,7 @@
 package dev.waypost.engine.tick;
 
-/// The numbers in the rules, which `docs/alerts.md` explains. Changing one changes alerts, so it
-/// needs new `Rules`.
+/// The numbers in the rules, which the manual explains. Changing one changes alerts, so it needs
+/// new `Rules`.
 public final class Limits {
   public static final long SECOND = 1_000;
   public static final long MINUTE = 60 * SECOND;

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/// Holds the rules to the rates of `docs/accuracy.md` where a glitch looks like a detour.
+/// Holds the rules to the rates of `docs/concepts/accuracy.md` where a glitch looks like a detour.
 class SlowRateTest {
   private static final long HOUR_MILLIS = 3_600_000;
   private static final Pattern FIGURES =
