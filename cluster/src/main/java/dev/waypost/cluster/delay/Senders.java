@@ -68,6 +68,9 @@ public final class Senders {
     /// Those of a gateway. If there are none, it may carry any.
     private final BitSet carried = new BitSet(0);
 
+    /// Whether it may have carried others too, for which the last owner's roster had no room.
+    private boolean unlisted;
+
     /// [dev.waypost.engine.tick.Tick#EVERYONE] for a gateway.
     private String operator;
 
@@ -164,6 +167,10 @@ public final class Senders {
       return operator.equals(EVERYONE);
     }
 
+    private boolean mayCarryAny() {
+      return unlisted || carried.isEmpty();
+    }
+
     /// Gateways share half of the names that an entry has room for.
     private boolean isWide() {
       int names = Holdup.MOST_NAMED / 2;
@@ -200,11 +207,13 @@ public final class Senders {
   private byte @Nullable [] roster;
   private long newestNanos;
   private long tidiedNanos;
+  private final long takenOverNanos;
 
   /// Takes over the senders of a roster. None of them counts as heard lately.
   public Senders(byte @Nullable [] roster, long nowNanos) {
     newestNanos = nowNanos - Holdup.LONGEST.toNanos();
     tidiedNanos = nowNanos;
+    takenOverNanos = nowNanos;
     List<Sender> wide = new ArrayList<>();
     boolean listsWide = false;
     for (ByteReader in = new ByteReader(roster == null ? new byte[0] : roster); in.hasMore(); ) {
@@ -220,8 +229,11 @@ public final class Senders {
         }
       }
     }
-    if (listsWide) {
-      wide.forEach(gateway -> gateway.carried.or(mixed));
+    for (Sender gateway : wide) {
+      gateway.unlisted = !listsWide;
+      if (listsWide) {
+        gateway.carried.or(mixed);
+      }
     }
   }
 
@@ -248,19 +260,23 @@ public final class Senders {
   ///
   /// It has an id and an operator for each that a sender carries. A wide gateway has
   /// [dev.waypost.engine.tick.Tick#EVERYONE] in their place, and a successor takes it to carry all
-  /// that are listed at the end, under [#CARRIED_BY_WIDE].
+  /// that are listed at the end, under [#CARRIED_BY_WIDE], or any if there is no room for those.
+  ///
+  /// Operators are left out before senders are. A successor waits out every outage for a sender
+  /// that it does not know, and for one that it knows only until it hears from it.
   public synchronized byte[] roster() {
     if (roster == null) {
       ByteWriter out = new ByteWriter();
       boolean all = known.size() <= Holdup.MOST_NAMED;
       for (Sender sender : all ? known.values() : gateways) {
-        boolean listed = !sender.carried.isEmpty() && !sender.isWide();
+        boolean listed = !sender.mayCarryAny() && !sender.isWide();
         for (String name : listed ? operators.namesOf(sender.carried) : List.of(sender.operator)) {
           out.i64(sender.id).text(name);
         }
       }
-      if (gateways.stream().anyMatch(Sender::isWide)) {
-        operators.namesOf(mixed).forEach(name -> out.i64(CARRIED_BY_WIDE).text(name));
+      if (gateways.stream().anyMatch(Sender::isWide)
+          && gateways.stream().noneMatch(gateway -> gateway.unlisted)) {
+        addCarriedByWide(out);
       }
       if (out.size() > MAX_ROSTER_BYTES) {
         out.clear();
@@ -269,6 +285,15 @@ public final class Senders {
       roster = (all ? out : out.i64(Origin.ANONYMOUS).text(EVERYONE)).toByteArray();
     }
     return roster;
+  }
+
+  /// Adds all or, if there is no room for that, none.
+  private void addCarriedByWide(ByteWriter out) {
+    int before = out.size();
+    if (before + mixed.cardinality() * Long.BYTES <= MAX_ROSTER_BYTES) {
+      operators.namesOf(mixed).forEach(name -> out.i64(CARRIED_BY_WIDE).text(name));
+    }
+    out.truncate(out.size() > MAX_ROSTER_BYTES ? before : out.size());
   }
 
   /// When the newest batch that has been logged for each operator, everyone or the [#CROWD] was
@@ -327,7 +352,7 @@ public final class Senders {
     List<Holdup> found = new ArrayList<>();
     Map<Key, Long> oldestNanos = new HashMap<>();
     boolean behind = false;
-    boolean knowsAll = reports.isEmpty() || gateways.stream().noneMatch(g -> g.carried.isEmpty());
+    boolean knowsAll = reports.isEmpty() || gateways.stream().noneMatch(Sender::mayCarryAny);
     for (Holdup report : reports) {
       String operator = report.operator();
       if (report.kind() == Kind.LATE || report.kind() == Kind.BEHIND) {
@@ -464,7 +489,7 @@ public final class Senders {
     if (kind == Kind.LATE && delayNanos <= PROMPT.toNanos() && sender.isGateway()) {
       return;
     }
-    if (sender.carried.isEmpty()) {
+    if (sender.mayCarryAny()) {
       to.add(new Holdup(kind, sender.operator, delayNanos, nowNanos));
     } else if (sender.isWide()) {
       sender.inCrowdUntilNanos = nowNanos + Holdup.GRACE.toNanos();
@@ -503,6 +528,13 @@ public final class Senders {
   private void tidy(long nowNanos) {
     if (nowNanos - tidiedNanos >= TIDY_INTERVAL.toNanos()) {
       tidiedNanos = nowNanos;
+      for (Sender gateway : gateways) {
+        // No wait that began under the last owner is still for its rows.
+        if (gateway.unlisted && nowNanos - takenOverNanos > Holdup.LONGEST.toNanos()) {
+          gateway.unlisted = false;
+          roster = null;
+        }
+      }
       if (known.values().removeIf(sender -> hasGone(sender, nowNanos))) {
         gateways.removeIf(sender -> hasGone(sender, nowNanos));
         busy.removeIf(sender -> hasGone(sender, nowNanos));

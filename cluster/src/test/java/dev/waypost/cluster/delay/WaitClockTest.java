@@ -79,6 +79,33 @@ class WaitClockTest {
     assertThat(counted("a", run(1_000, both))).isEqualTo(1_000);
   }
 
+  /// A node that is cut off, and not dead, is reported as an outage for 15 s.
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 10_000, 30_000})
+  void soTheyDoWhateverTheNumberOfOperatorsThatAGatewayCarries(int operators) {
+    carry(GATEWAY, rowsOf("many", operators), false, 0);
+    failOver();
+    failOver();
+    report(Kind.OUTAGE, EVERYONE, 0, 15_001);
+    assertThat(counted("many7", run(2_000, () -> {}))).isZero();
+    byte[] few = rowsOf("many", 2);
+    assertThat(counted("many7", run(5_000, () -> carry(GATEWAY, few, false, 0)))).isEqualTo(5_000);
+  }
+
+  @Test
+  void aGatewayWhoseOperatorsFitNoRosterHoldsUpThoseThatASuccessorHasYetToSee() {
+    carry(GATEWAY, rowsOf("many", 30_000), false, 0);
+    byte[] few = rowsOf("many", 2);
+    for (int owner = 0; owner < 2; owner++) {
+      failOver();
+      run(1_000, () -> carry(GATEWAY, few, false, 0));
+    }
+    long stuckSince = nowMillis;
+    Runnable late = () -> carry(GATEWAY, few, false, nowMillis - stuckSince);
+    run(2_000, late);
+    assertThat(counted("many7", run(5_000, late))).isZero();
+  }
+
   @Test
   void aRefusalByAnyShardStopsOnlyItsOperatorUntilTheRetryIsDue() {
     run(1_000, () -> send(HTTP, "flood", 0));
