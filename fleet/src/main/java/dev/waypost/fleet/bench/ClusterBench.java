@@ -15,7 +15,6 @@ import dev.waypost.fleet.sim.RadioLink;
 import dev.waypost.fleet.world.Scenario;
 import dev.waypost.fleet.world.Workload;
 import dev.waypost.model.SlotRange;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -132,9 +131,8 @@ public final class ClusterBench {
         Webhooks webhooks =
             new Webhooks(
                 client.http(),
-                alert ->
-                    evidence.addAlertLines(
-                        Evidence.Role.SEEN, new ByteArrayInputStream(alert), "a webhook"));
+                (operator, device, json) ->
+                    evidence.addAlertJson(Evidence.Role.SEEN, operator, device, json));
         Workers crew = new Workers()) {
       webhooks.open(subject.load().webhookOperators(), receiver);
       RunClocks pace =
@@ -151,8 +149,10 @@ public final class ClusterBench {
       List<Stage> stages = plan.search() ? search(trial, pace) : climb(trial, pace);
       long endMillis = trial.driver().endAt(pace.timetableAt(pace.nowMillis() + NOTICE_MILLIS));
       crew.join();
-      progress.accept("Waiting for the last alerts");
-      trial.finish();
+      noteEvents(pace);
+      // A run that fails from here on still leaves its latencies.
+      writeTimelines(trial.driver().latencies(), pace, stages.getLast().toMillis());
+      boolean settled = finish(trial);
       if (sumsWebhooks) {
         webhooks.awaitSilence();
       }
@@ -170,8 +170,24 @@ public final class ClusterBench {
             .whole("delivered", webhooks.delivered().count())
             .whole("delivered_checksum", webhooks.delivered().checksum());
       }
+      if (!settled) {
+        figures.whole("settled", 0);
+      }
       out.println(figures.line(verdict));
-      return Figures.counts(verdict) && undelivered == 0;
+      return Figures.counts(verdict) && undelivered == 0 && settled;
+    }
+  }
+
+  /// Returns whether the cluster settled. If not, the run has failed, but is still worth checking.
+  private boolean finish(Trial trial) throws IOException, InterruptedException {
+    progress.accept("Waiting for the last alerts");
+    try {
+      trial.finish();
+      return true;
+    } catch (Trial.UnsettledException e) {
+      progress.accept("The run has failed, since " + e.getMessage());
+      trial.readBack();
+      return false;
     }
   }
 
@@ -315,8 +331,7 @@ public final class ClusterBench {
     return outside;
   }
 
-  private void writeTimelines(Latencies latencies, RunClocks pace, long endMillis)
-      throws IOException {
+  private void noteEvents(RunClocks pace) {
     pace.note(plan.warmUp().toMillis(), "warm");
     if (trouble != null) {
       pace.note(trouble.from().toMillis(), "disturbed");
@@ -328,6 +343,10 @@ public final class ClusterBench {
         pace.note(pace.realAt(scenario.eventMillis()), disaster.name().toLowerCase(Locale.ROOT));
       }
     }
+  }
+
+  private void writeTimelines(Latencies latencies, RunClocks pace, long endMillis)
+      throws IOException {
     for (Path file : plan.timelines()) {
       if (file.toString().endsWith(".svg")) {
         Files.writeString(file, Plot.of(subject.name(), latencies, endMillis, pace.events()));

@@ -90,21 +90,19 @@ public final class Evidence implements Closeable {
       try {
         if (!line.isBlank()) {
           Alert alert = AlertSighting.parse(line).alert();
-          byte[] bytes = line.getBytes(UTF_8);
-          add(
-              role,
-              true,
-              DeviceKey.of(alert.operator(), alert.device()),
-              0,
-              bytes,
-              0,
-              bytes.length);
+          addAlertJson(role, alert.operator(), alert.device(), line.getBytes(UTF_8));
         }
       } catch (RuntimeException e) {
         throw new IOException(
             source + ", line " + number + ", is not an alert: " + e.getMessage(), e);
       }
     }
+  }
+
+  /// Adds one alert of a device. It is not read until it is checked.
+  public void addAlertJson(Role role, String operator, String device, byte[] json) {
+    given.add(role);
+    add(role, true, DeviceKey.of(operator, device), 0, json, 0, json.length);
   }
 
   public void addPositions(Role role, byte[] rows) {

@@ -150,7 +150,7 @@ final class Settling {
   }
 
   private static IOException stillWaiting(Duration after, String answer) {
-    return new IOException(
+    return new Trial.UnsettledException(
         "devices are still waiting %d minutes after the last position: %s"
             .formatted(after.toMinutes(), answer));
   }

@@ -35,6 +35,15 @@ public final class Trial implements AutoCloseable {
   /// @param followed the slots whose alerts are followed, each range by a reader of its own
   public record Rules(long editLeadMillis, long auditOneIn, List<SlotRange> followed) {}
 
+  /// Some devices went on waiting, so the evidence lacks their last alerts.
+  public static final class UnsettledException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnsettledException(String message) {
+      super(message);
+    }
+  }
+
   private record Audited(String operator, String device) {}
 
   private final WaypostClient client;
@@ -110,6 +119,11 @@ public final class Trial implements AutoCloseable {
     driver.finish();
     new Settling(client.http()::get, Duration.ofMillis(load.slowIntervalMillis()))
         .await(Settling.PATIENCE);
+    readBack();
+  }
+
+  /// The rest of [#finish], for a cluster that has not settled.
+  public void readBack() throws IOException, InterruptedException {
     if (reader != null) {
       reader.finish();
     }

@@ -3,21 +3,28 @@ package dev.waypost.fleet.drive;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import dev.waypost.client.HttpApi;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +40,11 @@ public final class Webhooks implements AutoCloseable {
 
   private static final Duration SILENCE = Duration.ofSeconds(10);
 
-  static {
-    // The JDK's server would close all but 200 of the nodes' connections after each request.
-    System.setProperty("sun.net.httpserver.maxIdleConnections", "100000");
-  }
+  private static final int EVENT_LOOPS =
+      Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+
+  /// Has Vert.x's servers share one free port.
+  private static final int ANY_PORT = -1;
 
   /// How many alerts a request carries, if there are webhooks at all.
   public enum Kind {
@@ -53,9 +61,9 @@ public final class Webhooks implements AutoCloseable {
 
   /// Is shown each alert's JSON, repeats included, on any thread.
   public interface Witness {
-    Witness NONE = _ -> {};
+    Witness NONE = (_, _, _) -> {};
 
-    void see(byte[] alert) throws IOException;
+    void see(String operator, String device, byte[] json);
   }
 
   private final HttpApi http;
@@ -65,7 +73,7 @@ public final class Webhooks implements AutoCloseable {
   private final Set<String> awaited = ConcurrentHashMap.newKeySet();
   private final AlertSum logged = new AlertSum();
   private final AlertSum delivered = new AlertSum();
-  private @Nullable HttpServer server;
+  private @Nullable Vertx server;
 
   public Webhooks(HttpApi http, Witness witness) {
     this.http = http;
@@ -77,14 +85,40 @@ public final class Webhooks implements AutoCloseable {
     if (operators.isEmpty() || settings.kind() == Kind.NONE) {
       return;
     }
-    HttpServer started =
-        HttpServer.create(
-            new InetSocketAddress(settings.host(), settings.port()), BACKLOG, "/", this::receive);
-    started.setExecutor(Thread::startVirtualThread);
-    started.start();
-    server = started;
-    String url = "http://%s:%d/".formatted(settings.host(), started.getAddress().getPort());
+    String url = "http://%s:%d/".formatted(settings.host(), listen(settings));
     forEach(operators, operator -> add(operator, url + HttpApi.escape(operator), settings.kind()));
+  }
+
+  /// Returns the port.
+  private int listen(Settings settings) throws IOException {
+    Vertx vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(EVENT_LOOPS)
+                .setPreferNativeTransport(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    server = vertx;
+    var options = new HttpServerOptions().setAcceptBacklog(BACKLOG).setHttp2ClearTextEnabled(false);
+    var port = new AtomicInteger();
+    Supplier<Deployable> listener =
+        () ->
+            _ ->
+                vertx
+                    .createHttpServer(options)
+                    .requestHandler(this::receive)
+                    .listen(settings.port() == 0 ? ANY_PORT : settings.port(), settings.host())
+                    .onSuccess(started -> port.set(started.actualPort()));
+    try {
+      vertx
+          .deployVerticle(listener, new DeploymentOptions().setInstances(EVENT_LOOPS))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    } catch (CompletionException e) {
+      throw new IOException(
+          "cannot receive webhooks on %s: %s".formatted(settings.host(), e.getMessage()), e);
+    }
+    return port.get();
   }
 
   /// Takes a page of the log, whose alerts must all come.
@@ -147,7 +181,7 @@ public final class Webhooks implements AutoCloseable {
       forEach(paths, http::delete);
     } finally {
       if (server != null) {
-        server.stop(0);
+        server.close().await();
         server = null;
       }
     }
@@ -167,9 +201,22 @@ public final class Webhooks implements AutoCloseable {
     }
   }
 
-  private void receive(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      byte[] bytes = exchange.getRequestBody().readAllBytes();
+  private void receive(HttpServerRequest request) {
+    var _ =
+        request
+            .body()
+            .map(body -> receive(body.getBytes()))
+            .onComplete(
+                status ->
+                    request
+                        .response()
+                        .setStatusCode(status.succeeded() ? status.result() : 500)
+                        .end());
+  }
+
+  /// Returns the status to answer with.
+  private int receive(byte[] bytes) {
+    try {
       JsonNode body = JSON.readTree(bytes);
       if (body.has("alerts")) {
         for (JsonNode alert : body.path("alerts")) {
@@ -178,12 +225,14 @@ public final class Webhooks implements AutoCloseable {
       } else {
         receive(body, bytes);
       }
-      exchange.sendResponseHeaders(204, -1);
+      return 204;
+    } catch (IOException _) {
+      return 400;
     }
   }
 
-  private void receive(JsonNode alert, byte[] bytes) throws IOException {
-    witness.see(bytes);
+  private void receive(JsonNode alert, byte[] bytes) {
+    witness.see(alert.required("operator").asText(), alert.required("device").asText(), bytes);
     String id = alert.path("id").asText();
     if (ids.add(id) && !alert.path("presumed").asBoolean()) {
       delivered.add(id);

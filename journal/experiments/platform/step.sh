@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# One machine's steps in a run of `platform`. Each returns at once, and leaves its record in RECORD.
+#
+#   step.sh node FOLDER HOST:PORT RACK JOIN NODES [OPTION...]
+#   step.sh zones SLICE
+#   step.sh bench SLICE HOST ZERO [OPTION...]      ZERO is the Unix time at which the load begins
+#   step.sh profile UNIX-TIME SECONDS NAME
+#
+# All need LAUNCHER and RECORD. A node needs WAYPOST_SECRET, a profile ASPROF, and the others WAYPOST_URL, WAYPOST_KEY, SCALE and SEED.
+set -eu
+watch=$(dirname "$0")/watch.py
+mkdir -p "$RECORD"
+exec >>"$RECORD/steps" 2>&1
+case $1 in
+  node)
+    "$watch" "$RECORD" "$LAUNCHER" node --data "$2" --listen "$3" --rack "$4" --join "$5" --initial-nodes "$6" "${@:7}" &
+    ;;
+  zones)
+    "$LAUNCHER" simulate platform --scale "$SCALE" --seed "$SEED" --slice "$2" --zones-only >"$RECORD/zones" 2>&1 &
+    ;;
+  bench)
+    echo "$4" >"$RECORD/zero"
+    "$watch" "$RECORD" "$LAUNCHER" bench platform --scale "$SCALE" --seed "$SEED" --slice "$2" --no-zones --reader-per-shard \
+      --webhook-host "$3" --start "$(date -u -d "@$4" +%FT%TZ)" --timeline "$RECORD/timeline.csv" "${@:5}" &
+    ;;
+  profile)
+    order() { "$("$LAUNCHER" --java-home)/bin/jcmd" -J-Xmx64m "$(<"$RECORD/pid")" JVMTI.agent_load "$ASPROF" "\"$1\""; }
+    {
+      sleep $(($2 - $(date +%s)))
+      order start,event=cpu,interval=10ms,threads
+      sleep "$3"
+      order "stop,collapsed,total,threads,file=$RECORD/stacks-$4.txt"
+    } &
+    ;;
+esac
