@@ -58,6 +58,7 @@
     <dependency>
       <groupId>com.standardwebhooks</groupId>
       <artifactId>standardwebhooks</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.waypost</groupId>

@@ -15,7 +15,6 @@ import dev.waypost.server.sink.SinkNetworks;
 import dev.waypost.server.sink.Sinks;
 import dev.waypost.server.sink.ZoneDetails;
 import dev.waypost.server.sink.ZoneHours;
-import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,19 +26,15 @@ class StoppingSinksTest {
   void sinksThatHaveStoppedDoNotTellRetentionThatNobodyIsBehind(@TempDir Path root)
       throws Exception {
     var address = new Address("127.0.0.1", FreePorts.find(Address.PORTS));
-    Vertx vertx = Vertx.vertx();
     try (DataFolder folder = DataFolder.lock(root);
         Node node = Node.start(folder, NodeConfig.of(address, List.of(), JoinSecret.random()))) {
       await().until(() -> !node.shards().local().isEmpty());
       Shard shard = node.shards().local().iterator().next();
-      var sinks =
-          new Sinks(node, vertx, SinkNetworks.PUBLIC_ONLY, ZoneDetails.NONE, ZoneHours.in(node));
+      var sinks = new Sinks(node, SinkNetworks.PUBLIC_ONLY, ZoneDetails.NONE, ZoneHours.in(node));
       assertThat(sinks.undelivered(shard)).isEmpty();
 
       sinks.close();
       assertThatThrownBy(() -> sinks.undelivered(shard)).isInstanceOf(IOException.class);
-    } finally {
-      vertx.close().await();
     }
   }
 }

@@ -176,7 +176,7 @@ public final class Server implements AutoCloseable {
             node.shards()::hearsOfOutage,
             malformed,
             registry);
-    sinks = new Sinks(node, vertx, options.sinkNetworks(), details, hours);
+    sinks = new Sinks(node, options.sinkNetworks(), details, hours);
     upkeep =
         new Upkeep(
             node.shards(),

@@ -1,8 +1,10 @@
 package dev.waypost.formats.alert;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import dev.waypost.formats.text.LenientJson;
 import dev.waypost.formats.value.Numbers;
 import dev.waypost.formats.value.TimeReader;
@@ -38,6 +40,14 @@ public final class AlertJson {
   private static final SerializableString NOISE_M = new SerializedString("noise_m");
   private static final SerializableString SPEED_MPS = new SerializedString("speed_mps");
 
+  /// Jackson keeps its buffers by thread, and a webhook's virtual thread often sends just one
+  /// alert.
+  private static final JsonFactory SINGLES =
+      LenientJson.FACTORY
+          .rebuild()
+          .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
+          .build();
+
   private AlertJson() {}
 
   /// A generator that puts nothing between values. Closing it flushes `out` and leaves it open.
@@ -53,7 +63,7 @@ public final class AlertJson {
   /// The same, with what [#write(Alert, String, JsonGenerator)] adds.
   public static byte[] toBytes(Alert alert, @Nullable String zoneProperties) {
     var bytes = new ByteArrayOutputStream(512);
-    try (JsonGenerator json = generator(bytes)) {
+    try (JsonGenerator json = SINGLES.createGenerator(bytes)) {
       write(alert, zoneProperties, json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

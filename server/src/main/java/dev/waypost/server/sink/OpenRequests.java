@@ -41,6 +41,9 @@ final class OpenRequests {
 
   /// Waits until one more request to a receiver may be open.
   void begin(String name) throws InterruptedException {
+    if (tryBeginAtOnce(name)) {
+      return;
+    }
     var request = new CountDownLatch(1);
     change(name, receiver -> receiver.waiting.add(request));
     try {
@@ -55,6 +58,14 @@ final class OpenRequests {
           });
       throw e;
     }
+  }
+
+  private synchronized boolean tryBeginAtOnce(String name) {
+    boolean hasRoom = line.isEmpty() && free > reserved;
+    if (hasRoom) {
+      count(receivers.computeIfAbsent(name, _ -> new Receiver()), 1);
+    }
+    return hasRoom;
   }
 
   void end(String name) {

@@ -15,7 +15,6 @@ import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.SavedPlaces.Standing;
 import dev.waypost.server.sink.ShardDelivery.Owned;
 import dev.waypost.store.Selection;
-import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,7 +48,7 @@ public final class Sinks implements AutoCloseable {
       new Method<>("sinks.status/1", Question.class, Statuses.class);
 
   private final Node node;
-  private final WebhookClients clients;
+  private final WebhookClients clients = new WebhookClients();
   private final SinkNetworks networks;
   private final PageRoom room = PageRoom.forHeap(Runtime.getRuntime().maxMemory());
   private final Semaphore spareBatches = KafkaWindow.spareFor(Runtime.getRuntime().maxMemory());
@@ -61,12 +60,10 @@ public final class Sinks implements AutoCloseable {
   private ControlView followed = ControlView.EMPTY;
   private boolean closed;
 
-  public Sinks(
-      Node node, Vertx vertx, SinkNetworks networks, ZoneDetails details, ZoneHours hours) {
+  public Sinks(Node node, SinkNetworks networks, ZoneDetails details, ZoneHours hours) {
     this.details = details;
     this.hours = hours;
     this.node = node;
-    clients = new WebhookClients(vertx);
     this.networks = networks;
     tags = new ZoneTags(ZoneHistories.in(node));
     node.peers().register(STATUS, this::answer);

@@ -5,15 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.standardwebhooks.exceptions.EmptyWebhookSecretException;
-import com.standardwebhooks.exceptions.WebhookSigningException;
 import dev.waypost.server.problem.Problem;
 import java.net.URI;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /// A sink's endpoint, and the secrets that go with its requests.
@@ -32,6 +33,8 @@ record Webhook(
     @Nullable String secretFrom,
     List<FormerSecret> former) {
   private static final int MAX_FORMER_SECRETS = 4;
+  private static final String PREFIX = "whsec_";
+  private static final String HMAC = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   record FormerSecret(String secret, long untilMillis) {}
@@ -72,20 +75,28 @@ record Webhook(
 
   /// The value of `webhook-signature`, newest secret first.
   String signatures(String id, long nowMillis, byte[] body) {
-    String text = new String(body, UTF_8);
-    return Stream.concat(Stream.of(secret), stillSigning(nowMillis).map(FormerSecret::secret))
-        .map(each -> sign(each, id, nowMillis / 1000, text))
-        .collect(joining(" "));
+    byte[] lead = (id + "." + nowMillis / 1000 + ".").getBytes(UTF_8);
+    String own = sign(secret, lead, body);
+    return former.isEmpty()
+        ? own
+        : Stream.concat(
+                Stream.of(own), stillSigning(nowMillis).map(old -> sign(old.secret(), lead, body)))
+            .collect(joining(" "));
   }
 
   Stream<FormerSecret> stillSigning(long nowMillis) {
     return former.stream().filter(old -> old.untilMillis() > nowMillis);
   }
 
-  private static String sign(String secret, String id, long seconds, String body) {
+  /// As the library of Standard Webhooks does, which takes several times as long.
+  private static String sign(String secret, byte[] lead, byte[] body) {
+    byte[] key = Base64.getDecoder().decode(secret.substring(PREFIX.length()));
     try {
-      return new com.standardwebhooks.Webhook(secret).sign(id, seconds, body);
-    } catch (EmptyWebhookSecretException | WebhookSigningException e) {
+      Mac mac = Mac.getInstance(HMAC);
+      mac.init(new SecretKeySpec(key, HMAC));
+      mac.update(lead);
+      return "v1," + Base64.getEncoder().encodeToString(mac.doFinal(body));
+    } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
   }
@@ -93,7 +104,7 @@ record Webhook(
   private static String randomSecret() {
     byte[] bytes = new byte[32];
     RANDOM.nextBytes(bytes);
-    return "whsec_" + Base64.getEncoder().encodeToString(bytes);
+    return PREFIX + Base64.getEncoder().encodeToString(bytes);
   }
 
   /// Without its secrets.

@@ -8,11 +8,11 @@ import dev.waypost.formats.alert.AlertJson;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import io.netty.handler.codec.DateFormatter;
-import io.vertx.core.http.HttpClientResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.HexFormat;
@@ -77,6 +77,10 @@ final class WebhookDestination implements Destination {
   @Override
   public void deliver(List<Alert> alerts, Listener listener)
       throws Backoff.Failure, InterruptedException {
+    if (alerts.size() == 1) {
+      deliverOne(alerts, listener);
+      return;
+    }
     Queue<List<Alert>> strands = new LinkedBlockingQueue<>(strands(alerts, requestAlerts()));
     String operator = alerts.getFirst().operator();
     Queue<Backoff.Failure> failures = new ConcurrentLinkedQueue<>();
@@ -101,6 +105,15 @@ final class WebhookDestination implements Destination {
     }
     if (!failures.isEmpty()) {
       throw failures.stream().reduce(Backoff.Failure::orLonger).orElseThrow();
+    }
+  }
+
+  /// Most pages of most sinks are this short, and need no strands or threads.
+  private void deliverOne(List<Alert> alerts, Listener listener)
+      throws Backoff.Failure, InterruptedException {
+    Queue<Backoff.Failure> failures = new ArrayDeque<>(1);
+    if (!sendInOrder(alerts, listener, failures)) {
+      throw failures.element();
     }
   }
 
@@ -200,18 +213,18 @@ final class WebhookDestination implements Destination {
 
   private void post(String id, byte[] body, Listener listener)
       throws Backoff.Failure, InterruptedException {
-    HttpClientResponse response =
+    PostLine.Answer answer =
         connections.post(
             () -> {
               listener.beforeSending();
               return headers(id, body);
             },
             body);
-    if (response.statusCode() / 100 != 2) {
+    if (!answer.isTaken()) {
       throw new Backoff.Failure(
-          "the endpoint answered " + response.statusCode(),
-          retryAfter(response.getHeader("retry-after")),
-          response.statusCode() == 410);
+          "the endpoint answered " + answer.status(),
+          retryAfter(answer.retryAfter()),
+          answer.status() == 410);
     }
   }
 

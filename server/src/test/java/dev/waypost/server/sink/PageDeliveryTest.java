@@ -36,7 +36,7 @@ class PageDeliveryTest {
   private static final int ROOM_BYTES = 32 << 20;
 
   private final Vertx vertx = Vertx.vertx();
-  private final WebhookClients clients = new WebhookClients(vertx);
+  private final WebhookClients clients = new WebhookClients();
   private final PageRoom room = new PageRoom(ROOM_BYTES);
   private final ExecutorService lanes = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore failures = new Semaphore(0);
@@ -56,6 +56,7 @@ class PageDeliveryTest {
   void close() {
     lanes.shutdownNow();
     lanes.close();
+    clients.close();
     vertx.close().await();
   }
 

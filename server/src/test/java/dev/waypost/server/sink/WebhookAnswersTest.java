@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.dns.AddressResolverOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.net.NetServer;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +34,7 @@ class WebhookAnswersTest {
           Alert.Type.ENTER, "acme", "van", "depot", 1, "e", 0, 1, 1, 0, 1, 1, 0, 0, 0, 0, 0, 0);
 
   private final Vertx vertx = Vertx.vertx();
+  private final WebhookClients clients = new WebhookClients();
 
   static List<String> answers() {
     return List.of(
@@ -48,6 +49,7 @@ class WebhookAnswersTest {
 
   @AfterEach
   void close() {
+    clients.close();
     vertx.close().await();
   }
 
@@ -74,7 +76,7 @@ class WebhookAnswersTest {
         new WebhookDestination(
             settings,
             new SinkNetworks(List.of("loopback")),
-            new WebhookClients(vertx),
+            clients,
             System::currentTimeMillis,
             ZoneDetails.NONE)) {
       sink.deliver(
@@ -109,7 +111,7 @@ class WebhookAnswersTest {
             new WebhookDestination(
                 settings,
                 new SinkNetworks(List.of("loopback")),
-                new WebhookClients(vertx),
+                clients,
                 System::currentTimeMillis,
                 ZoneDetails.NONE);
         var lanes = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -138,15 +140,15 @@ class WebhookAnswersTest {
                 })
             .listen(0, "127.0.0.1")
             .await();
-    var settings = new Webhook(URI.create("http://localhost:" + receiver.actualPort()), 0, 1);
-    var secondAnswer =
-        new AddressResolverOptions().setHostsValue(Buffer.buffer("127.0.0.2 localhost"));
-    Vertx misled = Vertx.vertx(new VertxOptions().setAddressResolverOptions(secondAnswer));
+    var settings = new Webhook(URI.create("http://hooks.test:" + receiver.actualPort()), 0, 1);
+    var answers = new ArrayDeque<>(List.of("127.0.0.1", "127.0.0.2"));
     try (var sink =
         new WebhookDestination(
             settings,
-            new SinkNetworks(List.of("127.0.0.1/32")),
-            new WebhookClients(misled),
+            new SinkNetworks(
+                List.of("127.0.0.1/32"),
+                _ -> new InetAddress[] {InetAddress.ofLiteral(answers.remove())}),
+            clients,
             System::currentTimeMillis,
             ZoneDetails.NONE)) {
       sink.deliver(
@@ -154,10 +156,8 @@ class WebhookAnswersTest {
           failure -> {
             throw new AssertionError(failure);
           });
-    } finally {
-      misled.close().await();
     }
-    assertThat(hosts).isCompletedWithValue("localhost");
+    assertThat(hosts).isCompletedWithValue("hooks.test");
   }
 
   private static Callable<Boolean> delivery(

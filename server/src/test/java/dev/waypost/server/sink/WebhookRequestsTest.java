@@ -45,7 +45,7 @@ class WebhookRequestsTest {
           Alert.Type.ENTER, "acme", "van", "depot", 1, "e", 0, 1, 1, 0, 1, 1, 0, 0, 0, 0, 0, 0);
 
   private final Vertx vertx = Vertx.vertx();
-  private final WebhookClients clients = new WebhookClients(vertx);
+  private final WebhookClients clients = new WebhookClients();
   private final List<String> called = new CopyOnWriteArrayList<>();
   private final List<MultiMap> heads = new CopyOnWriteArrayList<>();
   private final List<String> failures = new ArrayList<>();
@@ -54,6 +54,7 @@ class WebhookRequestsTest {
 
   @AfterEach
   void close() {
+    clients.close();
     vertx.close().await();
   }
 
@@ -230,7 +231,7 @@ class WebhookRequestsTest {
 
   @Test
   void connectionsBeyondTheNodesLimitAreClosedWhateverTheReceiverDoes() throws Exception {
-    var few = new WebhookClients(vertx, 1);
+    var few = new WebhookClients(clients.lines(), 1);
     var closed = new LinkedBlockingQueue<String>();
     List<NetSocket> sockets = new CopyOnWriteArrayList<>();
     for (String address : List.of("127.0.0.2", "127.0.0.3")) {
@@ -283,7 +284,7 @@ class WebhookRequestsTest {
   @Test
   void sinksShareConnectionsAndSlowOnesHoldUpNoOtherAtTheirAddress() throws Exception {
     var opened = new AtomicInteger();
-    var hanging = new CountDownLatch(WebhookClients.POOL_SIZE + 1);
+    var hanging = new CountDownLatch(200);
     vertx
         .createHttpServer()
         .connectionHandler(_ -> opened.incrementAndGet())
