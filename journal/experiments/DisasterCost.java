@@ -38,7 +38,10 @@ public class DisasterCost {
     Path file = Path.of(args[2]);
     if (!Files.exists(file)) record(fleet, file);
     if (Boolean.getBoolean("rehearse")) {
-      var rehearsal = new dev.waypost.cluster.shard.Rehearsal();
+      var kind = dev.waypost.cluster.shard.Rehearsal.class.getDeclaredConstructors();
+      var plain = Arrays.stream(kind).min(Comparator.comparingInt(each -> each.getParameterCount())).orElseThrow();
+      plain.setAccessible(true);
+      var rehearsal = (dev.waypost.cluster.shard.Rehearsal) (plain.getParameterCount() == 0 ? plain.newInstance() : plain.newInstance(new OffHeap()));
       long began = System.nanoTime();
       while (rehearsal.act(zones.catalog(), START - 600_000, () -> true) > 0) Thread.sleep(300);
       System.out.printf("rehearsed for %.1f s%n", (System.nanoTime() - began) / 1e9);
@@ -56,6 +59,7 @@ public class DisasterCost {
           String phase = PHASES.floorEntry(i).getValue();
           boolean profiled = pass == passes && phase.equals(System.getProperty("phase"));
           if (profiled && PHASES.containsKey(i)) profile("start,event=" + System.getProperty("event", "cpu,interval=500us"));
+          if (Boolean.getBoolean("phases") && PHASES.containsKey(i)) System.out.println("== " + phase);
           if (i == 1_000 && pass == 1) zones.edit(START + 100_000, read(fleet.edits(null).getFirst().feature()));
           int backlog = in.readInt();
           byte[] all = in.readNBytes(in.readInt());

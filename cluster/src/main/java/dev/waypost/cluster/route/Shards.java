@@ -184,7 +184,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             "choose who judges",
             HOUSEKEEPING.multipliedBy(4),
             () -> node.roles().look(raft, CpuLoad.MACHINE.latest(), System.nanoTime())));
-    Rehearsal rehearsal = new Rehearsal();
+    Rehearsal rehearsal = new Rehearsal(raft.directory(), node.disk());
     housekeeping.add(
         new Chore(
             "rehearse",

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.Position;
@@ -11,11 +10,24 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /// Made-up vehicles for a [Rehearsal], which park in a catalog's zones and drive about near them.
-/// Their trackers differ in what they send, and their links lose, delay and repeat a little.
+/// Their trackers differ in what they send, and their links lose, delay and repeat a little. A few
+/// sleep. Some may be out of reach at first, and then upload what they have stored.
 final class Troupe {
   static final int PERIOD_MILLIS = 5_000;
 
   private static final double E7_A_METER = 90;
+
+  private static final int SLEEP_PERIODS = 8;
+  private static final int POSITIONS_BEFORE_OUTAGE = 6;
+  private static final int OUTAGE_POSITIONS = 150;
+  private static final int UPLOAD_POSITIONS = 30;
+
+  /// How a vehicle that has been out of reach catches up.
+  private enum Upload {
+    OLDEST_FIRST,
+    LIVE_FIRST,
+    NEWEST_FIRST
+  }
 
   private final class Vehicle {
     final String operator;
@@ -29,7 +41,12 @@ final class Troupe {
     double eastMeters;
     double heading = random.nextDouble(Math.TAU);
     double speedMps = random.nextInt(3) == 0 ? 0 : random.nextDouble(2, 25);
+    final Upload upload = Upload.values()[random.nextInt(Upload.values().length)];
+    final List<Position> stored = new ArrayList<>(0);
     @Nullable Position delayed;
+
+    /// For so many more periods.
+    int asleep;
 
     Vehicle(String operator, String name, Bounds zone) {
       this.operator = operator;
@@ -63,6 +80,11 @@ final class Troupe {
     }
 
     void send(long millis, PositionWriter out) {
+      asleep = asleep == 0 && speedMps == 0 && random.nextInt(200) == 0 ? SLEEP_PERIODS : asleep;
+      if (asleep > 0) {
+        asleep--;
+        return;
+      }
       Position position = next(millis);
       Position overtaken = delayed;
       int luck = random.nextInt(200);
@@ -77,16 +99,41 @@ final class Troupe {
         out.add(overtaken);
       }
     }
+
+    /// Sends its first few positions, long ago, and stores those up to the present.
+    void goOutOfReach(long millis, PositionWriter out) {
+      for (int i = -POSITIONS_BEFORE_OUTAGE; i < OUTAGE_POSITIONS; i++) {
+        Position position = next(millis - (long) (OUTAGE_POSITIONS - i) * PERIOD_MILLIS);
+        if (i < 0) {
+          out.add(position);
+        } else if (random.nextInt(200) > 0) {
+          stored.add(position);
+        }
+      }
+    }
+
+    void upload(long millis, PositionWriter out) {
+      if (upload == Upload.OLDEST_FIRST) {
+        stored.add(next(millis));
+      } else {
+        send(millis, out);
+      }
+      int count = Math.min(UPLOAD_POSITIONS, stored.size());
+      int from = upload == Upload.NEWEST_FIRST ? stored.size() - count : 0;
+      List<Position> part = stored.subList(from, from + count);
+      (upload == Upload.NEWEST_FIRST ? part.reversed() : part).forEach(out::add);
+      part.clear();
+    }
   }
 
   private final RandomGenerator random;
   private final List<Vehicle> vehicles = new ArrayList<>();
 
-  Troupe(ZoneCatalog zones, long version, int size, RandomGenerator random) {
+  /// @param homes the vehicles are at home in the first so many revisions
+  Troupe(Revisions revisions, int homes, int size, RandomGenerator random) {
     this.random = random;
-    Revisions revisions = zones.revisions();
     for (int i = 0; i < size; i++) {
-      int revision = random.nextInt(revisions.endOf(version));
+      int revision = random.nextInt(homes);
       if (!revisions.deleted(revision)) {
         vehicles.add(
             new Vehicle(revisions.operator(revision), "v" + i, revisions.bounds(revision)));
@@ -94,10 +141,27 @@ final class Troupe {
     }
   }
 
+  /// Has one vehicle in so many go out of reach.
+  void cutOff(int oneIn, long millis, PositionWriter out) {
+    vehicles.stream()
+        .filter(_ -> random.nextInt(oneIn) == 0)
+        .forEach(vehicle -> vehicle.goOutOfReach(millis, out));
+  }
+
   /// Writes the positions of one of so many parts of the vehicles, for their next period.
-  void send(int part, int parts, long millis, PositionWriter out) {
+  ///
+  /// @param backlog gets what those send that were cut off, or is null while they still are
+  void send(
+      int part, int parts, long millis, PositionWriter live, @Nullable PositionWriter backlog) {
     for (int i = part; i < vehicles.size(); i += parts) {
-      vehicles.get(i).send(millis, out);
+      Vehicle vehicle = vehicles.get(i);
+      if (vehicle.stored.isEmpty()) {
+        vehicle.send(millis, live);
+      } else if (backlog == null) {
+        vehicle.stored.add(vehicle.next(millis));
+      } else {
+        vehicle.upload(millis, backlog);
+      }
     }
   }
 

@@ -2,14 +2,21 @@ package dev.waypost.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.storage.Spill;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Alert;
+import dev.waypost.model.AlertCursor;
+import dev.waypost.model.AlertItems;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RehearsalTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
@@ -31,10 +38,36 @@ class RehearsalTest {
   void itsVehiclesComeAndGoInTheCatalogsOwnZonesWhereverThoseLie() throws IOException {
     ZoneCatalog zones = zones();
 
-    long alerts = new Rehearsal().play(zones, zones.version(), NOW_MILLIS, () -> true);
+    long alerts =
+        new Rehearsal(Spill.HEAP).play(zones, zones.version(), NOW_MILLIS, () -> true).alerts();
 
     assertThat(alerts).isGreaterThan(1_000);
     assertThat(zones.version()).isEqualTo(2);
+  }
+
+  @Test
+  void aDisasterHasARedrawAndBacklogsAndLeavesNoFile(@TempDir Path folder) throws IOException {
+    var rehearsal = new Rehearsal(folder, new DiskSpace(folder.toFile()));
+
+    byte[] alerts = rehearsal.playDisaster(NOW_MILLIS, () -> true).toByteArray();
+
+    List<Alert> all = new ArrayList<>();
+    for (AlertCursor group = AlertCursor.over(alerts); group.next(); ) {
+      for (AlertItems items = group.items(); items.next(); ) {
+        all.add(items.toAlert());
+      }
+    }
+    assertThat(all)
+        .filteredOn(alert -> (alert.flags() & Alert.ZONE_EDIT) != 0)
+        .hasSizeGreaterThan(3_000)
+        .anyMatch(alert -> alert.type() == Alert.Type.ENTER)
+        .anyMatch(alert -> alert.type() == Alert.Type.EXIT)
+        .anyMatch(alert -> (alert.flags() & Alert.PRESUMED) != 0);
+    assertThat(all)
+        .filteredOn(alert -> Math.abs(NOW_MILLIS - 400_000 - alert.timeMillis()) < 300_000)
+        .as("from the middle of the outage")
+        .hasSizeGreaterThan(1_000);
+    assertThat(folder).isEmptyDirectory();
   }
 
   @Test
@@ -42,13 +75,14 @@ class RehearsalTest {
     ZoneCatalog zones = zones();
     var asked = new AtomicInteger();
 
-    new Rehearsal().play(zones, zones.version(), NOW_MILLIS, () -> asked.incrementAndGet() < 5);
+    new Rehearsal(Spill.HEAP)
+        .play(zones, zones.version(), NOW_MILLIS, () -> asked.incrementAndGet() < 5);
 
     assertThat(asked).hasValue(5);
   }
 
   @Test
   void aNodeWithFewZonesHasNone() throws IOException {
-    assertThat(new Rehearsal().act(zones(), NOW_MILLIS, () -> true)).isZero();
+    assertThat(new Rehearsal(Spill.HEAP).act(zones(), NOW_MILLIS, () -> true)).isZero();
   }
 }
