@@ -6,6 +6,7 @@ import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.catalog.Compactor;
 import dev.waypost.cluster.catalog.ZoneErasure;
 import dev.waypost.cluster.chore.Chore;
+import dev.waypost.cluster.chore.VectorPractice;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.delay.Holdup;
@@ -146,6 +147,8 @@ public final class Node implements AutoCloseable {
             "look for unconfirmed history",
             Duration.ofSeconds(5),
             () -> unconfirmed.look(shards.local(), control().view())));
+    parts.add(
+        new Chore("use vectors", VectorPractice.PAUSE, new VectorPractice(shards::isOverloaded)));
     parts.add(new Chore("erase history", Duration.ofSeconds(1), erasures::round));
     parts.add(
         new Chore(

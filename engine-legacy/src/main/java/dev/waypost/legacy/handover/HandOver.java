@@ -75,8 +75,7 @@ public final class HandOver {
     to.clock.pausedMillis = from.pausedMillis;
     to.clock.backlogRefusedAt = from.backlogRefusedAt;
     to.sweptDeepAt = from.sweptDeepAt;
-    to.lastUndatedVersion = from.lastUndatedVersion;
-    to.lastDatedVersion = from.lastDatedVersion;
+    to.setLastVersions(from.lastUndatedVersion, from.lastDatedVersion);
     to.latestEffectiveMillis = from.latestEffectiveMillis;
     to.gracedVersion = from.gracedVersion;
     to.gracedMillis = from.gracedMillis;

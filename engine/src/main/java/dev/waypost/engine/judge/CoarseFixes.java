@@ -9,8 +9,8 @@ import dev.waypost.model.Provision;
 
 /// A parked device that falls back on a mast or on Wi-Fi has not moved. Such a position is far less
 /// accurate than those that placed the device, and its error covers that place.
-final class CoarseFixes {
-  private static final int LEAST_DM = 300;
+public final class CoarseFixes {
+  public static final int LEAST_DM = 300;
 
   /// From here on, the place is a mast's, and often further off than it says.
   private static final int MAST_DM = 1_000;

@@ -437,10 +437,10 @@ public final class Judge {
 
   /// The same for the zones of all the operator's devices, anywhere.
   private boolean isRevisedForAll(Device device, Operator operator) {
-    return (device.viewUndatedVersion() < operator.lastUndatedVersion
+    return (device.viewUndatedVersion() < operator.lastUndatedVersion()
             && device.viewUndatedVersion() < view.undatedVersion())
-        || device.viewVersion() < operator.lastDatedVersion
-        || (operator.lastDatedVersion > 0
+        || device.viewVersion() < operator.lastDatedVersion()
+        || (operator.lastDatedVersion() > 0
             && operator.zones.nextEffectiveAfter(device.viewTimeMillis()) <= view.timeMillis());
   }
 

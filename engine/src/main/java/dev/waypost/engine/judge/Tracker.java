@@ -6,6 +6,7 @@ import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.track.Foresight;
 import dev.waypost.engine.track.Leaps;
 import dev.waypost.engine.track.Returns;
 import dev.waypost.engine.track.TrackFilter;
@@ -17,6 +18,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Runs a device's usable positions through the [TrackFilter], keeps those that it suspects, and
 /// hands those that it believes to the [Judge].
@@ -27,12 +29,12 @@ public final class Tracker {
   /// A degree in this long is faster than an airliner.
   private static final long IMPOSSIBLE_DEGREE_MILLIS = 2 * Limits.MINUTE;
 
-  private static final int MOVING_DMPS = 15;
-  private static final double TRAVELLED_METERS = 20;
-  private static final float STEP_METERS = 2;
+  static final int MOVING_DMPS = 15;
+  static final double TRAVELLED_METERS = 20;
+  static final float STEP_METERS = 2;
 
   /// 1.7 m of latitude, and less of longitude.
-  private static final int STEP_E7 = 150;
+  static final int STEP_E7 = 150;
 
   /// After a leap, about one position a second is held, and no more than a quarter of an hour
   /// gives.
@@ -68,7 +70,7 @@ public final class Tracker {
       addToSuspects(device, fix);
       return;
     }
-    Verdict verdict = screen(device, fix, place);
+    Verdict verdict = screen(device, fix, null, place);
     if (verdict == Verdict.BELIEVE) {
       judge.believe(device, fix, place, fix.seq, 0);
     } else if (verdict == Verdict.WAIT) {
@@ -78,7 +80,9 @@ public final class Tracker {
 
   /// The first half of [#offer], for a device with no suspects. It raises no alert. A position that
   /// it believes is then to be judged at `into`, and one that must wait goes to [#suspect].
-  public Verdict screen(Device device, Fix fix, Place into) {
+  ///
+  /// @param foresight for this position, if there is one
+  public Verdict screen(Device device, Fix fix, @Nullable Foresight foresight, Place into) {
     if (isUnusable(device, fix)) {
       world.count(Counter.UNUSABLE);
       return Verdict.DROP;
@@ -103,16 +107,21 @@ public final class Tracker {
     if (device.has(Device.TENTATIVE)) {
       UnseenSilence.amidDoubt(world, device, fix, device.believedTimeMillis(), usualMillis(device));
     }
+    int accuracyDm = accuracyDm(device, fix);
     Verdict verdict =
-        filter.review(
-            device.row(),
-            device.filterAt(),
-            fix.timeMillis,
-            fix.latE7,
-            fix.lonE7,
-            accuracyDm(device, fix),
-            fix.statedDmps(),
-            into);
+        foresight != null
+                && foresight.believes(
+                    device.row(), device.filterAt(), fix.timeMillis, accuracyDm, into)
+            ? Verdict.BELIEVE
+            : filter.review(
+                device.row(),
+                device.filterAt(),
+                fix.timeMillis,
+                fix.latE7,
+                fix.lonE7,
+                accuracyDm,
+                fix.statedDmps(),
+                into);
     if (verdict != Verdict.STALE) {
       device.heard(fix.arrivedAt);
     }

@@ -86,7 +86,11 @@ public final class Sequencer {
 
   /// Whether a position's sender gives no other `epoch` than it did for the device's last.
   public static boolean isOfEpoch(Device device, Fix fix) {
-    return fix.epoch == ABSENT || Ledgers.tagOf(fix.epoch) == Trait.SENDERS_EPOCH.of(device);
+    return isOfEpoch(device, fix.epoch);
+  }
+
+  public static boolean isOfEpoch(Device device, long epoch) {
+    return epoch == ABSENT || Ledgers.tagOf(epoch) == Trait.SENDERS_EPOCH.of(device);
   }
 
   private static boolean isNextByTime(Device device, Fix fix) {

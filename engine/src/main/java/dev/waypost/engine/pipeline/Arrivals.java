@@ -3,6 +3,8 @@ package dev.waypost.engine.pipeline;
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.judge.Place;
 import dev.waypost.engine.judge.Tracker;
+import dev.waypost.engine.lane.Frame;
+import dev.waypost.engine.lane.Kernel;
 import dev.waypost.engine.order.LateVisits;
 import dev.waypost.engine.order.Sequencer;
 import dev.waypost.engine.sequence.Fix;
@@ -15,12 +17,14 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
+import dev.waypost.engine.track.Foresight;
 import dev.waypost.engine.track.TrackFilter.Verdict;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// Takes a batch of positions down the pipeline, a group at a time and in two passes.
 ///
@@ -33,6 +37,9 @@ public final class Arrivals {
 
   /// For this long after an edit, many devices have yet to report.
   private static final long RECENT_EDIT_MILLIS = 5 * Limits.SECOND;
+
+  /// Fewer positions are not worth a kernel's run.
+  private static final int FEWEST_LANES = 8;
 
   // How far the first pass took a position.
   private static final int DONE = 0;
@@ -72,10 +79,11 @@ public final class Arrivals {
   /// Each row that was left as it is, and its device, whose late backlog is still being read.
   private final IntArrayList untaken = new IntArrayList();
 
-  /// The catalog version in force when the present rows came, and the time of its edit.
-  private long version;
+  private Terms terms;
+  private @Nullable ShortWay shortWay;
 
-  private long lastEditMillis;
+  /// How many of the [#passages] the first pass has left unfinished so far.
+  private int unfinished;
 
   /// Whether any operator here wants to know of silence.
   private boolean watching;
@@ -86,18 +94,19 @@ public final class Arrivals {
     device = new Device(world);
     readAhead = new ReadAhead(pipeline);
     Arrays.setAll(passages, _ -> new Passage());
+    terms = new Terms(world.catalog, 0, 0, 0);
   }
 
   /// The rows from `backlogOffset` on queued as backlog.
   public void take(PositionBatch batch, int backlogOffset) {
-    setVersion(world.version);
+    setTerms(world.version, backlogOffset);
     int stride = world.meter.rowsAtOnce();
     for (int first = 0; first < batch.size(); first += stride) {
       int count = find(batch, first, Math.min(stride, batch.size() - first));
       if (world.meter.isAnyQueueing()) {
         count = queueSome(batch, count, backlogOffset);
       }
-      takeGroup(batch, count, backlogOffset);
+      takeGroup(batch, count);
       for (int i = 0; i < untaken.size(); i += 2) {
         Operator operator = device.moveTo(untaken.getInt(i + 1)).operator();
         queue(operator, batch, untaken.getInt(i), backlogOffset);
@@ -110,13 +119,13 @@ public final class Arrivals {
   /// Takes the rows of the first job in an operator's queue while its credit lasts, and returns how
   /// many. Those with a price go one by one, since a group of them could raise millions of alerts.
   int takeQueued(PositionBatch batch, Operator operator, Arrears.Queued job) {
-    setVersion(job.version());
+    setTerms(job.version(), job.backlog() ? 0 : Integer.MAX_VALUE);
     int stride = job.price() > 0 ? 1 : world.meter.rowsAtOnce();
     int taken = 0;
     while (taken < batch.size() && !world.meter.isSpent(operator)) {
       int count = Math.min(stride, batch.size() - taken);
       long duplicates = world.counts[Counter.DUPLICATES.ordinal()];
-      takeGroup(batch, find(batch, taken, count), job.backlog() ? 0 : Integer.MAX_VALUE);
+      takeGroup(batch, find(batch, taken, count));
       // A sender that is held back sends again. At the full price its repeats would never let it
       // catch up.
       long repeats = Math.min(count, world.counts[Counter.DUPLICATES.ordinal()] - duplicates);
@@ -138,12 +147,15 @@ public final class Arrivals {
     }
   }
 
-  private void setVersion(long inForce) {
-    version = world.undatedBy(inForce);
-    lastEditMillis = version == 0 ? 0 : world.catalog.editTimeMillis(version);
-    if (pipeline.playsRecording) {
-      lastEditMillis = Long.MIN_VALUE;
-    }
+  private void setTerms(long inForce, int backlogOffset) {
+    long version = world.undatedBy(inForce);
+    long editMillis = version == 0 ? 0 : world.catalog.editTimeMillis(version);
+    terms =
+        new Terms(
+            world.catalog,
+            version,
+            pipeline.playsRecording ? Long.MIN_VALUE : editMillis,
+            backlogOffset);
   }
 
   /// Fills [#rows] and [#devices] with a group, and returns its size.
@@ -174,15 +186,21 @@ public final class Arrivals {
     operator.arrears.addRow(batch, row, world, batch.offset(row) >= backlogOffset);
   }
 
-  private void takeGroup(PositionBatch batch, int count, int backlogOffset) {
-    if (world.wallMillis - lastEditMillis < RECENT_EDIT_MILLIS) {
+  private void takeGroup(PositionBatch batch, int count) {
+    if (world.wallMillis - terms.lastEditMillis() < RECENT_EDIT_MILLIS) {
       readAhead.edits(devices, count);
     }
     watching = world.operators.isAnyWatched() && world.raisesNotices;
-    putStandingFirst(count);
     readAhead.outages(devices, count);
-    int unfinished = beginAll(batch, count, backlogOffset);
-    announceAll(unfinished);
+    Arrays.fill(passageNumbers, 0, count, -1);
+    unfinished = 0;
+    Kernel kernel = count < FEWEST_LANES ? null : Vectors.offer(count);
+    if (kernel != null) {
+      beginInLanes(kernel, batch, count);
+    } else {
+      beginOneByOne(batch, count);
+    }
+    announceAll();
     readAhead.load();
     finishAll(batch, count);
     pipeline.table.retireUnheard();
@@ -204,34 +222,51 @@ public final class Arrivals {
     System.arraycopy(moving, 0, order, standing, count - standing);
   }
 
-  /// The first pass. Returns how many of the [#passages] it leaves unfinished.
-  private int beginAll(PositionBatch batch, int count, int backlogOffset) {
-    int unfinished = 0;
+  private void beginOneByOne(PositionBatch batch, int count) {
+    putStandingFirst(count);
     for (int k = 0; k < count; k++) {
-      int i = order[k];
-      Passage passage = passages[unfinished];
-      passage.fix.read(batch, rows[i], world.wallMillis);
-      passage.backlog = batch.offset(rows[i]) >= backlogOffset;
-      int stage = DONE;
-      try {
-        stage = begin(device.moveTo(devices[i]), passage);
-        if (watching && stage == DONE && !pipeline.vigil.hearIfUneventful(device, batch, rows[i])) {
-          stage = JUDGED;
-        }
-      } catch (RuntimeException e) {
-        pipeline.onFault(device, e, batch.timeMillis(rows[i]));
-      }
-      passageNumbers[i] = -1;
-      if (stage != DONE) {
-        device.set(Device.UNFINISHED, true);
-        passage.row = rows[i];
-        passage.device = devices[i];
-        passage.stage = stage;
-        passage.fix.previousMillis = previousMillis(batch, rows[i]);
-        passageNumbers[i] = unfinished++;
+      begin(batch, order[k], null);
+    }
+  }
+
+  private void beginInLanes(Kernel kernel, PositionBatch batch, int count) {
+    if (shortWay == null) {
+      shortWay = new ShortWay(world, rows, devices);
+    }
+    readAhead.summaries(devices, count);
+    for (int from = 0; from < count; from += Frame.LANES) {
+      long left = shortWay.take(kernel, batch, from, Math.min(Frame.LANES, count - from), terms);
+      readAhead.operators(devices, from, left);
+      for (; left != 0; left &= left - 1) {
+        int lane = Long.numberOfTrailingZeros(left);
+        begin(batch, from + lane, shortWay.foresight(lane));
       }
     }
-    return unfinished;
+    Vectors.countFinished(shortWay.takeFinished());
+  }
+
+  /// The first pass, for a place in the group.
+  private void begin(PositionBatch batch, int i, @Nullable Foresight foresight) {
+    Passage passage = passages[unfinished];
+    passage.fix.read(batch, rows[i], world.wallMillis);
+    passage.backlog = batch.offset(rows[i]) >= terms.backlogOffset();
+    int stage = DONE;
+    try {
+      stage = begin(device.moveTo(devices[i]), passage, foresight);
+      if (watching && stage == DONE && !pipeline.vigil.hearIfUneventful(device, batch, rows[i])) {
+        stage = JUDGED;
+      }
+    } catch (RuntimeException e) {
+      pipeline.onFault(device, e, batch.timeMillis(rows[i]));
+    }
+    if (stage != DONE) {
+      device.set(Device.UNFINISHED, true);
+      passage.row = rows[i];
+      passage.device = devices[i];
+      passage.stage = stage;
+      passage.fix.previousMillis = previousMillis(batch, rows[i]);
+      passageNumbers[i] = unfinished++;
+    }
   }
 
   /// The time of the row before, if that is of the same device.
@@ -241,7 +276,7 @@ public final class Arrivals {
         : Position.ABSENT;
   }
 
-  private int begin(Device device, Passage passage) {
+  private int begin(Device device, Passage passage, @Nullable Foresight foresight) {
     Fix fix = passage.fix;
     Place place = passage.place;
     if (device.has(Device.UNFINISHED)) {
@@ -253,7 +288,7 @@ public final class Arrivals {
         || !Timeline.takeNext(device, fix)) {
       return STAMPED;
     }
-    Verdict verdict = pipeline.tracker.screen(device, fix, place);
+    Verdict verdict = pipeline.tracker.screen(device, fix, foresight, place);
     if (verdict == Verdict.WAIT) {
       return SUSPECTED;
     }
@@ -263,7 +298,7 @@ public final class Arrivals {
     return Waits.mayAwait(device) ? JUDGED : DONE;
   }
 
-  private void announceAll(int unfinished) {
+  private void announceAll() {
     for (int i = 0; i < unfinished; i++) {
       Passage passage = passages[i];
       device.moveTo(passage.device);
@@ -280,10 +315,9 @@ public final class Arrivals {
 
   /// The second pass.
   private void finishAll(PositionBatch batch, int count) {
-    int unfinished = 0;
-    for (int i = 0; i < count; i++) {
-      order[unfinished] = passageNumbers[i];
-      unfinished += ~passageNumbers[i] >>> 31;
+    for (int i = 0, k = 0; i < count; i++) {
+      order[k] = passageNumbers[i];
+      k += ~passageNumbers[i] >>> 31;
     }
     for (int k = 0; k < unfinished; k++) {
       Passage passage = passages[order[k]];
@@ -351,7 +385,7 @@ public final class Arrivals {
   /// Notes when a position came, and what our clock makes of its time.
   private void stamp(Device device, Fix fix, boolean queuedAsBacklog) {
     fix.arrivedAt = device.arrivalAt();
-    fix.undatedVersion = version;
+    fix.undatedVersion = terms.version();
     long aheadMillis = fix.timeMillis - world.wallMillis;
     boolean old = -aheadMillis > Tick.BACKLOG_AGE_MILLIS + world.lagMillis(device.operator());
     device.set(Device.BEHIND_BACKLOG, queuedAsBacklog || (old && mayHaveBacklog(device, fix)));
@@ -368,8 +402,8 @@ public final class Arrivals {
             && device.has(Device.PLACED)
             && (!device.has(Device.RECORDED) || Pace.isLive(device.pace()));
     if (keptTime) {
-      if (fix.timeMillis < lastEditMillis && fix.ownTime) {
-        fix.undatedVersion = world.catalog.versionAt(fix.timeMillis, version);
+      if (fix.ownTime) {
+        fix.undatedVersion = terms.undatedVersionAt(fix.timeMillis);
       }
     } else {
       device.set(Device.KEEPS_TIME, onTime);

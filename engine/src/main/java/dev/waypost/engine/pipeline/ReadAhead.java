@@ -40,6 +40,24 @@ final class ReadAhead {
     other = new Device(world);
   }
 
+  /// Reads what the [ShortWay] needs of some devices' operators.
+  void summaries(int[] devices, int count) {
+    long read = 0;
+    for (int i = 0; i < count; i++) {
+      read += world.operators.summaries.touch(other.moveTo(devices[i]));
+    }
+    sum += read;
+  }
+
+  /// Reads the operators of those from `from` on that have a bit in `lanes`.
+  void operators(int[] devices, int from, long lanes) {
+    long read = 0;
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      read += other.moveTo(devices[from + Long.numberOfTrailingZeros(rest)]).operator().touch();
+    }
+    sum += read;
+  }
+
   /// Reads the outages that some devices' next positions will be added to.
   void outages(int[] devices, int count) {
     sum += world.rows.touchExtras(flagged, select(devices, count, Device.WATCHED), true);

@@ -135,7 +135,7 @@ public final class Silence {
   void reclassifyIfDue(Device device, long version, long wallMillis) {
     Operator operator = device.operator();
     boolean editedSince =
-        Math.max(operator.lastUndatedVersion, operator.lastDatedVersion) > version
+        Math.max(operator.lastUndatedVersion(), operator.lastDatedVersion()) > version
             || operator.latestEffectiveMillis > wallMillis
             || device.has(Device.JOBS);
     if (!editedSince || wouldAct(device, version, clockAt(device, wallMillis))) {

@@ -150,8 +150,8 @@ public final class Sweep {
     private News(Operator edited, Order order) {
       operator = edited.name;
       this.order = order;
-      lastUndatedVersion = edited.lastUndatedVersion;
-      lastDatedVersion = edited.lastDatedVersion;
+      lastUndatedVersion = edited.lastUndatedVersion();
+      lastDatedVersion = edited.lastDatedVersion();
       latestEffectiveMillis = edited.latestEffectiveMillis;
     }
   }
@@ -225,10 +225,10 @@ public final class Sweep {
         Operator operator = world.operators.named(edit.zones().name());
         edited.put(operator, onTheWayMillis(version));
         if (edit.undated()) {
-          operator.lastUndatedVersion = version;
+          operator.setLastVersions(version, operator.lastDatedVersion());
         }
         for (long effectiveMillis : edit.effectiveMillis()) {
-          operator.lastDatedVersion = version;
+          operator.setLastVersions(operator.lastUndatedVersion(), version);
           noteDate(operator, effectiveMillis);
         }
       }
@@ -242,8 +242,7 @@ public final class Sweep {
     for (News news : all) {
       Operator operator = world.operators.find(news.operator);
       if (operator != null) {
-        operator.lastUndatedVersion = news.lastUndatedVersion;
-        operator.lastDatedVersion = news.lastDatedVersion;
+        operator.setLastVersions(news.lastUndatedVersion, news.lastDatedVersion);
         operator.latestEffectiveMillis = news.latestEffectiveMillis;
         enqueue(news.order.of(operator));
       }

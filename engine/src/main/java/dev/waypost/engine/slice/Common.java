@@ -106,7 +106,7 @@ final class Common implements Schedule.Calendar {
     world.meter.rest();
     meter.end();
     for (Slice slice : current().all()) {
-      slice.strangers.forEach(own -> own.clock = world.operators.named(own.name).clock);
+      slice.strangers.forEach(own -> own.shareClockOf(world.operators.named(own.name)));
       slice.strangers.clear();
     }
   }

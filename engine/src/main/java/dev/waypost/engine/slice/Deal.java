@@ -21,6 +21,9 @@ final class Deal {
 
   private long held;
 
+  /// Keeps early reads from being optimised away.
+  long readSum;
+
   void prepare(Slices slices, PositionBatch batch) {
     held = 0;
     for (Slice slice : slices.all()) {
@@ -43,6 +46,7 @@ final class Deal {
       slicesOfRows[row] = (byte) slice;
       ends[slice]++;
     }
+    readSum += touch(batch);
     for (int slice = 0, start = 0; slice < ends.length; slice++) {
       int count = ends[slice];
       ends[slice] = start;
@@ -51,6 +55,17 @@ final class Deal {
     for (int row = 0; row < batch.size(); row++) {
       rows[ends[slicesOfRows[row]]++] = row;
     }
+  }
+
+  /// Reads the batch from end to end, as another core may have made it. Each slice would wait for
+  /// its own rows one by one.
+  private static long touch(PositionBatch batch) {
+    byte[] keys = batch.keys();
+    long read = 0;
+    for (int row = 0; row < batch.size(); row++) {
+      read += keys[batch.offset(row)] + batch.flags(row) + batch.tableHash(row) + batch.seq(row);
+    }
+    return read;
   }
 
   /// Has one slice apply its part. Different slices may do so at once.

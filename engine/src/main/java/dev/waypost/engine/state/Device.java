@@ -53,7 +53,7 @@ public final class Device extends DeviceRow {
   public static final int SWEEP_SOON = 1 << 9;
 
   /// Its key is in [Rows#longKeys].
-  static final int LONG_KEY = 1 << 10;
+  public static final int LONG_KEY = 1 << 10;
 
   /// It has an open episode.
   public static final int INSIDE = 1 << 11;
@@ -326,7 +326,7 @@ public final class Device extends DeviceRow {
 
   /// Notes that a pair has an alert under a revision, and can no longer go back behind it.
   public void noteAlertUnder(int revision) {
-    if ((operator().lastDatedVersion == 0 && !has(JOBS))
+    if ((operator().lastDatedVersion() == 0 && !has(JOBS))
         || !isEarly(world.revisions.effectiveMillis(revision))) {
       return;
     }

@@ -112,6 +112,11 @@ public abstract sealed class DeviceRow permits Device {
         on ? word | Integer.toUnsignedLong(flag) : word & ~Integer.toUnsignedLong(flag);
   }
 
+  /// Clears some flags, and then sets some.
+  public void change(int cleared, int set) {
+    rows.words[at + OPERATOR_FLAGS] = pair(operatorIndex(), (flags() & ~cleared) | set);
+  }
+
   public long epoch() {
     return Integer.toUnsignedLong(low(LATE_EPOCH));
   }
@@ -277,6 +282,17 @@ public abstract sealed class DeviceRow permits Device {
         pair(Float.floatToRawIntBits(marginMeters), (int) fix.epoch);
     rows.words[at + LAT_LON] = pair(fix.latE7, fix.lonE7);
     rows.words[at + PLACE_LAT_LON] = pair(placeLatE7, placeLonE7);
+  }
+
+  /// The same for the last position. Its coordinates and its place's are `Halves`.
+  public void believeLast(long latLon, long placeLatLon, float marginMeters) {
+    rows.words[at + BELIEVED_LAST_UNOBSERVED] = pair(unobservedDs(), unobservedDs());
+    rows.words[at + BELIEVED_SEQ] = seq();
+    rows.words[at + BELIEVED_TIME] = timeMillis();
+    rows.words[at + MARGIN_BELIEVED_EPOCH] =
+        pair(Float.floatToRawIntBits(marginMeters), low(LATE_EPOCH));
+    rows.words[at + LAT_LON] = latLon;
+    rows.words[at + PLACE_LAT_LON] = placeLatLon;
   }
 
   /// Whether the believed position, the unobserved time and the filter are as another's.

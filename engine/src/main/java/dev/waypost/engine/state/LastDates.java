@@ -23,7 +23,7 @@ public final class LastDates {
 
   /// The latest up to `millis`, or `Long.MIN_VALUE` if the operator had none by that version.
   synchronized long of(Operator operator, long version, long millis) {
-    while (operator.lastDatedVersion > 0 && edits.get().after(readVersion) <= version) {
+    while (operator.lastDatedVersion() > 0 && edits.get().after(readVersion) <= version) {
       readVersion = edits.get().after(readVersion);
       edits.get().at(readVersion).forEach(this::note);
     }

@@ -36,9 +36,9 @@ public final class Operator {
 
   /// The last versions with an undated and with a dated revision of its zones, and the latest
   /// `effective_at` that has come. Unlike [#zones], they are the same on every replica.
-  public long lastUndatedVersion;
+  private long lastUndatedVersion;
 
-  public long lastDatedVersion;
+  private long lastDatedVersion;
   public long latestEffectiveMillis = Long.MIN_VALUE;
 
   /// For positions that state no accuracy, or 0.
@@ -76,7 +76,10 @@ public final class Operator {
   /// For each recent edit, the devices that it has brought an alert.
   public final TreeMap<Long, Long> reclassified = new TreeMap<>();
 
-  Operator(int index, String name, OperatorZones zones) {
+  private final OperatorSummaries summaries;
+
+  Operator(int index, String name, OperatorZones zones, OperatorSummaries summaries) {
+    this.summaries = summaries;
     this.index = index;
     this.name = name;
     nameBytes = name.getBytes(UTF_8);
@@ -97,6 +100,7 @@ public final class Operator {
     hasSpeedLimits = zones.hasSpeedLimits(version);
     watched |= changed;
     awaitsRollCall |= changed;
+    summaries.update(this);
     return changed;
   }
 
@@ -111,6 +115,26 @@ public final class Operator {
     latestEffectiveMillis = other.latestEffectiveMillis;
     gracedVersion = other.gracedVersion;
     gracedMillis = other.gracedMillis;
+    summaries.update(this);
+  }
+
+  public void shareClockOf(Operator other) {
+    clock = other.clock;
+    summaries.update(this);
+  }
+
+  public long lastUndatedVersion() {
+    return lastUndatedVersion;
+  }
+
+  public long lastDatedVersion() {
+    return lastDatedVersion;
+  }
+
+  public void setLastVersions(long undated, long dated) {
+    lastUndatedVersion = undated;
+    lastDatedVersion = dated;
+    summaries.update(this);
   }
 
   /// Whether it has anything that [#takeAfter] would not bring back, besides rows.
@@ -178,5 +202,6 @@ public final class Operator {
     if (rules.has(Provision.ALERTS_CARRY_DROPPED_ZONES)) {
       openings.readFrom(bytes);
     }
+    summaries.update(this);
   }
 }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /// The operators that an engine has met, numbered in that order. One that it has let go leaves its
 /// number unused.
 public final class Operators {
+  public final OperatorSummaries summaries = new OperatorSummaries();
+
   private final ZoneCatalog catalog;
   private final List<Operator> all = new ArrayList<>();
   private final Map<String, Operator> byName = new HashMap<>();
@@ -70,7 +72,7 @@ public final class Operators {
   public Operator named(String name) {
     Operator operator = byName.get(name);
     if (operator == null) {
-      operator = new Operator(numbered++, name, catalog.operator(name));
+      operator = new Operator(numbered++, name, catalog.operator(name), summaries);
       operator.configure(version);
       byIndex = numbered <= byIndex.length ? byIndex : Arrays.copyOf(byIndex, 2 * numbered);
       byIndex[operator.index] = operator;
@@ -105,7 +107,7 @@ public final class Operators {
 
   /// For a slice, in a shard that has all its operators.
   void shareClocksOf(Operators shards) {
-    all.forEach(operator -> operator.clock = requireNonNull(shards.find(operator.name)).clock);
+    all.forEach(operator -> operator.shareClockOf(requireNonNull(shards.find(operator.name))));
   }
 
   /// Takes up the settings of a catalog version, and returns whether they call for a `RollCall`.

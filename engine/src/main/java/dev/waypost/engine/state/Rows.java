@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// reads.
 public final class Rows {
   /// With the array's header, puts each row in four cache lines rather than five.
-  private static final int PADDING_WORDS = 2;
+  private static final int PADDING_WORDS = 6;
 
   public static final byte[] NO_KEY = {};
 
@@ -108,7 +108,7 @@ public final class Rows {
   public long touchRow(int index) {
     long[] all = words;
     int at = offset(index);
-    return all[at] + all[at + 8] + all[at + 16] + all[at + DeviceRow.WORDS - 1];
+    return all[at] + all[at + 8] + all[at + 16] + all[at + 24] + all[at + DeviceRow.WORDS - 1];
   }
 
   /// Reads the extras of some devices, one step down their references at a time.

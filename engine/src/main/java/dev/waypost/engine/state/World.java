@@ -186,12 +186,18 @@ public final class World {
 
   /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
   public long arrivalAt(Operator operator) {
-    return now(operator) + Math.max(everyonesDelay.leadMillis(), delayOf(operator).leadMillis());
+    return arrivalAt(operator.clock);
+  }
+
+  public long arrivalAt(OperatorClock own) {
+    return clock
+        - own.pausedMillis
+        + Math.max(everyonesDelay.leadMillis(), delayOf(own).leadMillis());
   }
 
   /// How far the operator's clock is behind the present, because its senders are.
   public long lagMillis(Operator operator) {
-    return Math.max(everyonesDelay.lagMillis(), delayOf(operator).lagMillis());
+    return Math.max(everyonesDelay.lagMillis(), delayOf(operator.clock).lagMillis());
   }
 
   /// Takes up one device's pins, and puts away the last one's.
@@ -208,8 +214,8 @@ public final class World {
     pinsInUse.putAway(spill);
   }
 
-  private Delay delayOf(Operator operator) {
-    return delaysByName ? operator.clock.delay : Delay.NONE;
+  private Delay delayOf(OperatorClock own) {
+    return delaysByName ? own.delay : Delay.NONE;
   }
 
   public void count(Counter counter) {

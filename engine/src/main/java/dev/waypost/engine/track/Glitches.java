@@ -48,16 +48,16 @@ final class Glitches {
   /// What juts out further and is no glitch is a real turn.
   private static final float MOST_DOUBT_METERS = 40;
 
-  private static final float MOST_GAIN = 1.6f;
-  private static final float LINE_GATES_SQUARED = 0.3f;
+  static final float MOST_GAIN = 1.6f;
+  static final float LINE_GATES_SQUARED = 0.3f;
 
   /// Within a longer step a vehicle can stop, or go round a corner, and leave no sign of it.
-  private static final int BRIEF_MILLIS = 12_000;
+  static final int BRIEF_MILLIS = 12_000;
 
   /// Shares of the square of the step before.
-  private static final float BRAKING_SHARE = 0.6f;
+  static final float BRAKING_SHARE = 0.6f;
 
-  private static final float LEVEL_SHARE = 0.8f;
+  static final float LEVEL_SHARE = 0.8f;
 
   private static final float SQUARE_CORNER_SHARE = 0.5f;
 

@@ -9,7 +9,7 @@ import static dev.waypost.engine.track.Floats.square;
 /// until the device is back or [#doubtMillis] have passed. One instance serves one thread.
 public final class Leaps {
   private static final float AIRLINER_MPS = 300;
-  private static final float LEAST_METERS = 2_000;
+  static final float LEAST_METERS = 2_000;
   private static final long DOUBT_MILLIS = 900_000;
 
   /// Any other established track may be made up, or have times that say little. It must jump this

@@ -10,36 +10,36 @@ import static dev.waypost.engine.track.Floats.square;
 /// Steps show it first (see [StepNoise]); a long standstill shows it better.
 final class Noise {
   /// Reported accuracy is the radius that holds 68% of errors: this many sigmas.
-  private static final float ACCURACY_SIGMAS = 1.51f;
+  static final float ACCURACY_SIGMAS = 1.51f;
 
   /// A receiver that owns up to this much is not one that claims a few metres whatever the sky.
   /// Until a long standstill says otherwise, its variance is at most so many times what it reports.
-  private static final int CREDIBLE_DM = 80;
+  static final int CREDIBLE_DM = 80;
 
-  private static final float MOST_ACCURACY_TIMES = 2;
+  static final float MOST_ACCURACY_TIMES = 2;
 
   private static final float FIRST_SIGMA_METERS = 4;
 
   /// The time in which an error fades to 1/e. Warsaw's standing buses show 87 s.
-  private static final float MEMORY_SECONDS = 60;
+  static final float MEMORY_SECONDS = 60;
 
   /// The part of the step variance that is new at each position, and says nothing of drift.
-  private static final float WHITE_VARIANCE = 1.5f;
+  static final float WHITE_VARIANCE = 1.5f;
 
-  private static final float LEAST_DRIFT_VARIANCE = 4.2f;
+  static final float LEAST_DRIFT_VARIANCE = 4.2f;
 
   /// After this long a standstill may lower the drift, and after [#LONG_SECONDS] raise it.
   static final float SETTLED_SECONDS = 130;
 
-  private static final float LONG_SECONDS = 310;
+  static final float LONG_SECONDS = 310;
 
   /// A long standstill may show this many times the drift that its steps imply.
-  private static final float MOST_DRIFT_TIMES = 4;
+  static final float MOST_DRIFT_TIMES = 4;
 
-  private static final float FEW_SAMPLES = 2;
-  private static final int ENOUGH_SAMPLES = 12;
-  private static final float STEP_SIGMA_SHARE = 0.7f;
-  private static final float MOST_ALLOWED_METERS = 27;
+  static final float FEW_SAMPLES = 2;
+  static final int ENOUGH_SAMPLES = 12;
+  static final float STEP_SIGMA_SHARE = 0.7f;
+  static final float MOST_ALLOWED_METERS = 27;
 
   private Noise() {}
 

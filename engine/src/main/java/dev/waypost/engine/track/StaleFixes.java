@@ -11,15 +11,15 @@ final class StaleFixes {
   private static final int STANDING_DMPS = 10;
 
   /// An accuracy that goes from fine to poor while the place stays the same marks a lost fix.
-  private static final int FINE_DM = 120;
+  static final int FINE_DM = 120;
 
   private static final int POOR_DM = 200;
 
   /// No vehicle brakes harder, as a rule.
-  private static final float BRAKING_MPS2 = 3;
+  static final float BRAKING_MPS2 = 3;
 
-  private static final float NOISE_SIGMAS = 6;
-  private static final int STEADY_STEPS = 3;
+  static final float NOISE_SIGMAS = 6;
+  static final int STEADY_STEPS = 3;
 
   /// With no other sign, the repeats of a place are believed once nothing else has come for so
   /// long.
@@ -37,10 +37,12 @@ final class StaleFixes {
   private static final int TYPED_E7 = 1_000;
   private static final int METER_E7 = 100;
 
-  private static final int HASH_BITS = 16;
+  static final int HASH_BITS = 16;
+  static final int LAT_FACTOR = 0x9e3779b1;
+  static final int LON_FACTOR = 0x85ebca6b;
 
   /// There is room for fewer bits of the place where it last stood.
-  private static final int STOOD_SHIFT = 3;
+  static final int STOOD_SHIFT = 3;
 
   private static final long LOW_BITS = 0x0001_0001_0001_0001L;
   private static final long HIGH_BITS = 0x8000_8000_8000_8000L;
@@ -216,7 +218,7 @@ final class StaleFixes {
   }
 
   private static int hash(int latE7, int lonE7) {
-    return (latE7 * 0x9e3779b1 + lonE7 * 0x85ebca6b) >>> HASH_BITS;
+    return (latE7 * LAT_FACTOR + lonE7 * LON_FACTOR) >>> HASH_BITS;
   }
 
   /// Not 0 if one of the four is this.

@@ -6,89 +6,91 @@ import static dev.waypost.engine.track.Floats.square;
 /// Tells standing from moving, and averages a standing device's positions into its anchor.
 final class Standstill {
   /// A reported speed from this up means moving. A receiver measures it apart from the position.
-  private static final int MOVING_DMPS = 12;
+  static final int MOVING_DMPS = 12;
 
   /// Two reported speeds in a row from this up mean a crawl, of which an average would trail.
-  private static final int CRAWLING_DMPS = 5;
+  static final int CRAWLING_DMPS = 5;
 
   /// The noise in a speed reaches that now and then, so a long average gives way only to this.
-  private static final int SURELY_CRAWLING_DMPS = 8;
+  static final int SURELY_CRAWLING_DMPS = 8;
 
-  private static final float CRAWL_MPS = 0.6f;
-  private static final float LONGEST_CRAWL_METERS = 50;
+  static final float CRAWL_MPS = 0.6f;
+  static final float LONGEST_CRAWL_METERS = 50;
 
   /// How far a standing device's step may go, in sigmas of a step.
-  private static final float STEP_SIGMAS = 6.8f;
+  static final float STEP_SIGMAS = 6.8f;
 
   /// The same for a step that repeats the last.
-  private static final float REPEATED_SIGMAS = 3.9f;
+  static final float REPEATED_SIGMAS = 3.9f;
 
   /// Within this many sigmas of drift from its anchor, a device has not left.
-  private static final float NEAR_SIGMAS = 6;
+  static final float NEAR_SIGMAS = 6;
 
   /// The anchor stays this near the newest position, so that a creeping vehicle drags it along.
-  private static final float LEASH_SIGMAS = 3;
+  static final float LEASH_SIGMAS = 3;
 
   /// A receiver that holds its place this far from the anchor has moved there.
-  private static final float HELD_METERS = 6;
+  static final float HELD_METERS = 6;
 
   /// So has one that all but holds it, this many of its steps away. Noise does that about once in
   /// 100 steps.
-  private static final float HALTED_STEPS = 5;
+  static final float HALTED_STEPS = 5;
 
   /// Or whose step is this many times the last, which noise does as seldom.
-  private static final float SET_OFF_STEPS = 10;
+  static final float SET_OFF_STEPS = 10;
 
   /// A shorter one may be a glitch, whose position the leash keeps within the exit margin.
-  private static final float SET_OFF_METERS = 30;
+  static final float SET_OFF_METERS = 30;
 
   /// In this time, drift makes a step about as long as its own width.
-  private static final float WANDER_SECONDS = 30;
+  static final float WANDER_SECONDS = 30;
 
-  private static final float MOVED_METERS = 15;
+  static final float MOVED_METERS = 15;
 
   /// A step of this many sigmas is no noise, if it also ends so many sigmas of drift from the
   /// anchor, and no nearer than a held place.
-  private static final float STRIDE_SIGMAS = 4.5f;
+  static final float STRIDE_SIGMAS = 4.5f;
 
-  private static final float STRIDE_AWAY_SIGMAS = 3;
+  static final float STRIDE_AWAY_SIGMAS = 3;
 
   /// A shorter step leaves the average too near for it to matter whether that trails.
-  private static final float ROLL_METERS = 3;
+  static final float ROLL_METERS = 3;
 
   /// A step that goes on within 18 degrees of the last has this share of its square across it.
-  private static final float ROLL_ACROSS_SHARE = 0.1f;
+  static final float ROLL_ACROSS_SHARE = 0.1f;
 
   /// Noise that is new at each position seldom takes one so many sigmas of a step from the anchor.
-  private static final float WHITE_STEP_SIGMAS = 3;
+  static final float WHITE_STEP_SIGMAS = 3;
 
   /// Moderate drift can pass for white noise, and seldom goes this far.
-  private static final float WHITE_METERS = 16;
+  static final float WHITE_METERS = 16;
 
   /// Dragging an anchor of this age is moving up, as in a queue. A younger one is still arriving.
   static final int ARRIVED_MILLIS = 20_000;
 
   /// An average that spans this long is the place again, and at the second the queue is forgotten.
-  private static final int QUEUE_MILLIS = 240_000;
+  static final int QUEUE_MILLIS = 240_000;
 
-  private static final int QUEUE_FORGOTTEN_MILLIS = 400_000;
+  static final int QUEUE_FORGOTTEN_MILLIS = 400_000;
 
   /// A worse receiver's own position is no better than an average that trails.
-  private static final float QUEUE_SIGMA_METERS = 10;
+  static final float QUEUE_SIGMA_METERS = 10;
 
-  private static final int KNOWN_SAMPLES = 10;
-  private static final int YOUNG_POSITIONS = 3;
-  private static final int YOUNG_MILLIS = 180_000;
+  static final int KNOWN_SAMPLES = 10;
+  static final int YOUNG_POSITIONS = 3;
+  static final int YOUNG_MILLIS = 180_000;
 
   /// A trailing average may take this many positions to follow its device across an edge.
-  private static final int SETTLING_POSITIONS = 20;
+  static final int SETTLING_POSITIONS = 20;
 
-  private static final float WALK_SIGMAS = 3.9f;
-  private static final float SHORTEST_LEASH_METERS = 8;
-  private static final float AVERAGE_SECONDS = 600;
+  static final float WALK_SIGMAS = 3.9f;
+  static final float SHORTEST_LEASH_METERS = 8;
+  static final float AVERAGE_SECONDS = 600;
 
   /// A stop that has lasted this long is more than a pause.
-  private static final int BEGUN_MILLIS = 8_000;
+  static final int BEGUN_MILLIS = 8_000;
+
+  static final int MILESTONE_MILLIS = 145_000;
 
   private Standstill() {}
 
@@ -261,7 +263,8 @@ final class Standstill {
   /// Whether this position completes 2.5, 5 or 10 minutes of standing, or else 4, 8 or 16 positions
   /// if those take longer.
   static boolean isMilestone(Track track) {
-    int first = Math.clamp(145_000 / Math.max(track.intervalMillis, 1), 4, Track.MAX_STANDING / 4);
+    int first =
+        Math.clamp(MILESTONE_MILLIS / Math.max(track.intervalMillis, 1), 4, Track.MAX_STANDING / 4);
     return track.standing == first
         || track.standing == 2 * first - 2
         || track.standing == 4 * first;

@@ -7,10 +7,10 @@ final class Step {
   /// Positions with one time are taken to be this far apart.
   static final float LEAST_SECONDS = 0.1f;
 
-  private static final float REPEAT_RATIO = 3;
-  private static final float HEADING_TIMES = 3;
-  private static final float SLOW_MPS = 2.5f;
-  private static final float LONGEST_SLOW_METERS = 120;
+  static final float REPEAT_RATIO = 3;
+  static final float HEADING_TIMES = 3;
+  static final float SLOW_MPS = 2.5f;
+  static final float LONGEST_SLOW_METERS = 120;
 
   float east;
   float north;

@@ -9,63 +9,63 @@ import static dev.waypost.engine.track.Floats.square;
 /// sample is the part of a step that is across the last.
 final class StepNoise {
   /// Less than this is rounding, or a made-up position.
-  private static final float LEAST_SAMPLE_METERS = 0.03f;
+  static final float LEAST_SAMPLE_METERS = 0.03f;
 
-  private static final float EXACT_METERS = 0.025f;
-  private static final float LARGEST_SAMPLE_METERS = 60;
+  static final float EXACT_METERS = 0.025f;
+  static final float LARGEST_SAMPLE_METERS = 60;
 
   /// The squared cosine of the least sharp turn: 70 degrees.
-  private static final float SHARP_TURN = 0.12f;
+  static final float SHARP_TURN = 0.12f;
 
-  private static final float TURN_GAIN = 1.3f;
+  static final float TURN_GAIN = 1.3f;
 
   /// A turn whose sides are this many times the step variance, squared, may be a corner.
-  private static final float CORNER_TIMES = 4;
+  static final float CORNER_TIMES = 4;
 
-  private static final float SHORTEST_CORNER_METERS = 15;
+  static final float SHORTEST_CORNER_METERS = 15;
 
   /// In a longer step, a vehicle that is under way gets further than noise could take it.
-  private static final float LONGEST_CORNER_SECONDS = 90;
+  static final float LONGEST_CORNER_SECONDS = 90;
 
   /// Noise seldom goes out and back along one line.
-  private static final float MOST_ACROSS_TIMES = 10;
+  static final float MOST_ACROSS_TIMES = 10;
 
   /// The direction of a moving device's last step has an error too, which doubles the variance.
-  private static final float ACROSS_GAIN = 0.45f;
+  static final float ACROSS_GAIN = 0.45f;
 
   /// A sample counts as at most this many times the estimate, so that one glitch is not noise.
-  private static final float CEILING = 9;
+  static final float CEILING = 9;
 
-  private static final float LEEWAY_PER_SECOND = 6;
+  static final float LEEWAY_PER_SECOND = 6;
 
   /// The bends of a road swamp the noise of a device that reports less often than this.
-  private static final float BENDS_SECONDS = 10;
+  static final float BENDS_SECONDS = 10;
 
   /// Noise makes two steps in a row this small, against its variance, once in 10,000.
-  private static final float QUIET_SHARE = 0.02f;
+  static final float QUIET_SHARE = 0.02f;
 
-  private static final float QUIET_SHRINK = 0.6f;
+  static final float QUIET_SHRINK = 0.6f;
 
   /// A receiver may hold its place while it stands, so quiet steps prove no less noise than this.
-  private static final float LEAST_QUIET_VARIANCE = 6;
+  static final float LEAST_QUIET_VARIANCE = 6;
 
-  private static final float PRIOR_SAMPLES = 2.3f;
-  private static final float REMEMBERED_SAMPLES = 60;
-  private static final int DRIFT_SAMPLES = 16;
-  private static final int FEW_SAMPLES = 32;
-  private static final int MOST_SAMPLES = 4096;
+  static final float PRIOR_SAMPLES = 2.3f;
+  static final float REMEMBERED_SAMPLES = 60;
+  static final int DRIFT_SAMPLES = 16;
+  static final int FEW_SAMPLES = 32;
+  static final int MOST_SAMPLES = 4096;
 
   /// Each turn back adds up to 16 to a track's whiteness, each step onward takes as much, and every
   /// step takes the toll. So drift keeps it low, and white noise takes it past the mark within a
   /// dozen or two.
-  private static final float WHITENESS_GAIN = 32;
+  static final float WHITENESS_GAIN = 32;
 
-  private static final float WHITENESS_TOLL = 4;
-  private static final int WHITENESS_MARK = 48;
-  private static final int MOST_WHITENESS = 127;
+  static final float WHITENESS_TOLL = 4;
+  static final int WHITENESS_MARK = 48;
+  static final int MOST_WHITENESS = 127;
 
   /// [Noise] expects a little white noise of every receiver.
-  private static final float LEAST_WHITE_VARIANCE = 6;
+  static final float LEAST_WHITE_VARIANCE = 6;
 
   private StepNoise() {}
 

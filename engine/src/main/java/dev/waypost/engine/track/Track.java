@@ -57,21 +57,22 @@ final class Track {
   /// A sign: an erasure has taken the last step, so the next has none to be held against.
   static final int STEP_FORGOTTEN = 1 << 31;
 
-  private static final int HIGH_SIGNS = BRAKING | RESUMED | STEP_FORGOTTEN;
-  private static final int LOW_SIGNS = FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS | TRACKED;
-  private static final int INTERVAL = BRAKING - 1;
-  private static final int MOVE_UPS_SHIFT = 28;
-  private static final int STOOD_PLACE_SHIFT = 19;
+  static final int HIGH_SIGNS = BRAKING | RESUMED | STEP_FORGOTTEN;
+  static final int LOW_SIGNS = FINE | RUSHING | CRAWLING | UNBROKEN | WANDERS | TRACKED;
+  static final int INTERVAL = BRAKING - 1;
+  static final int MOVE_UPS_SHIFT = 28;
+  static final int STOOD_PLACE_SHIFT = 19;
 
-  private static final int SAMPLES = FINE - 1;
-  private static final int DOZES = 1 << 7;
+  static final int SAMPLES = FINE - 1;
+  static final int DOZES = 1 << 7;
   private static final long BESIDE_VARIANCES = 0xff_0000_00ffL;
 
   /// Nobody types a shorter step.
   private static final float WANDER_METERS = 8;
 
-  private static final int SPARSE_MILLIS = 20_000;
+  static final int SPARSE_MILLIS = 20_000;
   private static final int LEAST_INTERVAL_MILLIS = 200;
+  static final int LONGEST_STOOD_MILLIS = 1_200_000;
 
   int latE7;
   int lonE7;
@@ -170,7 +171,7 @@ final class Track {
 
   /// The time that the average of its standing positions spans.
   int stoodMillis() {
-    return (int) Math.min((long) Math.max(standing - 1, 0) * intervalMillis, 1_200_000);
+    return (int) Math.min((long) Math.max(standing - 1, 0) * intervalMillis, LONGEST_STOOD_MILLIS);
   }
 
   /// Whether it reports so seldom that each position must teach more.

@@ -30,21 +30,21 @@ public final class TrackFilter {
   }
 
   /// A position is a surprise if it misses the track by more than these, widened by the noise.
-  private static final float STANDING_GATE_METERS = 10;
+  static final float STANDING_GATE_METERS = 10;
 
-  private static final float MOVING_GATE_METERS = 18;
-  private static final float GATE_SIGMAS = 3.85f;
+  static final float MOVING_GATE_METERS = 18;
+  static final float GATE_SIGMAS = 3.85f;
 
   /// A quiet receiver's gate is narrower, since so short a step may begin a new average.
-  private static final float QUIET_GATE_METERS = 6;
+  static final float QUIET_GATE_METERS = 6;
 
-  private static final float QUIET_GATE_SIGMAS = 5.5f;
+  static final float QUIET_GATE_SIGMAS = 5.5f;
 
   /// With a worse error, standing near a zone says nothing.
-  private static final float MOST_SIGMA_METERS = 50;
+  static final float MOST_SIGMA_METERS = 50;
 
   /// No vehicle is this fast all of a sudden.
-  private static final float FASTEST_MPS = 100;
+  static final float FASTEST_MPS = 100;
 
   private static final float FAR_METERS = 25;
 

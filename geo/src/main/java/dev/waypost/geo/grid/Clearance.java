@@ -13,7 +13,7 @@ public final class Clearance {
   /// Covers nothing.
   public static final long NONE = 0;
 
-  private static final int STEP_BITS = 14;
+  public static final int STEP_BITS = 14;
   private static final int STEP_MASK = (1 << STEP_BITS) - 1;
 
   private Clearance() {}
