@@ -90,6 +90,22 @@ class SlicesTest {
   }
 
   @Test
+  void aSplitPartsAnOperatorsDebt() throws IOException {
+    zones.configure(new OperatorSettings(OPERATOR, true));
+    stackZones(OPERATOR, 1_000);
+    second(fleet(OPERATOR, OUT, 1));
+    allowance = new Allowance(100, Map.of(), Set.of());
+    second(List.of(at(OPERATOR, "d0", IN, 2)));
+    long debt = shard.engine.debt();
+    assertThat(debt).isGreaterThan(800);
+
+    SlicedReplica upper = shard.splitAt(SlotRange.SLOTS / 2);
+
+    assertThat(upper.engine.debt()).isEqualTo(debt / 2);
+    assertThat(shard.engine.debt()).isEqualTo(debt - debt / 2);
+  }
+
+  @Test
   void aSmallShardStaysWhole() {
     shard.engine.halvingAbove(DEVICES);
     second(fleet(OPERATOR, OUT, 1));

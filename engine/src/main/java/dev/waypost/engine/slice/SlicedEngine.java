@@ -3,15 +3,12 @@ package dev.waypost.engine.slice;
 import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.query.EngineQuestions;
-import dev.waypost.engine.state.SharedMeter;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Survivors;
 import dev.waypost.model.AlertWriter;
-import dev.waypost.model.ByteReader;
-import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Outcome;
 import dev.waypost.model.PositionBatch;
@@ -224,13 +221,11 @@ public final class SlicedEngine implements CurrentEngine {
     Slices all = common.current();
     Slices upper = all.within(new SlotRange(slot, all.slots().to()));
     upper.all().forEach(this::letGo);
-    var debts = new ByteWriter();
-    common.meter.writeTo(debts);
     InputStream shared = Parcel.of(common.engine.capture(), Spill.HEAP).open();
     var copy =
         new Common(
             Engine.restore(common.world.catalog, Spill.HEAP, shared, SlotRange.ALL),
-            SharedMeter.readFrom(new ByteReader(debts.toByteArray())));
+            common.meter.giveUp(upper.slots().size(), all.slots().size()));
     copy.setSlices(upper);
     copy.meter.gather();
     var heir = new SlicedEngine(copy, ticks, spill, workers).halvingAbove(fewDevices);

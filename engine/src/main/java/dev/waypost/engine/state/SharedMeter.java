@@ -196,6 +196,19 @@ public final class SharedMeter {
     whole.rest();
   }
 
+  /// Parts each debt as the slots are parted, and returns the meter of those that go. Both must
+  /// then [#gather].
+  public SharedMeter giveUp(int slots, int allSlots) {
+    var other = new SharedMeter();
+    accounts.forEach(
+        (name, account) -> {
+          long part = account.credit * slots / allSlots;
+          other.accountOf(name).credit = part;
+          account.credit -= part;
+        });
+    return other;
+  }
+
   public void writeTo(ByteWriter out) {
     out.varint(accounts.size());
     accounts.forEach((name, account) -> out.text(name).varint(-account.credit));
