@@ -301,6 +301,10 @@ final class ApplyLoop {
   /// Returns whether it did anything.
   private boolean step() throws IOException {
     Header checkpoint = saved;
+    Header later = loaded ? null : save.header();
+    if (later != null && indexOf(later) <= committedIndex && !isInLog(later)) {
+      save.delete(); // An override has put another entry in its place.
+    }
     if (!isInStep()) {
       if (loaded && checkpoint != null && writing.isDone()) {
         CheckpointFile.verify(replica.folder().checkpoint());

@@ -30,11 +30,22 @@ final class Saves {
   private static final int WORK_PER_CAPTURE = 10;
   private static final int TIME_PER_WRITE = 20;
 
+  /// The lesser of the last two times, since cold code or one pause says nothing of the next.
+  private static final class Cost {
+    volatile long nanos;
+    private long lastNanos;
+
+    void add(long tookNanos) {
+      nanos = Math.min(lastNanos, tookNanos);
+      lastNanos = tookNanos;
+    }
+  }
+
   private final LongSupplier nanoTime;
   private final Timer metric;
   private volatile long stamp;
-  private volatile long writeNanos;
-  private long captureNanos;
+  private final Cost captureCost = new Cost();
+  private final Cost writeCost = new Cost();
   private long startNanos;
   private long positions;
   private long workNanos;
@@ -69,9 +80,9 @@ final class Saves {
   boolean isDue(long devices) {
     return (positions >= Math.max(LEAST_POSITIONS, POSITIONS_PER_DEVICE * devices)
             || workNanos >= MOST_WORK.toNanos())
-        && workNanos >= WORK_PER_CAPTURE * captureNanos
+        && workNanos >= WORK_PER_CAPTURE * captureCost.nanos
         && nanoTime.getAsLong() - startNanos
-            >= Math.max(LEAST_INTERVAL.toNanos(), TIME_PER_WRITE * writeNanos);
+            >= Math.max(LEAST_INTERVAL.toNanos(), TIME_PER_WRITE * writeCost.nanos);
   }
 
   /// Empty if some entry since the checkpoint cannot be stored without an engine.
@@ -88,7 +99,7 @@ final class Saves {
       engine = state.captureEngine();
     }
     long capturedNanos = nanoTime.getAsLong();
-    captureNanos = capturedNanos - startNanos;
+    captureCost.add(capturedNanos - startNanos);
     return Optional.of(
         new Machine.Capture() {
           @Override
@@ -101,7 +112,8 @@ final class Saves {
           @Override
           public void saved() {
             stamp = head.ledger().stamp();
-            writeNanos = nanoTime.getAsLong() - capturedNanos;
+            long writeNanos = nanoTime.getAsLong() - capturedNanos;
+            writeCost.add(writeNanos);
             metric.record(writeNanos, TimeUnit.NANOSECONDS);
           }
         });

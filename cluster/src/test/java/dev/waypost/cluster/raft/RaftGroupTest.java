@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.server.impl.ElectionTimer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.util.ResourceSemaphore;
@@ -650,6 +651,27 @@ class RaftGroupTest {
 
     assertThat(host.directory().resolve("passing")).isEmptyDirectory();
     assertThat(host.folder("child")).doesNotExist();
+  }
+
+  /// As after an override. It would be elected for a save that it cannot use.
+  @Test
+  void aKeeperGivesUpASaveWhoseEntryHasBeenReplaced() throws IOException {
+    group.makeLeader(A);
+    group.write(1, 1);
+    group.assertComplete(B);
+    group.node(B).group().checkpoint().join();
+    group.stop(B);
+    CheckpointFile.Header saved = CheckpointFile.headerOf(group.folder(B).checkpoint());
+    var lost = TermIndex.valueOf(1_000, saved.last().getIndex() + 20);
+    CheckpointFile.write(
+        group.folder(B).save(), new CheckpointFile.Header(lost, saved.membership()), _ -> {});
+    group.pace = Machine.Pace.UNLOADED;
+    TestGroup.Lines keeper = group.start(B).machine();
+    assertThat(keeper.claimsSave).isTrue();
+
+    group.write(20, 1);
+
+    await().until(() -> !keeper.claimsSave && !Files.exists(group.folder(B).save()));
   }
 
   /// The save may hold what an erasure has taken out of that checkpoint.

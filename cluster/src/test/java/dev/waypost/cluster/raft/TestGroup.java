@@ -44,6 +44,7 @@ final class TestGroup implements AutoCloseable {
     volatile long applyNanos;
     volatile boolean full;
     volatile boolean heldUp;
+    volatile boolean claimsSave;
     volatile long listedBytes;
     volatile Pace pace = Pace.IN_STEP;
     volatile long ledTerm;
@@ -58,6 +59,17 @@ final class TestGroup implements AutoCloseable {
     @Override
     public void onLeadership(OptionalLong term) {
       term.ifPresent(led -> ledTerm = led);
+    }
+
+    @Override
+    public boolean onSaveFound(InputStream save) {
+      claimsSave = true;
+      return true;
+    }
+
+    @Override
+    public void onSaveGone() {
+      claimsSave = false;
     }
 
     @Override
