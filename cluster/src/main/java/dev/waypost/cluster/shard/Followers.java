@@ -8,6 +8,7 @@ import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Roles.Need;
 import dev.waypost.cluster.shard.Roles.Seen;
 import dev.waypost.cluster.shard.ShardMachine.Progress;
+import dev.waypost.store.ShardHistory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -133,14 +134,19 @@ public final class Followers {
     standbyKeepsUp =
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
     if (runUp != null) {
-      runUp.look(shipping.savedStamp(), seen, now);
+      runUp.look(shipping.savedStamp(), seen, splitsSoon && isSettled(crew), now);
     }
-    orderCheckpoint(seen, headStart.isWanted(heirsLagMicros(present, seen), now), now);
+    orderCheckpoint(seen, wantsHeadStart(present, seen, now), now);
     if (now - repeatedNanos >= REPEAT.toNanos()) {
       repeatedNanos = now;
       compareDigests(group, crew.voters());
       assignRoles(present, seen, canFailOver, now);
       shipCheckpoint(group, present, seen, now);
+      // The witness has just been told that it is one, and so writes the segment too.
+      if (runUp != null && runUp.wantsCut() && ordering.isDone()) {
+        runUp.onCutOrdered();
+        ordering = shard.log(new Command.Cut());
+      }
     }
   }
 
@@ -199,16 +205,38 @@ public final class Followers {
         && Report.of(follower).judges();
   }
 
-  /// See [HeadStart#isWanted].
-  private long heirsLagMicros(List<Follower> present, List<Seen> seen) {
-    for (int i = 0; i < seen.size(); i++) {
-      if (seen.get(i).precedes() && seen.get(i).judges()) {
-        Report heir = Report.of(present.get(i));
-        long from = Math.max(heir.reachedStamp(), shipping.savedStamp());
-        return takeover.isWithinLimit(heir) ? 0 : Math.max(0, progress.stamp() - from);
-      }
+  /// See [SplitRunUp#look].
+  private boolean isSettled(Crew crew) {
+    ShardHistory history = shard.history();
+    return ordering.isDone()
+        && crew.allKeepUp(machine.group().appliedIndex())
+        && history.segments().stream()
+            .filter(segment -> segment.afterStamp() >= history.savedStamp())
+            .allMatch(segment -> history.sizeBytes(segment) > 0);
+  }
+
+  /// An heir that has not begun gets none while either node keeps positions waiting.
+  private boolean wantsHeadStart(List<Follower> present, List<Seen> seen, long now) {
+    Seen heir = seen.stream().filter(Seen::precedes).max(comparing(Seen::judges)).orElse(null);
+    if (heir == null) {
+      return headStart.isWanted(-1, false, now);
     }
-    return -1;
+    Report report = Report.of(present.get(seen.indexOf(heir)));
+    long from = Math.max(report.reachedStamp(), shipping.savedStamp());
+    boolean needless =
+        takeover.isWithinLimit(report)
+            || (!heir.judges()
+                && (takeover.loadsQuickly(report)
+                    || report.overloaded()
+                    || node.cores().isLiveLate()));
+    return headStart.isWanted(
+        needless ? 0 : Math.max(0, progress.stamp() - from), heir.judges(), now);
+  }
+
+  private boolean awaitsHeadStart(Seen follower, long now) {
+    return follower.precedes()
+        && !follower.judges()
+        && headStart.isOnItsWay(shipping.savedStamp(), now);
   }
 
   private void orderCheckpoint(List<Seen> seen, boolean forHeir, long now) {
@@ -224,7 +252,7 @@ public final class Followers {
             || (checkpoints.isWanted()
                 && turns.mayBegin(shard.group(), node.cores().isLiveLate(), now)))) {
       if (forHeir) {
-        headStart.onOrdered();
+        headStart.onOrdered(progress.stamp(), now);
       }
       boolean audit = seen.stream().anyMatch(Seen::judges);
       ordering = shard.log(new Command.Checkpoint(beforeSplit || checkpoints.cuts(), audit));
@@ -260,12 +288,17 @@ public final class Followers {
     } else {
       need = Need.STANDBY;
     }
+    Seen witness =
+        runUp != null && runUp.wantsJudge(now)
+            ? seen.stream().max(comparing(Seen::judges)).orElse(null)
+            : null;
     for (int i = 0; i < present.size(); i++) {
       Report report = Report.of(present.get(i));
-      Need own = i == 0 && runUp != null && runUp.wantsJudge() ? Need.EVERY_JUDGE : need;
+      Need own = seen.get(i).equals(witness) ? Need.EVERY_JUDGE : need;
       Role role =
           report.savedStamp() > restartStamp ? Roles.roleOf(seen.get(i), seen, own) : Role.KEEPER;
-      if (role != (report.judges() ? Role.STANDBY : Role.KEEPER)) {
+      if (role != (report.judges() ? Role.STANDBY : Role.KEEPER)
+          && !(role == Role.HEIR && awaitsHeadStart(seen.get(i), now))) {
         double coreShare =
             Math.max(
                 takeover.coreShare(now),
@@ -306,7 +339,8 @@ public final class Followers {
     for (int i = 0; i < present.size(); i++) {
       boolean stays =
           i > 0 && !seen.get(i).precedes() && reports.get(i).savedStamp() > restartStamp;
-      if (shipping.isFor(reports.get(i), stays, reports, now)) {
+      if (shipping.isFor(reports.get(i), stays, reports, now)
+          && !awaitsHeadStart(seen.get(i), now)) {
         group.offerCheckpoint(present.get(i).voter());
       }
     }

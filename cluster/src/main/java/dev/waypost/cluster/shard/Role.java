@@ -8,6 +8,7 @@ enum Role {
   STANDBY,
   /// It comes before the owner in the placement, and gets the shard once it has caught up.
   HEIR,
-  /// Digests differ, and its vote is needed at once.
+  /// It is needed at once: for its vote, when digests differ, or to found the other half of a
+  /// split.
   WITNESS
 }

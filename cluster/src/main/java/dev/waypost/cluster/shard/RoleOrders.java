@@ -76,6 +76,9 @@ public final class RoleOrders {
 
   private synchronized void receive(String group, Order order) {
     ShardMachine machine = machines.get(group);
+    if (machine != null) {
+      machine.setWitness(order.role() == Role.WITNESS);
+    }
     if (order.role() != Role.KEEPER) {
       orders.put(group, new Heard(order, System.nanoTime()));
     } else if (machine != null) {
@@ -89,6 +92,12 @@ public final class RoleOrders {
   /// @param load how busy the cores have just been, from 0 to 1
   public synchronized void look(RaftHost raft, double load, long now) {
     orders.values().removeIf(heard -> now - heard.nanos() > TIMEOUT.toNanos());
+    machines.forEach(
+        (group, machine) -> {
+          if (!orders.containsKey(group)) {
+            machine.setWitness(false);
+          }
+        });
     List<Admission.Replica> replicas =
         raft.groups().stream().flatMap(group -> describe(group).stream()).toList();
     admission

@@ -125,6 +125,14 @@ public final class ShardMachine implements Machine {
     judges = wanted || (current != null && current.isOwner());
   }
 
+  /// A witness writes each segment as it ends, as the owner does, since a split would wait for it.
+  synchronized void setWitness(boolean isWitness) {
+    Shard current = shard;
+    if (current != null) {
+      current.history().setCodesPositions(isWitness || current.isOwner());
+    }
+  }
+
   @Override
   public void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {
     Preamble preamble = Preamble.readFrom(checkpoint);

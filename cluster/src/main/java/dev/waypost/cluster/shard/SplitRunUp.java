@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
 /// What the owner of a large shard sees to before it logs a split, since the new shard has no owner
 /// until a follower has applied that too. First every follower takes a checkpoint that ends a
 /// segment, so that the split has little history to write and a keeper little log to judge. Then
-/// one of them must be judging. For one thread at a time. Times are by [System#nanoTime].
+/// one of them must be judging. That can take long, so last the owner and that follower write the
+/// positions since as a segment too. For one thread at a time. Times are by [System#nanoTime].
 final class SplitRunUp {
   /// A smaller shard is loaded and caught up sooner than it could be readied.
   static final long LARGE_DEVICES = 10_000;
@@ -24,6 +25,8 @@ final class SplitRunUp {
   private final long startNanos;
   private long readyNanos;
   private boolean isShipped;
+  private boolean hasJudge;
+  private boolean isCut;
 
   /// @param startStamp that of the last entry so far
   SplitRunUp(long startStamp, long startNanos) {
@@ -36,10 +39,12 @@ final class SplitRunUp {
   }
 
   /// @param savedStamp that of the owner's checkpoint
-  void look(long savedStamp, List<Seen> followers, long now) {
+  /// @param isSettled whether the owner has written all that it has ordered, and followers keep up
+  void look(long savedStamp, List<Seen> followers, boolean isSettled, long now) {
     isShipped |= savedStamp > startStamp && followers.stream().allMatch(Seen::hasCheckpoint);
-    boolean hasJudge = followers.isEmpty() || followers.stream().anyMatch(Seen::warm);
-    if (!ready.isDone() && ((isShipped && hasJudge) || now - startNanos > PATIENCE.toNanos())) {
+    hasJudge = followers.isEmpty() || followers.stream().anyMatch(Seen::warm);
+    if (!ready.isDone()
+        && ((isCut && hasJudge && isSettled) || now - startNanos > PATIENCE.toNanos())) {
       readyNanos = now;
       ready.complete(null);
     }
@@ -54,7 +59,15 @@ final class SplitRunUp {
   }
 
   /// Whether a follower must judge now, though its node would rather not.
-  boolean wantsJudge() {
-    return !ready.isDone() && isShipped;
+  boolean wantsJudge(long now) {
+    return isShipped && !isStale(now);
+  }
+
+  boolean wantsCut() {
+    return !ready.isDone() && isShipped && hasJudge && !isCut;
+  }
+
+  void onCutOrdered() {
+    isCut = true;
   }
 }

@@ -16,26 +16,38 @@ class SplitRunUpTest {
   }
 
   @Test
-  void itWantsACheckpointOnEveryFollowerAndThenOneThatJudges() {
-    runUp.look(90, List.of(follower(false, true), follower(false, true)), 1);
+  void itWantsACheckpointOnEveryFollowerAndThenOneThatJudgesAndThenTheRestWritten() {
+    runUp.look(90, List.of(follower(false, true), follower(false, true)), true, 1);
     assertThat(runUp.wantsCheckpoint(90)).isTrue();
 
-    runUp.look(110, List.of(follower(false, true), follower(false, false)), 2);
+    runUp.look(110, List.of(follower(false, true), follower(false, false)), true, 2);
     assertThat(runUp.wantsCheckpoint(110)).isFalse();
-    assertThat(runUp.wantsJudge()).isFalse();
+    assertThat(runUp.wantsJudge(2)).isFalse();
 
-    runUp.look(110, List.of(follower(false, true), follower(false, true)), 3);
-    assertThat(runUp.wantsJudge()).isTrue();
+    runUp.look(110, List.of(follower(false, true), follower(false, true)), true, 3);
+    assertThat(runUp.wantsJudge(3)).isTrue();
+    assertThat(runUp.wantsCut()).isFalse();
     assertThat(runUp.ready()).isNotDone();
 
-    runUp.look(110, List.of(follower(true, true), follower(false, true)), 4);
+    List<Seen> oneJudges = List.of(follower(true, true), follower(false, true));
+    runUp.look(110, oneJudges, true, 4);
+    assertThat(runUp.wantsCut()).isTrue();
+
+    runUp.onCutOrdered();
+    runUp.look(110, oneJudges, false, 5);
+    assertThat(runUp.wantsCut()).isFalse();
+    assertThat(runUp.ready()).isNotDone();
+
+    runUp.look(110, oneJudges, true, 6);
     assertThat(runUp.ready()).isDone();
+    assertThat(runUp.wantsJudge(7)).as("until the split is logged").isTrue();
+    assertThat(runUp.wantsJudge(7 + SplitRunUp.LASTS.toNanos())).isFalse();
   }
 
   @Test
   void itGivesUpAfterAWhileAndThenServesTheNextTries() {
     long end = SplitRunUp.PATIENCE.toNanos() + 1;
-    runUp.look(90, List.of(follower(false, false)), end);
+    runUp.look(90, List.of(follower(false, false)), false, end);
 
     assertThat(runUp.ready()).isDone();
     assertThat(runUp.wantsCheckpoint(90)).isFalse();
