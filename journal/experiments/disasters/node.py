@@ -4,7 +4,7 @@
     node.py LAUNCHER FOLDER OUT LISTEN JOIN ZERO [SECOND:WHAT[:JAVA OPTIONS]]...
 
 ZERO is the Unix time at which the load begins. WHAT is start, kill, freeze, thaw, end, or profile with the number of seconds.
-Java options stay in force for later starts. report.py reads the record.
+Java options stay in force for later starts, and $NODE_ARGS go to every start. report.py reads the record.
 """
 import collections
 import json
@@ -71,7 +71,7 @@ for at, what, *more in sorted((step.split(":", 2) for step in steps), key=lambda
     if what == "start":
         options = more[0] if more else options
         java = f"-XX:+EnableDynamicAgentLoading -Xlog:gc:file={out}/gc{at}.log:timemillis {os.environ.get('WAYPOST_JAVA_OPTS', '')} {options}"
-        node = subprocess.Popen([launcher, "node", "--data", folder, "--listen", listen, "--join", join],
+        node = subprocess.Popen([launcher, "node", "--data", folder, "--listen", listen, "--join", join, *os.environ.get("NODE_ARGS", "").split()],
                                 env={**os.environ, "WAYPOST_JAVA_OPTS": java}, stdout=(out / "node.log").open("a"), stderr=subprocess.STDOUT)
     elif what == "profile":
         profiler("start,event=cpu,interval=10ms,threads")
