@@ -5,7 +5,9 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Digest;
 import dev.waypost.engine.state.Part;
 import dev.waypost.engine.state.RowCodec;
+import dev.waypost.engine.state.Rows;
 import dev.waypost.engine.storage.Chunk;
+import dev.waypost.engine.storage.InlineKey;
 import dev.waypost.engine.storage.Sealed;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
@@ -54,10 +56,12 @@ final class FlatSnapshot implements Snapshot {
       hash = audits ? mix(hash, page) : hash;
       pages.add(page);
     }
+    StateWriter rest = writer.shared();
     if (audits) {
-      pipeline.digest.value = mix(hash, writer.shared());
+      pipeline.digest.value = mix(hash, rest);
+      SharedState.patchDigest(pipeline, rest);
     }
-    shared = Chunk.of(writer.shared());
+    shared = Chunk.of(rest);
   }
 
   private static long mix(long hash, StateWriter state) {
@@ -114,6 +118,7 @@ final class FlatSnapshot implements Snapshot {
     private final Device device;
     private final RowCodec codec = new RowCodec();
     private final StateWriter out = StateWriter.canonical();
+    private final byte[] inlineKey = new byte[InlineKey.BYTES];
     private int first;
 
     PageWriter(Pipeline pipeline) {
@@ -137,12 +142,18 @@ final class FlatSnapshot implements Snapshot {
       int end = Math.min(pipeline.table.size(), first + PAGE_DEVICES);
       out.clear();
       device.rows.touchParts(first, end);
-      for (int index = first; index < end; index++) {
-        codec.write(device.moveTo(index), out.bytes);
+      while (first < end) {
+        writeBlock(Math.min(end - first, RowCodec.BLOCK_ROWS));
+      }
+      return out;
+    }
+
+    private void writeBlock(int count) {
+      codec.takeUp(device.rows.words, Rows.offset(first), count);
+      for (int row = 0; row < count; row++) {
+        codec.write(row, device.moveTo(first++).key(inlineKey), out.bytes);
         Part.writeAll(device, out);
       }
-      first = end;
-      return out;
     }
   }
 

@@ -99,7 +99,8 @@ final class FormerSnapshot implements Snapshot {
         int at = i * DeviceRow.WORDS;
         byte[] longKey = page.longKeys[i];
         byte[] key = longKey.length > 0 ? longKey : InlineKey.read(page.rows, at, inlineKey);
-        codec.write(page.rows, at, key, devices.bytes);
+        codec.takeUp(page.rows, at, 1);
+        codec.write(0, key, devices.bytes);
         page.episodes.write(i, devices);
       }
       Chunk.of(devices).writeTo(out);

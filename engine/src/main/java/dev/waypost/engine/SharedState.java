@@ -7,6 +7,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 
 /// The part of a [Snapshot] that is no device's. An instance fills a new pipeline with it, and then
@@ -23,13 +24,25 @@ final class SharedState {
 
   static void write(Pipeline pipeline, StateWriter out) {
     World world = pipeline.world;
-    out.bytes.varint(pipeline.table.size()).varint(world.clock).signed(world.wallMillis);
-    out.bytes.varint(world.version).i64(pipeline.digest.value).varint(pipeline.digest.cursor);
-    out.bytes.varint(pipeline.sweep.cursor);
+    writeCounters(pipeline, out.bytes);
     world.operators.writeTo(out, world.rules);
     pipeline.sweep.writeTo(out);
     pipeline.jobSweep.writeTo(out);
     pipeline.rollCall.writeTo(out.bytes);
+  }
+
+  private static void writeCounters(Pipeline pipeline, ByteWriter out) {
+    World world = pipeline.world;
+    out.varint(pipeline.table.size()).varint(world.clock).signed(world.wallMillis);
+    out.varint(world.version).i64(pipeline.digest.value).varint(pipeline.digest.cursor);
+    out.varint(pipeline.sweep.cursor);
+  }
+
+  /// Brings what [#write] has put in an empty writer up to date, if only the digest has changed.
+  static void patchDigest(Pipeline pipeline, StateWriter written) {
+    var counters = new ByteWriter();
+    writeCounters(pipeline, counters);
+    System.arraycopy(counters.array(), 0, written.bytes.array(), 0, counters.size());
   }
 
   /// The pipeline must have the snapshot's rules.

@@ -101,6 +101,12 @@ public final class ByteWriter {
     size = newSize;
   }
 
+  /// Takes in what has been put straight into the [#array], in room that was reserved.
+  public ByteWriter extendTo(int newSize) {
+    size = newSize;
+    return this;
+  }
+
   public void clear() {
     size = 0;
   }

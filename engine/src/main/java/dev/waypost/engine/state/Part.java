@@ -31,25 +31,29 @@ public enum Part {
     return flags == UNFLAGGED || (flags & deviceFlags) != 0;
   }
 
-  /// Writes the same bytes on every replica, however each happens to keep the parts.
+  /// Writes what [#readAll] reads: the same bytes on every replica, however each happens to keep
+  /// the parts. It is spelled out, since the loop and its `switch` took a tenth of a capture.
   public static void writeAll(Device device, StateWriter out) {
     Rows rows = device.rows;
     int index = device.index();
     int flags = device.flags();
-    for (Part part : ALL) {
-      if (part.mayGoWith(flags)) {
-        switch (part) {
-          case EXTRAS -> rows.extras.write(index, out);
-          case EPISODES -> rows.episodes.save(index, out);
-          case SUSPECTS -> rows.suspects.write(index, out.bytes);
-          case TENTATIVES -> rows.tentatives.write(index, out.bytes);
-          case NOTES -> rows.notes.write(index, out.bytes);
-          case LONE_POSITIONS -> rows.lonePositions.write(device, out.bytes);
-          case WATCHES -> rows.watches.write(index, out.bytes);
-          case null -> throw new AssertionError();
-        }
-      }
+    if (EXTRAS.mayGoWith(flags)) {
+      rows.extras.write(index, out);
     }
+    rows.episodes.save(index, out);
+    if (SUSPECTS.mayGoWith(flags)) {
+      rows.suspects.write(index, out.bytes);
+    }
+    if (TENTATIVES.mayGoWith(flags)) {
+      rows.tentatives.write(index, out.bytes);
+    }
+    if (NOTES.mayGoWith(flags)) {
+      rows.notes.write(index, out.bytes);
+    }
+    if (LONE_POSITIONS.mayGoWith(flags)) {
+      rows.lonePositions.write(device, out.bytes);
+    }
+    rows.watches.write(index, out.bytes);
   }
 
   /// For a device that has only its row.

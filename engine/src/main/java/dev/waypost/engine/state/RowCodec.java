@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 ///      | u8 length - 1, device id
 /// ```
 public final class RowCodec {
+  /// So many rows and what is made of them fit the processor's first cache.
+  public static final int BLOCK_ROWS = 26;
+
   private static final int FIRST = InlineKey.WORDS;
   private static final int WORDS = DeviceRow.STATE_WORDS - FIRST;
   private static final int TAG_BYTES = (WORDS + 1) / 2;
@@ -31,26 +34,27 @@ public final class RowCodec {
 
   private static final int[] ECHOED = Arrays.stream(ECHOES).map(DeviceRow::likeliestWord).toArray();
 
-  /// By the leading bytes of zeros in each half, high first: the tags, then the bits of the low
-  /// half, then the bytes of both.
-  private static final int[] FORMS =
-      IntStream.range(0, 64).map(zeros -> form(tag(zeros & 7), tag(zeros >> 3))).toArray();
-
-  /// The same by the tags.
+  /// By the tags of a word: the bits of the low half, and above those the bytes of both.
   private static final int[] FORMS_BY_TAGS =
       IntStream.range(0, 16).map(tags -> form(tags & 3, tags >> 2)).toArray();
 
   private static final long[] MASKS = {0, 0xff, 0xffff, 0xffff_ffffL};
 
   private static final long SIGNS = Halves.pair(Integer.MIN_VALUE, Integer.MIN_VALUE);
+  private static final long HIGH = Halves.pair(-1, 0);
   private static final long ONES = Halves.pair(1, 1);
 
   /// The last row's state, and a spare word that makes them even.
   private final long[] last = new long[WORDS + 1];
 
   private final long[] changes = new long[WORDS + 1];
+
+  // For each word of a block of rows, and a spare one. They are made by the first to write.
+  private long[] block = {};
+  private long[] work = {};
+  private long[] forms = {};
+
   private final byte[] packed = new byte[1 + MOST_BYTES + Long.BYTES];
-  private final byte[] inlineKey = new byte[InlineKey.BYTES];
   private final ByteWriter key = new ByteWriter();
 
   public RowCodec() {
@@ -59,56 +63,98 @@ public final class RowCodec {
     }
   }
 
-  private static int tag(int zeroBytes) {
-    return Math.clamp(Integer.BYTES - zeroBytes, 0, 3);
-  }
-
   private static int form(int lowTag, int highTag) {
     int lowBytes = (1 << lowTag) >> 1;
     int highBytes = (1 << highTag) >> 1;
-    return lowTag | highTag << 2 | (lowBytes * Byte.SIZE) << 8 | (lowBytes + highBytes) << 16;
+    return (lowBytes * Byte.SIZE) | (lowBytes + highBytes) << 16;
   }
 
-  public void write(Device device, ByteWriter out) {
-    write(device.row(), device.at(), device.key(inlineKey), out);
+  /// Takes up the next rows to be written: up to [#BLOCK_ROWS], of which the first is at `at`.
+  public void takeUp(long[] rows, int at, int count) {
+    int words = count * DeviceRow.WORDS;
+    if (block.length <= words) {
+      block = new long[words + 1];
+      work = new long[words + 1];
+      forms = new long[words + 1];
+    }
+    System.arraycopy(rows, at, block, 0, words);
+    System.arraycopy(last, 0, work, FIRST, WORDS);
+    System.arraycopy(block, 0, work, DeviceRow.WORDS, words - DeviceRow.WORDS);
+    System.arraycopy(block, words - DeviceRow.WORDS + FIRST, last, 0, WORDS);
+    echo(block, work, words);
+    findChanges(block, work, words);
+    findForms(block, work, forms, words);
   }
 
-  /// Writes the row at `at`, and the id in its device's key.
-  public void write(long[] rows, int at, byte[] deviceKey, ByteWriter out) {
+  private static void echo(long[] rows, long[] likeliest, int words) {
     for (int i = 0; i < ECHOES.length; i++) {
-      last[ECHOES[i] - FIRST] = rows[at + ECHOED[i]];
+      int to = ECHOES[i];
+      int from = ECHOED[i];
+      for (int row = 0; row < words; row += DeviceRow.WORDS) {
+        likeliest[row + to] = rows[row + from];
+      }
     }
-    for (int i = 0; i < WORDS; i++) {
-      changes[i] = zigzag(subtract(rows[at + FIRST + i], last[i]));
+    for (int spare = DeviceRow.STATE_WORDS; spare <= words; spare += DeviceRow.WORDS) {
+      likeliest[spare] = rows[spare];
     }
-    System.arraycopy(rows, at + FIRST, last, 0, WORDS);
-    byte[] bytes = packed;
-    int size = 1 + TAG_BYTES;
-    for (int i = 0; i < TAG_BYTES; i++) {
-      long even = changes[2 * i];
-      long odd = changes[2 * i + 1];
-      int evenForm = formOf(even);
-      int oddForm = formOf(odd);
-      bytes[1 + i] = (byte) (evenForm | oddForm << 4);
-      LittleEndian.putLong(bytes, size, joined(even, evenForm));
-      size += evenForm >>> 16;
-      LittleEndian.putLong(bytes, size, joined(odd, oddForm));
-      size += oddForm >>> 16;
+  }
+
+  // Each of these loops does the same to every word, and little, so that the compiler makes vectors
+  // of it. A loop over one row is too short for that.
+
+  private static void findChanges(long[] rows, long[] likeliest, int words) {
+    for (int i = 0; i < words; i++) {
+      rows[i] = subtract(rows[i], likeliest[i]);
     }
-    bytes[0] = (byte) (size - 1);
+    for (int i = 0; i < words; i++) {
+      rows[i] = zigzag(rows[i]);
+    }
+  }
+
+  /// A form has the bits of the low half, the word's tags from bit 8, and its bytes from bit 32.
+  private static void findForms(long[] changes, long[] wide, long[] forms, int words) {
+    for (int i = 0; i < words; i++) {
+      wide[i] = exceeds(changes[i], Short.SIZE);
+    }
+    for (int i = 0; i < words; i++) {
+      forms[i] = exceeds(changes[i], Byte.SIZE) + wide[i];
+    }
+    for (int i = 0; i < words; i++) {
+      forms[i] += exceeds(changes[i] | (changes[i] & ONES) << 1, 1);
+    }
+    for (int i = 0; i < words; i++) {
+      long tags = forms[i];
+      long bytes = tags + wide[i];
+      forms[i] =
+          (bytes << 3 & 0xff) | ((tags | tags >>> 30) & 15) << 8 | (((bytes << 32) + bytes) & HIGH);
+    }
+  }
+
+  /// Writes one of the rows that have been taken up, and the id in its device's key.
+  public void write(int row, byte[] deviceKey, ByteWriter out) {
+    out.reserve(1 + MOST_BYTES + Long.BYTES);
+    byte[] bytes = out.array();
+    int start = out.size();
+    int size = start + 1 + TAG_BYTES;
+    long[] all = block;
+    long[] allForms = forms;
+    for (int i = 0, word = row * DeviceRow.WORDS + FIRST; i < TAG_BYTES; i++, word += 2) {
+      long evenForm = allForms[word];
+      long oddForm = allForms[word + 1];
+      bytes[start + 1 + i] = (byte) (evenForm >>> 8 | (oddForm >>> 4 & 0xf0));
+      LittleEndian.putLong(bytes, size, joined(all[word], evenForm));
+      size += Halves.high(evenForm);
+      LittleEndian.putLong(bytes, size, joined(all[word + 1], oddForm));
+      size += Halves.high(oddForm);
+    }
+    bytes[start] = (byte) (size - start - 1);
     int idLength = DeviceKey.deviceLength(deviceKey, 0);
     bytes[size] = (byte) (idLength - 1);
-    out.raw(bytes, 0, size + 1).raw(deviceKey, DeviceKey.deviceOffset(deviceKey, 0), idLength);
+    out.extendTo(size + 1).raw(deviceKey, DeviceKey.deviceOffset(deviceKey, 0), idLength);
   }
 
-  private static int formOf(long halves) {
-    int highZeros = Integer.numberOfLeadingZeros(Halves.high(halves));
-    int lowZeros = Integer.numberOfLeadingZeros(Halves.low(halves));
-    return FORMS[(highZeros & 0x38) | lowZeros >> 3];
-  }
-
-  private static long joined(long halves, int form) {
-    return (halves & 0xffff_ffffL) | halves >>> Integer.SIZE << (form >>> 8);
+  private static long joined(long halves, long form) {
+    return (halves & ~HIGH) | halves >>> Integer.SIZE << form;
   }
 
   /// Fills a device's row and gives it its key. Returns that key, which is good until the next
@@ -123,7 +169,7 @@ public final class RowCodec {
       int form = FORMS_BY_TAGS[tags];
       long both = LittleEndian.getLong(bytes, size);
       size += form >>> 16;
-      changes[i] = (both & MASKS[tags & 3]) | (both >>> (form >>> 8) & MASKS[tags >> 2]) << 32;
+      changes[i] = (both & MASKS[tags & 3]) | (both >>> form & MASKS[tags >> 2]) << 32;
     }
     for (int i = 0; i < WORDS; i++) {
       last[i] = add(last[i], unzigzag(changes[i]));
@@ -140,7 +186,13 @@ public final class RowCodec {
     return key.array();
   }
 
-  // These work on both halves of a word at once, in loops that the compiler makes vectors of.
+  // These work on both halves of a word at once.
+
+  /// 1 if the half takes more than so many bits, and otherwise 0.
+  private static long exceeds(long halves, int bits) {
+    long rest = ONES * (-1 >>> bits);
+    return ((halves >>> bits & rest) + rest) >>> (Integer.SIZE - bits) & ONES;
+  }
 
   private static long subtract(long a, long b) {
     return ((a | SIGNS) - (b & ~SIGNS)) ^ ((a ^ ~b) & SIGNS);
