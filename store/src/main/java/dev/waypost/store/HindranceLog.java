@@ -20,25 +20,42 @@ final class HindranceLog {
 
   /// The first changes of one operator. Later ones may share the array.
   static final class Changes {
+    /// With so many cells for each change, one whose waits are held up often has one for each
+    /// batch.
+    private static final int MOST_CELLS = 4;
+
     static final Changes NONE = new Changes(LongArrayList.of(0, 0));
 
     private final long[] words;
-    private final int count;
+
+    /// The batches are parted into cells of 2^`shift`. For each, the change that holds at its
+    /// start. The last two lie beyond all changes.
+    private final int[] firsts;
+
+    private final int shift;
 
     private Changes(LongArrayList all) {
       words = all.elements();
-      count = all.size() / WORDS;
+      int count = all.size() / WORDS;
+      int lastBatch = batchOf(words[WORDS * (count - 1)]);
+      shift = Integer.SIZE - Integer.numberOfLeadingZeros(lastBatch / (MOST_CELLS * count));
+      firsts = new int[(lastBatch >> shift) + 3];
+      for (int cell = 0, change = 0; cell < firsts.length; cell++) {
+        while (change + 1 < count && batchOf(words[WORDS * (change + 1)]) <= cell << shift) {
+          change++;
+        }
+        firsts[cell] = change;
+      }
     }
 
-    /// That of the last change at or before the batch. The search has no branch to mispredict.
+    /// That of the last change at or before the batch.
     Hindrance at(int batch) {
-      int found = 0;
-      for (int left = count; left > 1; left -= left / 2) {
-        found += (left / 2) & ~((batch - batchOf(words[WORDS * (found + left / 2)])) >> 31);
+      int cell = Math.min(batch >> shift, firsts.length - 2);
+      int found = firsts[cell];
+      for (int left = shift == 0 ? 1 : firsts[cell + 1] - found + 1; left > 1; left -= left >> 1) {
+        found += (left >> 1) & ~((batch - batchOf(words[WORDS * (found + (left >> 1))])) >> 31);
       }
-      long terms = words[WORDS * found + 1];
-      // Hindrance.of may return either of two objects, and so would have this one allocated.
-      return new Hindrance(words[WORDS * found] >>> BATCH_BITS, terms >>> 1, (terms & 1) != 0);
+      return hindranceAt(words, WORDS * found);
     }
   }
 
@@ -47,6 +64,16 @@ final class HindranceLog {
 
   private static int batchOf(long word) {
     return (int) word & ((1 << BATCH_BITS) - 1);
+  }
+
+  private static Hindrance hindranceAt(long[] words, int at) {
+    long terms = words[at + 1];
+    // Hindrance.of may return either of two objects, and so would have this one allocated.
+    return new Hindrance(words[at] >>> BATCH_BITS, terms >>> 1, (terms & 1) != 0);
+  }
+
+  private static Hindrance lastOf(LongArrayList own) {
+    return hindranceAt(own.elements(), own.size() - WORDS);
   }
 
   /// These operators have these from a batch on, which nobody has yet read.
@@ -60,6 +87,9 @@ final class HindranceLog {
       return;
     }
     LongArrayList own = changes.computeIfAbsent(operator, _ -> LongArrayList.of(0, 0));
+    if (lastOf(own).equals(now)) {
+      return;
+    }
     if (batchOf(own.getLong(own.size() - WORDS)) == batch) {
       own.size(own.size() - WORDS);
     }
@@ -70,7 +100,7 @@ final class HindranceLog {
   /// Those that hold after the last change, but for operators that have none.
   synchronized Map<String, Hindrance> latest() {
     Map<String, Hindrance> all = new HashMap<>();
-    changes.forEach((operator, own) -> all.put(operator, new Changes(own).at(Integer.MAX_VALUE)));
+    changes.forEach((operator, own) -> all.put(operator, lastOf(own)));
     all.put(Hindrance.EVERYONE, ofEveryone);
     all.values().removeIf(Hindrance.NONE::equals);
     return all;
