@@ -68,9 +68,9 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   private static final Duration MOST_AHEAD = Duration.ofMinutes(1);
 
   /// The journal is read through at 10 MB a second.
-  private static final Duration SCRUB_PAUSE = Duration.ofMillis(100);
+  private static final Duration SCRUB_PAUSE = Duration.ofMillis(500);
 
-  private static final int SCRUB_BYTES = 1 << 20;
+  private static final int SCRUB_BYTES = 5 << 20;
 
   /// Who asks for an edit. Of the edits with one id, only the first is made, and the others get its
   /// outcome.
