@@ -26,7 +26,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +95,7 @@ class ErasureIT {
       shell.use(cluster).lines("waypost backup saved");
       cluster.growTo(4).start().await("split", status -> status.path("shards").size() > 5);
       cluster.awaitSettled();
+      haveEveryShardSaved(cluster, http);
 
       kept =
           history(http).stream().filter(item -> !isErased(item)).map(JsonNode::toString).toList();
@@ -235,6 +239,31 @@ class ErasureIT {
       }
     }
     post(http, "/v1/positions?operator=" + operator, rows.toString());
+  }
+
+  /// Owners write saves only after thousands of positions, and each has all of its shard's devices.
+  private static void haveEveryShardSaved(LocalCluster cluster, HttpApi http) throws IOException {
+    fill(http, "busy");
+    List<String> vans = IntStream.range(0, 2_000).mapToObj(n -> "truck-" + n).toList();
+    var sent = new AtomicInteger();
+    await()
+        .atMost(PATIENCE)
+        .pollInterval(Duration.ofSeconds(1))
+        .until(
+            () -> {
+              send(http, "busy", vans, sent.get() + 1, sent.addAndGet(10));
+              return savedShards(cluster) >= get(http, "cluster").required("shards").size();
+            });
+  }
+
+  private static int savedShards(LocalCluster cluster) throws IOException {
+    Set<Path> saved = new HashSet<>();
+    for (LocalNode node : cluster.nodes()) {
+      DurableFiles.list(node.dataFolder().resolve("state/raft/groups")).stream()
+          .filter(replica -> Files.exists(replica.resolve("save")))
+          .forEach(replica -> saved.add(replica.getFileName()));
+    }
+    return saved.size();
   }
 
   private static void assertBadOrdersAreRefused(HttpApi http) {

@@ -46,7 +46,7 @@ final class NodeFiles {
   final List<Position> positions = new ArrayList<>();
   final List<Alert> alerts = new ArrayList<>();
 
-  /// The devices that some checkpoint's engine knows.
+  /// The devices that the engine of some checkpoint or save knows.
   final Set<String> devices = new HashSet<>();
 
   private final String operator;
@@ -59,7 +59,7 @@ final class NodeFiles {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         if (file.toString().endsWith(".segment")) {
           readSegment(file, Files.createTempDirectory(scratch, "segment"));
-        } else if (file.endsWith("checkpoint") && file.toString().contains("/shard")) {
+        } else if (file.toString().matches(".*/shard.*/(checkpoint|save)")) {
           readEngine(file, node.resolve("state/catalog"));
         } else if (file.toString().matches(".*/shard.*/log_[^/]*")) {
           readLog(file);
@@ -120,11 +120,27 @@ final class NodeFiles {
         var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(checkpoint)))) {
       in.skipNBytes(Integer.BYTES + 2 * Long.BYTES);
       in.skipNBytes(in.readInt()); // The voters.
-      in.skipNBytes(in.readInt()); // The shard's preamble.
+      in.skipNBytes(in.readInt()); // The shard's preamble, or the span of a save.
+      if (checkpoint.endsWith("save")) {
+        in.skipNBytes(in.readInt()); // The notes.
+        for (int length = in.readInt(); length > 0; length = in.readInt()) {
+          readFinding(new ByteReader(in.readNBytes(length)));
+        }
+      }
       var engine =
           LegacyEngine.restoreAny(zones.current().catalog(), Spill.HEAP, in, SlotRange.ALL);
       fleet.stream().filter(device -> engine.queries().has(operator, device)).forEach(devices::add);
     }
+  }
+
+  private void readFinding(ByteReader in) {
+    in.varint(); // The stamp.
+    for (int behind = in.count(); behind > 0; behind--) {
+      in.text();
+    }
+    AlertCursor.over(in.blob()).drain().stream()
+        .filter(alert -> alert.operator().equals(operator))
+        .forEach(alerts::add);
   }
 
   /// Its entries' rows may be packed.

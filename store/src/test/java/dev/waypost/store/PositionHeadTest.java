@@ -1,19 +1,25 @@
 package dev.waypost.store;
 
+import static dev.waypost.model.Position.ABSENT;
+import static dev.waypost.model.Position.UNKNOWN;
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.LittleEndian;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +75,29 @@ class PositionHeadTest {
             .sorted(comparingLong(device -> CodedTrack.rankOf(DeviceKey.of("acme", device), 0)))
             .toList();
     assertThat(devicesOf(narrow).equals(byRank)).as("one track each, by rank").isTrue();
+  }
+
+  /// XXH3 multiplies the last two words of such a key, each with a public word taken off. So if the
+  /// first is that very word, the second does not count.
+  @Test
+  void partsAnyNumberOfChosenIdsOfOneRank() throws IOException {
+    byte[] start = DeviceKey.of("acme", "a".repeat(26));
+    LittleEndian.putLong(start, 16, 0xdb979083e96dd4deL);
+    var rows = new PositionWriter();
+    for (int seq = 1; seq <= 2; seq++) {
+      for (int device = 0; device < 200_000; device++) {
+        LittleEndian.putLong(start, 24, device);
+        rows.add(start, 0, ABSENT, seq, seq, 52, 21, UNKNOWN, UNKNOWN, ABSENT, ABSENT);
+      }
+    }
+    head.append(rows);
+
+    long rank = CodedTrack.rankOf(start, 0);
+    var seen = new LongArrayList();
+    head.forEach("acme", rank, rank + 1, track -> seen.add(LittleEndian.getLong(track.key(), 24)));
+    assertThat(Arrays.equals(seen.toLongArray(), LongStream.range(0, 200_000).toArray()))
+        .as("one track each, in order of arrival")
+        .isTrue();
   }
 
   @Test
