@@ -12,6 +12,7 @@ import java.util.*;
 
 /// Plays a folder from `waypost simulate --out` with an owner's reviews, and prints what they cost.
 /// Segments are cut each minute, as on a shard at full load. Arguments: the folder, and whether to spare.
+/// `-Dfrom=60` counts from that second on, for a young fleet.
 public class ReviewCost {
   public static void main(String[] args) throws Exception {
     var zones = UnsavedZones.create();
@@ -37,7 +38,7 @@ public class ReviewCost {
         if (now / 1000 == second) continue;
         if (now / 60_000 != second / 60) history.cut();
         second = now / 1000;
-        if (now - first < 90 * 60_000) {
+        if (now - first < 1000L * Integer.getInteger("from", 90 * 60)) {
           seen.clear();
           lateBefore = replay.engine().count(dev.waypost.engine.tick.Counter.LATE);
         }
@@ -51,7 +52,8 @@ public class ReviewCost {
           long began = cpu.getCurrentThreadCpuTime();
           var result = reviewer.review(device, now, Boolean.parseBoolean(args[1]));
           String kind = result.map(r -> r.outcome().name()).orElse("put off") + " " + d.need()
-              + (d.mending() != null ? " mended" : !d.stragglers().isEmpty() ? " stragglers" : !d.latecomers().equals(Latecomers.NONE) ? " late" : "");
+              + (d.mending() != null ? " mended" : !d.stragglers().isEmpty() ? " stragglers" : !d.latecomers().equals(Latecomers.NONE) ? " late" : "")
+              + (d.progress() != Dossier.NONE ? ", again" : "") + (d.stays().isEmpty() ? "" : ", stays");
           long[] sums = seen.computeIfAbsent(kind, _ -> new long[3]);
           sums[0]++;
           sums[1] += cpu.getCurrentThreadCpuTime() - began;
@@ -61,7 +63,7 @@ public class ReviewCost {
       }
     }
     long late = replay.engine().count(dev.waypost.engine.tick.Counter.LATE) - lateBefore;
-    seen.forEach((kind, s) -> System.out.printf("%-32s %7d x %7.1f us, %d corrections%n", kind, s[0], s[1] / 1e3 / s[0], s[2]));
+    seen.forEach((kind, s) -> System.out.printf("%-42s %7d x %7.1f us, %d corrections%n", kind, s[0], s[1] / 1e3 / s[0], s[2]));
     System.out.printf("%d late positions, %.0f us each%n", late, seen.values().stream().mapToLong(s -> s[1]).sum() / 1e3 / late);
     System.out.println(record.dossiers().of(null).size() + " dossiers at the end");
     DurableFiles.deleteTree(folder);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.model.Alert;
-import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
 import dev.waypost.model.AlertTypes;
 import dev.waypost.model.DeviceKey;
@@ -23,17 +22,15 @@ final class AlertKeys {
   private static final Hasher64 ZONES = Hashing.komihash5_0(2);
   private static final int EPISODE_DIGITS = 16;
 
-  private final AlertCursor group = new AlertCursor();
+  private final AlertItems item = new AlertItems();
   private final IntArrayList keys = new IntArrayList();
 
   /// Those of the group that lies there. The list is valid until the next call.
   IntList of(byte[] bytes, int offset, int length, boolean withEpisodes) {
     keys.clear();
     keys.add(ofDevice(bytes, offset));
-    group.wrap(bytes, offset, length).next();
-    AlertItems item = group.items();
-    if (item.count() == 0) {
-      Visit visit = Correction.at(group).visit();
+    if (item.wrap(bytes, offset, length).count() == 0) {
+      Visit visit = Correction.at(bytes, offset, length).visit();
       keys.add(ofZone(visit.zone()));
       keys.add(ofEpisode(visit.episode()));
     }

@@ -10,6 +10,8 @@ import java.util.Map;
 
 /// Writes one [AlertSegment].
 final class AlertSegmentWriter {
+  private static final int USUAL_RECORD_BYTES = 63;
+
   private final ByteReader in;
   private final int size;
   private final boolean isIndexed;
@@ -21,6 +23,9 @@ final class AlertSegmentWriter {
   private final AlertKeys keys = new AlertKeys();
   private final AlertIndex index = new AlertIndex();
   private final AlertIndex notices = new AlertIndex();
+
+  /// Keeps early reads from being optimised away.
+  long readSum;
 
   AlertSegmentWriter(byte[] records, int size, boolean isIndexed, PageWriter out) {
     in = new ByteReader(records, 0, size);
@@ -48,6 +53,9 @@ final class AlertSegmentWriter {
     for (int first = 0; first < offsets.size(); first += CHUNK_RECORDS) {
       rises.clear();
       for (int i = first; i < Math.min(first + CHUNK_RECORDS, offsets.size()); i++) {
+        touch(offsets.getInt(i));
+      }
+      for (int i = first; i < Math.min(first + CHUNK_RECORDS, offsets.size()); i++) {
         rises.varint(offsets.getInt(i) - (i == first ? 0 : offsets.getInt(i - 1)));
         if (!name.equals(AlertRecords.SAMPLE)) {
           addRecord(offsets.getInt(i), hasKeys, hasIndex);
@@ -62,6 +70,11 @@ final class AlertSegmentWriter {
     }
   }
 
+  /// A list's records lie far apart. Read in a row, their cache misses overlap.
+  private void touch(int offset) {
+    readSum += in.array()[offset] + in.array()[Math.min(offset + USUAL_RECORD_BYTES, size - 1)];
+  }
+
   private void addRecord(int offset, boolean hasKeys, boolean hasIndex) {
     in.position(offset);
     in.varint();
@@ -71,7 +84,7 @@ final class AlertSegmentWriter {
       filter.addAmendment(new ByteReader(in.array(), in.position(), length));
       return;
     }
-    filter.addGroup(in.array(), in.position(), length);
+    filter.addGroup(in.array(), in.position(), length, !hasIndex);
     IntList own = hasKeys ? keys.of(in.array(), in.position(), length, hasIndex) : IntList.of();
     for (int i = 0; i < own.size(); i++) {
       if (hasIndex) {

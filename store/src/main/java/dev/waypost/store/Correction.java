@@ -75,7 +75,11 @@ public record Correction(
   }
 
   static Correction in(AlertRecords.Stored record) {
-    var group = AlertCursor.over(record.bytes());
+    return at(record.bytes(), 0, record.bytes().length);
+  }
+
+  static Correction at(byte[] bytes, int offset, int length) {
+    var group = new AlertCursor().wrap(bytes, offset, length);
     group.next();
     return at(group);
   }

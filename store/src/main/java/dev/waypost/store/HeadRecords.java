@@ -128,7 +128,10 @@ final class HeadRecords implements AlertRecords {
       return picked(selection);
     }
     if (selection != null && name.equals(AlertRecords.correctionsOf(selection.operator()))) {
-      return offsetsOf(groupsOf(selection.operator(), RecordMarks.CORRECTION, marks()));
+      IntPredicate corrections = groupsOf(selection.operator(), RecordMarks.CORRECTION, marks());
+      return selection.device() == null
+          ? offsetsOf(corrections)
+          : offsetsOf(selection.operator(), selection.device(), corrections);
     }
     if (selection != null && !marks.hasAmendments(bytes, offsets, count)) {
       return IntList.of();
@@ -141,14 +144,7 @@ final class HeadRecords implements AlertRecords {
     long[] all = marks();
     IntPredicate own = groupsOf(selection.operator(), 0, all);
     if (selection.device() != null) {
-      int device = RecordMarks.deviceOf(DeviceKey.of(selection.operator(), selection.device()), 0);
-      var found = new IntArrayList();
-      for (int i = 0; i < count; i++) {
-        if ((int) all[i] == device && own.test(i)) {
-          found.add(offsets[i]);
-        }
-      }
-      return found;
+      return offsetsOf(selection.operator(), selection.device(), own);
     }
     int[] keys = AlertKeys.of(selection, afterStamp);
     if (keys != null && keys.length == 0) {
@@ -190,6 +186,14 @@ final class HeadRecords implements AlertRecords {
         (all[i] & mask) == wanted
             && open(i) > 0
             && DeviceKey.operatorCode(bytes, in.position()) == code;
+  }
+
+  private IntList offsetsOf(String operator, String device, IntPredicate picks) {
+    int hash = RecordMarks.deviceOf(DeviceKey.of(operator, device), 0);
+    IntList found = marks.ofDevice(hash, bytes, offsets, count);
+    found.removeIf(picks.negate());
+    found.replaceAll((int number) -> offsets[number]);
+    return found;
   }
 
   private IntList offsetsOf(IntPredicate picks) {

@@ -4,6 +4,9 @@ import dev.waypost.model.AlertItems;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.security.SecureRandom;
 
@@ -18,11 +21,17 @@ final class RecordMarks {
   static final long CORRECTION = NOTICE << 1;
   static final long OPERATOR = -(CORRECTION << 1);
 
+  private static final int LONGEST_USUAL_CHAIN = 8;
   private static final long SALT = new SecureRandom().nextLong();
 
   private final LongArrayList marks = new LongArrayList(0);
   private final AlertItems items = new AlertItems();
   private boolean hasAmendments;
+
+  /// Records are chained by their devices' hashes, the newest first. A link is a number plus one.
+  private final IntArrayList earlier = new IntArrayList(0);
+
+  private int[] newest = new int[1];
 
   static long operatorOf(long operatorCode) {
     return HashCommon.mix(operatorCode ^ SALT) & OPERATOR;
@@ -44,6 +53,33 @@ final class RecordMarks {
       hasAmendments |= !isGroup;
     }
     return marks.elements();
+  }
+
+  /// In order, the numbers of those records whose marks have a device's hash.
+  synchronized IntList ofDevice(int device, byte[] records, int[] offsets, int count) {
+    chain(of(records, offsets, count));
+    var found = new IntArrayList();
+    for (int link = newest[device & (newest.length - 1)];
+        link > 0;
+        link = earlier.getInt(link - 1)) {
+      if (link <= count && (int) marks.getLong(link - 1) == device) {
+        found.add(link - 1);
+      }
+    }
+    IntArrays.reverse(found.elements(), 0, found.size());
+    return found;
+  }
+
+  private void chain(long[] all) {
+    if (marks.size() > LONGEST_USUAL_CHAIN * newest.length) {
+      newest = new int[Integer.highestOneBit(marks.size())];
+      earlier.clear();
+    }
+    for (int i = earlier.size(); i < marks.size(); i++) {
+      int chain = (int) all[i] & (newest.length - 1);
+      earlier.add(newest[chain]);
+      newest[chain] = i + 1;
+    }
   }
 
   /// False if none of those records is one.

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.waypost.model.Alert;
-import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.ByteReader;
@@ -13,7 +12,6 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.LittleEndian;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -95,27 +93,27 @@ final class VisitFilter {
 
   static final class Builder {
     private final LongArrayList hashes = new LongArrayList();
-    private final AlertCursor group = new AlertCursor();
+    private final AlertItems items = new AlertItems();
     private long first = Long.MAX_VALUE;
     private long last = Long.MIN_VALUE;
 
-    void addGroup(byte[] bytes, int offset, int length) {
+    /// @param ids as for [#drainTo]
+    void addGroup(byte[] bytes, int offset, int length, boolean ids) {
       int before = hashes.size();
-      group.wrap(bytes, offset, length).next();
-      if (group.isAttachment()) {
-        Correction correction = Correction.at(group);
+      if (items.wrap(bytes, offset, length).count() == 0) {
+        Correction correction = Correction.at(bytes, offset, length);
         hashes.add(hash(correction.visit().zone()));
         first = Math.min(first, correction.firstMillis());
         last = Math.max(last, correction.lastMillis());
       }
-      for (AlertItems items = group.items(); items.nextStay(); ) {
+      while (items.nextStay()) {
         if (items.type() == Alert.Type.EXIT) {
-          hashes.add(HASH.hashBytesToLong(bytes, items.zoneOffset(), items.zoneLength()));
+          hashes.add(ids ? HASH.hashBytesToLong(bytes, items.zoneOffset(), items.zoneLength()) : 0);
           first = Math.min(first, items.enteredAtMillis());
           last = Math.max(last, items.timeMillis());
         }
       }
-      if (hashes.size() > before) {
+      if (ids && hashes.size() > before) {
         hashes.add(
             HASH.hashBytesToLong(
                 bytes,
@@ -143,7 +141,9 @@ final class VisitFilter {
       out.signed(words.length == 0 ? 0 : first)
           .signed(words.length == 0 ? 0 : last - first)
           .varint(words.length);
-      Arrays.stream(words).forEach(out::i64);
+      for (long word : words) {
+        out.i64(word);
+      }
       hashes.clear();
       first = Long.MAX_VALUE;
       last = Long.MIN_VALUE;

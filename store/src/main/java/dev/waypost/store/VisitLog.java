@@ -34,6 +34,8 @@ public final class VisitLog {
   /// others.
   private static final int MOST_PASSED = 100_000;
 
+  private static final int MOST_KEPT_BYTES = 256 << 10;
+
   /// `next` is null once there are no more. Its `alert` counts a group's alerts in stored order.
   public record Page(List<Visit> visits, @Nullable AlertPlace next) {}
 
@@ -180,13 +182,54 @@ public final class VisitLog {
   public List<Correction> newestVersions(
       Selection selection, long fromStamp, long throughStamp, int limit) throws IOException {
     List<Correction> versions = new ArrayList<>();
-    scan(
-        selection,
-        SlotRange.ALL,
-        new AlertPlace(fromStamp, 0, 0),
-        throughStamp,
-        (newest, _) -> versions.add(newest) && versions.size() < limit);
+    var from = new AlertPlace(fromStamp, 0, 0);
+    VisitScan.Taker taker = (newest, _) -> versions.add(newest) && versions.size() < limit;
+    if (!scanInOnePass(selection, from, throughStamp, taker)) {
+      scan(selection, SlotRange.ALL, from, throughStamp, taker);
+    }
     return versions;
+  }
+
+  /// A device's exits and corrections lie in one list. If all up to the present are wanted and they
+  /// are few, as in most reviews, each segment need be opened only once. Returns whether that is
+  /// so.
+  private boolean scanInOnePass(
+      Selection selection, AlertPlace from, long throughStamp, VisitScan.Taker taker)
+      throws IOException {
+    if (selection.device() == null || selection.toMillis() != Long.MAX_VALUE) {
+      return false;
+    }
+    Selection own = Selection.of(selection.operator()).withDevice(selection.device());
+    List<AlertRecords.Stored> kept = new ArrayList<>();
+    long[] bytes = {0};
+    AlertRecords.Visitor keeper =
+        record -> kept.add(record) && (bytes[0] += record.bytes().length) < MOST_KEPT_BYTES;
+    log.forEachPart(
+        from.stamp(),
+        Wanted.visits(own, own.operator()),
+        records -> records.forEach(records.list(own.operator(), own), from, keeper));
+    if (bytes[0] >= MOST_KEPT_BYTES) {
+      return false;
+    }
+    var overlay = new Overlay(amendments(selection));
+    for (AlertRecords.Stored record : kept) {
+      AlertCursor group = AlertCursor.over(record.bytes());
+      if (group.next() && group.isAttachment()) {
+        addIfPicked(Correction.at(group), selection, overlay);
+      }
+    }
+    var scan =
+        new VisitScan(overlay.widen(selection), SlotRange.ALL, from, throughStamp, overlay, taker);
+    for (int i = 0; i < kept.size() && scan.visit(kept.get(i)); ) {
+      i++;
+    }
+    return true;
+  }
+
+  private static void addIfPicked(Correction correction, Selection selection, Overlay overlay) {
+    if (selection.picks(correction.visit())) {
+      overlay.add(correction);
+    }
   }
 
   /// Hands over the visits that were first closed from a place on, as they stood after the entry at
@@ -270,10 +313,7 @@ public final class VisitLog {
     String list = AlertRecords.correctionsOf(selection.operator());
     AlertRecords.Visitor adder =
         record -> {
-          Correction correction = Correction.in(record);
-          if (selection.picks(correction.visit())) {
-            overlay.add(correction);
-          }
+          addIfPicked(Correction.in(record), selection, overlay);
           return record.stamp() <= throughStamp;
         };
     log.forEachPart(

@@ -17,9 +17,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VisitChangesTest {
   private static final String OPERATOR = "acme";
@@ -66,6 +69,36 @@ class VisitChangesTest {
     assertThat(visits(all.withEpisode(logged.episode()))).hasSize(1);
     assertThat(visits(all.withEpisode("another"))).isEmpty();
     assertThat(changes(1)).extracting(Visit::version).containsExactly(1, 2, 3);
+  }
+
+  /// Some of these are too many for one pass.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30_000})
+  void aDevicesVersionsUpToThePresentAreThoseOfAnyLongPeriod(int zones) throws IOException {
+    Visit logged = exit(1_000, 2_000, "yard").getFirst();
+    exit(100, 500, "early");
+    Correction second = moved(Correction.first(Correction.Kind.STANDS, OPERATOR, logged), 5_000);
+    exit(7_000, 8_000, IntStream.range(0, zones).mapToObj(i -> "zone" + i).toArray(String[]::new));
+    history.cut();
+    long through = history.lastStamp();
+    moved(second, 9_000);
+    for (int i = 0; i < 100; i++) {
+      exit(20_000 + i, 21_000, "later");
+    }
+    Selection van = Selection.of(OPERATOR).withDevice("van");
+    VisitLog log = history.visits();
+
+    List<Correction> versions =
+        log.newestVersions(van.between(6_500, Long.MAX_VALUE), 0, through, 50_000);
+
+    assertThat(versions).hasSize(1 + zones);
+    assertThat(versions.getFirst().visit().version()).isEqualTo(3);
+    assertThat(versions.equals(log.newestVersions(van.between(6_500, 99_000), 0, through, 50_000)))
+        .isTrue();
+    assertThat(log.newestVersions(van, through + 1, Long.MAX_VALUE, 50_000))
+        .extracting(version -> version.visit().enteredAtMillis())
+        .isEqualTo(LongStream.range(20_000, 20_100).boxed().toList());
+    assertThat(log.newestVersions(van.withDevice("vane"), 0, Long.MAX_VALUE, 50_000)).isEmpty();
   }
 
   @Test
