@@ -238,6 +238,11 @@ public final class Owner implements Ownership {
   }
 
   @Override
+  public boolean isInStorm() {
+    return scheduler.isInStorm(System.nanoTime());
+  }
+
+  @Override
   public void onApplied(ShardMachine.Progress progress) {
     Followers led = followers;
     if (led != null) {
@@ -245,7 +250,7 @@ public final class Owner implements Ownership {
     }
   }
 
-  private void wake() {
+  void wake() {
     LockSupport.unpark(thread);
   }
 
@@ -317,6 +322,7 @@ public final class Owner implements Ownership {
             !orders.isEmpty() || refusalEnded || version > catalogVersion || untilPaying == 0,
             progress.dueMillis(),
             progress.nanosPerByte(),
+            machine.crowding(),
             owners.coresEach(),
             !led.standbyKeepsUp(),
             owners.liveWaits(now) || node.cores().someoneTakesOver(),

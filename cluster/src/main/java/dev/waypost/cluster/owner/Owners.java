@@ -18,11 +18,11 @@ import dev.waypost.model.Rules;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /// Makes a node's owners, and holds what they share. Thread-safe.
@@ -35,7 +35,8 @@ public final class Owners implements Ownership.Factory {
   private final Gossip gossip;
   private final OutageWatch outages;
   private final Verdicts verdicts;
-  private final Set<Owner> loaded = ConcurrentHashMap.newKeySet();
+  private final Set<Owner> loaded = new HashSet<>();
+  private final Set<Owner> crowdedOut = new HashSet<>();
   private final AtomicInteger running = new AtomicInteger();
   private final Map<Reason, Counter> refusals = new EnumMap<>(Reason.class);
 
@@ -101,14 +102,19 @@ public final class Owners implements Ownership.Factory {
   }
 
   /// Notes whether an owner has a full entry in flight, and returns whether the others have two for
-  /// each core.
-  boolean othersFillCores(Owner owner, boolean isLoaded) {
+  /// each core. If so, it is woken when one of them has landed.
+  synchronized boolean othersFillCores(Owner owner, boolean isLoaded) {
     if (isLoaded) {
       loaded.add(owner);
-    } else {
-      loaded.remove(owner);
+    } else if (loaded.remove(owner)) {
+      crowdedOut.forEach(Owner::wake);
+      crowdedOut.clear();
     }
-    return loaded.size() - (isLoaded ? 1 : 0) >= 2 * CORES;
+    boolean fill = loaded.size() - (isLoaded ? 1 : 0) >= 2 * CORES;
+    if (fill && !isLoaded) {
+      crowdedOut.add(owner);
+    }
+    return fill;
   }
 
   /// Each owner's share of the node's cores, up to 1.

@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 /// A new batch waits for the work that is in flight before it, so that work is bounded: an owner
 /// with a core of its own has [#WORK_IN_FLIGHT], and one that shares a core has less. A second
 /// entry in flight keeps the core busy during the first one's round trip, so a full entry goes
-/// alone while other owners do that.
+/// alone while other owners do that. More backlog would then only make live positions wait.
 ///
 /// Replicating an entry costs milliseconds of CPU whatever it holds, so one that is not full waits
 /// for a turn, of which a shard gets one per [#INTERVAL]. A quiet shard saves turns up and logs at
@@ -42,7 +42,7 @@ final class Pacer {
   /// An owner that yields works one part in this many of its time.
   private static final int YIELDING = 4;
 
-  /// The same for backlog, while live positions wait.
+  /// The same for backlog, while live positions wait or other owners fill the cores.
   private static final int BACKLOG_YIELDING = 10;
 
   sealed interface Step {}
@@ -78,9 +78,7 @@ final class Pacer {
   /// `wanted` says that something besides the rows that are ready wants an entry.
   Step next(
       Scheduler.Conditions now, long readyLive, long readyBacklog, boolean wanted, long nowNanos) {
-    // The root keeps the entries of a small node large enough to be worth what each costs.
-    long shareBytes =
-        (long) (WORK_IN_FLIGHT.toNanos() * Math.sqrt(now.cores()) / now.nanosPerByte());
+    long shareBytes = shareBytes(now);
     long bytes = 0;
     long backlogBytes = 0;
     boolean judgingHeld = false;
@@ -99,8 +97,9 @@ final class Pacer {
     }
     long portion = Math.clamp(shareBytes / 3, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
     long full = now.yields() ? portion : Math.clamp(shareBytes / 2, portion, MAX_ENTRY_BYTES);
+    boolean backlogRests =
+        (now.liveWaits() || now.othersFillCores()) && backlogRestUntilNanos - nowNanos > 0;
     // The last place in flight is kept for live positions.
-    boolean backlogRests = now.liveWaits() && backlogRestUntilNanos - nowNanos > 0;
     boolean backlogFits = !backlogRests && flights.size() < MAX_IN_FLIGHT - 1;
     long untilTurn = nanosUntilTurn(nowNanos);
     long liveWanted = untilTurn > 0 ? full : 1;
@@ -110,7 +109,7 @@ final class Pacer {
       // Even with no room it rides along, since on a slow disk any trickle fills every place.
       long least = Math.max(0, portion / 2 - backlogBytes);
       long allowed =
-          now.liveWaits() ? (backlogRests ? 0 : portion / 2) : backlogFits ? portion : least;
+          backlogRests ? 0 : now.liveWaits() ? portion / 2 : backlogFits ? portion : least;
       if (judgingHeld || now.yields() || (now.liveWaits() && (readyBacklog > 0 || backlogRests))) {
         held /= 100;
       } else if (now.liveWaits()) {
@@ -121,6 +120,15 @@ final class Pacer {
       return new Allowance(full, allowed, held);
     }
     return new Pause(untilTurn > 0 ? untilTurn : Long.MAX_VALUE, liveWanted, backlogWanted);
+  }
+
+  /// What may be in flight. Smaller entries would cost a busy node more for each row, and so make
+  /// it busier. So the time that others take from an owner's own core does not count, and the root
+  /// keeps the entries of a small node large enough too.
+  private static long shareBytes(Scheduler.Conditions now) {
+    double stretch = 1 + (now.crowding() - 1) * now.cores();
+    return (long)
+        (WORK_IN_FLIGHT.toNanos() * stretch * Math.sqrt(now.cores()) / now.nanosPerByte());
   }
 
   /// The entry that `step` allowed has been logged with these rows.

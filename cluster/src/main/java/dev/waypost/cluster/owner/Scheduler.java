@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /// An owner's decisions, as a step function of its queue, its conditions and a clock: when to log
 /// an entry, which batches it holds, and how much time it counts against waits. It has no threads
-/// and does no I/O. For one thread, but for [#queue], [#isWorthWaking] and [#awaitsLanding].
+/// and does no I/O. For one thread, but for [#queue], [#isWorthWaking], [#awaitsLanding] and
+/// [#isInStorm].
 public final class Scheduler {
   /// What the owner knows of its replica and its node.
   ///
   /// @param otherWork whether a command or a catalog version wants an entry
   /// @param dueMillis how much more time may count before the engine needs an entry
   /// @param nanosPerByte the recent cost of applying rows
+  /// @param crowding how many times less that would be, if other threads left it the processor
   /// @param cores this owner's share of the node's, up to 1
   /// @param yields whether the standby is behind
   /// @param liveWaits whether live positions need the time of this node, on any of its shards
@@ -32,6 +34,7 @@ public final class Scheduler {
       boolean otherWork,
       long dueMillis,
       double nanosPerByte,
+      double crowding,
       double cores,
       boolean yields,
       boolean liveWaits,
@@ -65,6 +68,7 @@ public final class Scheduler {
 
   private volatile Pacer.Pause pause = Pacer.Pause.UNTIL_LANDING;
   private volatile boolean awaitsLanding = true;
+  private volatile long stormEndNanos;
 
   /// @param roster the senders that the last owner knew of
   /// @param holdupsAt gives the cluster's holdups at a moment
@@ -78,6 +82,7 @@ public final class Scheduler {
     queue = new BatchQueue(slots, senders, queueBytes);
     waits = new WaitClock(senders, holdupsAt, nowNanos);
     pacer = new Pacer(nowNanos);
+    stormEndNanos = nowNanos;
   }
 
   public BatchQueue queue() {
@@ -128,6 +133,11 @@ public final class Scheduler {
     return awaitsLanding;
   }
 
+  /// Whether backlog has lately had to wait long for its entries.
+  boolean isInStorm(long nowNanos) {
+    return nowNanos - stormEndNanos < 0;
+  }
+
   /// Whether it logs only at the turns of the [Cadence].
   boolean isSteady() {
     return pacer.isSteady();
@@ -156,6 +166,9 @@ public final class Scheduler {
   private Draft draft(Conditions now, Pacer.Allowance allowance, long nowNanos) {
     BatchQueue.Load load = queue.take(allowance.bytes(), allowance.backlogBytes(), nowNanos);
     pacer.onLogged(now, allowance, load, nowNanos);
+    if (waited(load.backlog(), Holdup.PROMPT, nowNanos)) {
+      stormEndNanos = nowNanos + Holdup.BACKLOG_PROMPT.toNanos();
+    }
     WaitTime time = waits.take(nowNanos);
     inFlightMillis.add(time.elapsedMillis());
     return new Draft(

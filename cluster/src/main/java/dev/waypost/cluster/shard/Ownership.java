@@ -25,6 +25,9 @@ public interface Ownership {
   /// Why it would refuse these rows now, for a full disk or an operator's limit, if it would.
   Optional<String> objectionTo(byte[] rows);
 
+  /// Whether backlog has lately had to wait long for its entries.
+  boolean isInStorm();
+
   /// Called on the apply thread.
   void onApplied(ShardMachine.Progress progress);
 

@@ -56,6 +56,12 @@ public final class Shard {
     return owner != null;
   }
 
+  /// Whether it owns the shard, and backlog comes faster than it can be judged.
+  public boolean isInStorm() {
+    Ownership now = owner;
+    return now != null && now.isInStorm();
+  }
+
   /// The catalog version of the last entry.
   public long catalogVersion() {
     return state.ledger().catalogVersion();

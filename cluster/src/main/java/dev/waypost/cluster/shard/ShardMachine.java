@@ -63,6 +63,7 @@ public final class ShardMachine implements Machine {
   private final EntryPacking packing = new EntryPacking();
   private final CompletableFuture<RaftGroup> group = new CompletableFuture<>();
   private final Checkpoints checkpoints = new Checkpoints();
+  private final Crowding crowding = new Crowding();
   private final Saves saves;
   private final OwnEnding ending;
   private final Helpers helpers;
@@ -113,6 +114,11 @@ public final class ShardMachine implements Machine {
 
   public Progress progress() {
     return gauges.progress();
+  }
+
+  /// See [Crowding].
+  public double crowding() {
+    return crowding.factor();
   }
 
   public Checkpoints checkpoints() {
@@ -343,11 +349,13 @@ public final class ShardMachine implements Machine {
     synchronized (state) {
       try (var _ = node.cores().turnFor(role())) {
         startNanos = System.nanoTime();
+        crowding.onBegun();
         helpers.takeLentNanos();
         needsCheckpoint = state.apply(entry, rows);
       }
       gauges.count(state, current.isOwner());
       long tookNanos = System.nanoTime() - startNanos;
+      crowding.onApplied(tookNanos);
       long workNanos = tookNanos + helpers.takeLentNanos();
       if (!entry.commands().isEmpty()
           && entry.commands().getLast() instanceof Command.Split split) {

@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /// Reviews the visits that late positions may have changed in the shards that a node owns, and logs
 /// the verdicts. It has one thread, which operators share equally, and it pays for its time as one
-/// reader does, so it yields to positions.
+/// reader does, so it yields to positions. It stands still through a reconnect storm, if that is
+/// short.
 public final class Corrector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Corrector.class);
   private static final Duration PAUSE = Duration.ofMillis(250);
@@ -148,11 +149,16 @@ public final class Corrector implements AutoCloseable {
                     () -> retention.get().dropsHistory())));
   }
 
-  /// Works for about a second at most, and returns whether anything is still due.
+  /// Works for about a second at most, and returns whether to go on at once.
   public boolean round() throws Exception {
     long now = steadyMillis.getAsLong();
-    slack.pass(now - roundMillis);
+    slack.pass(
+        now - roundMillis,
+        reviewers.keySet().stream().anyMatch(subject -> subject.shard.isInStorm()));
     roundMillis = now;
+    if (slack.givesWay()) {
+      return false;
+    }
     if (now >= nextListingMillis) {
       listJobs(now);
       long tookMillis = steadyMillis.getAsLong() - now;

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// An owner with a core of its own, whose entries are applied one after another.
 class SchedulerTest {
@@ -32,6 +34,7 @@ class SchedulerTest {
   private long mostInFlightNanos;
   private long streams;
   private boolean othersFillCores;
+  private double crowding = 1;
   private long commitMillis;
   private int mostInFlight;
 
@@ -41,6 +44,19 @@ class SchedulerTest {
     run(10_000, false, false);
     assertThat(workMillis(BatchQueue.Load::live)).isBetween(9_900L, 10_200L);
     assertThat(mostInFlightNanos).isLessThan(120 * MILLI);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesDoNotShrinkWhenOtherThreadsTakeMostOfTheCore(boolean backlog) {
+    offer(backlog, 2_000);
+    run(2_000, false, false);
+    int bytes = BatchQueue.Load.bytesOf(drafts.getLast().load().batches());
+
+    crowding = 2.5;
+    run(2_000, false, false);
+
+    assertThat(BatchQueue.Load.bytesOf(drafts.getLast().load().batches())).isEqualTo(bytes);
   }
 
   @Test
@@ -58,6 +74,14 @@ class SchedulerTest {
     offer(false, 1_000);
     run(5_000, false, false);
     assertThat(mostInFlight).isOne();
+  }
+
+  @Test
+  void andBacklogThenHasOnlyItsTenth() {
+    othersFillCores = true;
+    offer(true, 1_000);
+    run(10_000, false, false);
+    assertThat(workMillis(BatchQueue.Load::backlog)).isBetween(700L, 1_100L);
   }
 
   @Test
@@ -100,6 +124,21 @@ class SchedulerTest {
     run(10_000, false, false);
     assertThat(workMillis(BatchQueue.Load::backlog)).isBetween(9_900L, 10_200L);
     assertThat(mostInFlightNanos).isLessThan(120 * MILLI);
+  }
+
+  @Test
+  void itIsAStormOnlyWhileItHasToWait() {
+    offer(true, 10);
+    offer(false, 200);
+    run(400, false, false);
+    assertThat(scheduler.isInStorm(nowNanos)).isFalse();
+    run(5_000, false, false);
+
+    offer(true, 200);
+    run(2_000, false, false);
+    assertThat(scheduler.isInStorm(nowNanos)).isTrue();
+    run(3_000, false, false);
+    assertThat(scheduler.isInStorm(nowNanos)).isFalse();
   }
 
   @Test
@@ -237,7 +276,14 @@ class SchedulerTest {
   private void run(long millis, boolean yields, boolean liveWaits) {
     var conditions =
         new Conditions(
-            false, Long.MAX_VALUE, NANOS_PER_BYTE, 1, yields, liveWaits, othersFillCores);
+            false,
+            Long.MAX_VALUE,
+            NANOS_PER_BYTE * crowding,
+            crowding,
+            1,
+            yields,
+            liveWaits,
+            othersFillCores);
     for (long end = nowNanos + millis * MILLI; nowNanos < end; nowNanos += MILLI) {
       while (!landingNanos.isEmpty() && landingNanos.element() <= nowNanos) {
         landingNanos.remove();
@@ -245,7 +291,8 @@ class SchedulerTest {
       }
       while (scheduler.next(conditions, nowNanos) instanceof Draft draft) {
         drafts.add(draft);
-        long workNanos = (long) (BatchQueue.Load.bytesOf(draft.load().batches()) * NANOS_PER_BYTE);
+        long workNanos =
+            (long) (BatchQueue.Load.bytesOf(draft.load().batches()) * NANOS_PER_BYTE * crowding);
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos + commitMillis * MILLI) + workNanos;
         landingNanos.add(busyUntilNanos);
         mostInFlight = Math.max(mostInFlight, landingNanos.size());

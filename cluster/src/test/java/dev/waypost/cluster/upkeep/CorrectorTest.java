@@ -42,10 +42,30 @@ class CorrectorTest {
     assertThat(putsOffAfterAMinute(700)).isTrue();
   }
 
+  @Test
+  void allGiveWayToAStormButNotForLong() {
+    var slack = new ReviewSlack();
+
+    assertThat(secondsGivenWay(slack, 60, true)).isEqualTo(60);
+    assertThat(secondsGivenWay(slack, 20, false)).isZero();
+    assertThat(secondsGivenWay(slack, 600, true)).isEqualTo(39);
+    assertThat(secondsGivenWay(slack, 180, false)).isZero();
+    assertThat(secondsGivenWay(slack, 60, true)).isEqualTo(60);
+  }
+
+  private static int secondsGivenWay(ReviewSlack slack, int seconds, boolean storm) {
+    int given = 0;
+    for (int second = 0; second < seconds; second++) {
+      slack.pass(1_000, storm);
+      given += slack.givesWay() ? 1 : 0;
+    }
+    return given;
+  }
+
   private static boolean putsOffAfterAMinute(long reviewMillisPerSecond) {
     var slack = new ReviewSlack();
     for (int second = 0; second < 60; second++) {
-      slack.pass(1_000);
+      slack.pass(1_000, false);
       slack.spend(reviewMillisPerSecond);
     }
     return slack.isSpent();

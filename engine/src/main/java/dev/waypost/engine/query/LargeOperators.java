@@ -24,6 +24,9 @@ public final class LargeOperators {
   /// In devices, their job zones and held positions.
   private static final int GROWTH = 10_000;
 
+  /// And one part in so many of those that are held, or a storm would have a look at every call.
+  private static final int HELD_PARTS = 8;
+
   private static final int CALLS_BETWEEN_LOOKS = 30;
 
   /// So many are counted afresh at every call, for about ten cache misses in each slice.
@@ -34,7 +37,7 @@ public final class LargeOperators {
   private final Map<String, Usage> large = new HashMap<>();
   private List<String> largest = List.of();
   private long smallBytes;
-  private long sizeAtLook;
+  private long nextLookSize;
   private int callsUntilLook;
 
   public LargeOperators(Supplier<List<World>> slices, Supplier<Set<String>> behind) {
@@ -47,9 +50,10 @@ public final class LargeOperators {
   public Map<String, Usage> usage(Set<String> named) {
     List<World> worlds = slices.get();
     long size = worlds.stream().mapToLong(LargeOperators::growthOf).sum();
-    if (--callsUntilLook < 0 || size > sizeAtLook + GROWTH) {
+    if (--callsUntilLook < 0 || size > nextLookSize) {
       lookAtAll(worlds);
-      sizeAtLook = size;
+      long held = worlds.stream().mapToLong(world -> world.counts[Counter.HELD.ordinal()]).sum();
+      nextLookSize = size + GROWTH + held / HELD_PARTS;
       callsUntilLook = CALLS_BETWEEN_LOOKS;
     }
     Set<String> watched = new HashSet<>(largest);

@@ -3,7 +3,6 @@ package dev.waypost.server.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.server.flow.Simulation.Sender;
-import dev.waypost.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -33,13 +32,11 @@ class OverloadSimulationTest {
   }
 
   @Test
-  @KnownBug("k19-overload-costs-goodput")
   void everyFloodLeavesNineTenthsOfCapacity() {
     aFloodIsSlowedToCapacityAndDelaysNobodyElse(LOW_GOODPUT_SEED);
   }
 
   @Test
-  @KnownBug("k19-overload-costs-goodput")
   void noFloodDelaysAQuietOperatorByOverASecond() {
     aFloodIsSlowedToCapacityAndDelaysNobodyElse(SLOW_NEIGHBOUR_SEED);
   }

@@ -267,6 +267,7 @@ final class Simulation {
             false,
             shard.dueMillis,
             shard.node.nanosPerByte,
+            1,
             1.0 / shard.node.shards.size(),
             false,
             nowMillis < shard.node.liveWaitsUntilMillis,
