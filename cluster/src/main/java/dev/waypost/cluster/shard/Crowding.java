@@ -34,7 +34,8 @@ final class Crowding {
     long ownNanos = cpuNanos.getAsLong() - beganCpuNanos;
     if (ownNanos > 0) {
       double weight = tookNanos / (tookNanos + MEMORY_NANOS);
-      factor += weight * (Math.clamp((double) tookNanos / ownNanos, 1, MOST) - factor);
+      double before = factor;
+      factor = before + weight * (Math.clamp((double) tookNanos / ownNanos, 1, MOST) - before);
     }
   }
 
