@@ -32,13 +32,16 @@ import java.util.concurrent.CompletionException;
 /// Packs the zones of a file into requests that are as large as allowed.
 ///
 /// What a node makes of a state depends on the zone's other states, and on the other zones of its
-/// name. So these travel together, and nothing is sent until all is read. Requests overlap, so that
-/// a node parses one while the catalog saves another.
+/// name. So these travel together, and nothing is sent until all is read. Requests overlap and go
+/// to the given nodes in turn, so that several are parsed while the catalog saves another.
 final class ZoneUpload implements Closeable {
   /// Leaves room under the limit on a request.
   static final int REQUEST_BYTES = 30 << 20;
 
-  private static final int MAX_IN_FLIGHT = 2;
+  private static final int IN_FLIGHT_FOR_A_NODE = 2;
+
+  /// Every node takes in every zone, so more that parse would gain nothing.
+  private static final int MOST_NODES = 3;
 
   /// What a node may need in order to match a zone with stored ones of its name.
   private static final int NAMESAKE_BYTES = 600;
@@ -50,6 +53,8 @@ final class ZoneUpload implements Closeable {
   private record Request(int zones, CompletableFuture<Outcome> outcome) {}
 
   private final HttpApi http;
+  private List<HttpApi> parsers;
+  private int requests;
   private final int requestBytes;
   private final Queue<Request> inFlight = new ArrayDeque<>();
 
@@ -77,6 +82,7 @@ final class ZoneUpload implements Closeable {
   ZoneUpload(HttpApi http, int requestBytes) {
     this.requestBytes = requestBytes;
     this.http = http;
+    parsers = http.throughEachNode().stream().limit(MOST_NODES).toList();
     lines = new GroupedLines(requestBytes);
   }
 
@@ -129,6 +135,8 @@ final class ZoneUpload implements Closeable {
       group.forEach(this::write);
       return;
     }
+    // Each part builds on the last, which another node may have yet to get.
+    parsers = List.of(http);
     BitSet needed = needed(group);
     for (int i = needed.nextSetBit(0); i >= 0; i = needed.nextSetBit(i + 1)) {
       byte[] line = group.get(i);
@@ -216,11 +224,12 @@ final class ZoneUpload implements Closeable {
     if (body.size() == 0) {
       return;
     }
-    if (inFlight.size() == MAX_IN_FLIGHT) {
+    while (inFlight.size() >= IN_FLIGHT_FOR_A_NODE * parsers.size()) {
       awaitOldest();
     }
     byte[] bytes = body.toByteArray();
-    var outcome = CompletableFuture.supplyAsync(() -> post(bytes), Thread.ofVirtual()::start);
+    HttpApi node = parsers.get(requests++ % parsers.size());
+    var outcome = CompletableFuture.supplyAsync(() -> post(node, bytes), Thread.ofVirtual()::start);
     inFlight.add(new Request(bodyZones, outcome));
     body.reset();
     bodyZones = 0;
@@ -248,8 +257,8 @@ final class ZoneUpload implements Closeable {
     }
   }
 
-  private Outcome post(byte[] features) {
-    HttpApi.Response answer = http.send("POST", "/v1/zones", "application/geo+json-seq", features);
+  private static Outcome post(HttpApi node, byte[] features) {
+    HttpApi.Response answer = node.send("POST", "/v1/zones", "application/geo+json-seq", features);
     JsonNode result = parse(answer.body());
     return new Outcome(
         result.path("edit").asLong(), result.required("changed").asLong(), answer.status() == 200);

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// HTTP requests that move to another node when one is down, frozen or busy. A request may thus be
@@ -34,7 +35,11 @@ public final class HttpApi {
   private static final Duration LIVENESS = Duration.ofSeconds(2);
 
   private final ClientOptions options;
-  private final AtomicInteger preferred = new AtomicInteger();
+  private final AtomicInteger preferred;
+
+  /// The one that has the connections, if this is [#throughEachNode].
+  private final @Nullable HttpApi parent;
+
   private @Nullable HttpClient client;
 
   /// A successful answer.
@@ -45,7 +50,23 @@ public final class HttpApi {
   }
 
   HttpApi(ClientOptions options) {
+    this(options, 0, null);
+  }
+
+  private HttpApi(ClientOptions options, int first, @Nullable HttpApi parent) {
     this.options = options;
+    this.parent = parent;
+    preferred = new AtomicInteger(first);
+  }
+
+  /// One for each of the client's URLs, which begins at that node and moves on like any other.
+  /// Requests that keep a node busy, such as uploads of zones, can be dealt among them.
+  public List<HttpApi> throughEachNode() {
+    int nodes = options.urls().size();
+    int first = preferred.get();
+    return IntStream.range(0, nodes)
+        .mapToObj(i -> new HttpApi(options, (first + i) % nodes, this))
+        .toList();
   }
 
   /// Returns `path` with a query of names and values in turn. A null value is left out.
@@ -207,6 +228,9 @@ public final class HttpApi {
 
   /// Built on first use: it takes a thread and a quarter of a second, which senders never need.
   private synchronized HttpClient client() {
+    if (parent != null) {
+      return parent.client();
+    }
     if (client == null) {
       var builder =
           HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(LIVENESS);

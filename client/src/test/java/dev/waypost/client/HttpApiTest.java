@@ -37,6 +37,13 @@ class HttpApiTest {
   }
 
   @Test
+  void requestsCanBeDealtAmongTheNodes() throws IOException {
+    HttpApi http = http(node(OK.replace("ok", "n1")), node(OK.replace("ok", "n2")));
+    assertThat(http.throughEachNode().stream().map(each -> each.get("/v1/zones")))
+        .containsExactly("n1", "n2");
+  }
+
+  @Test
   void aRefusalThatNoRetryCuresIsThrownWithItsCause() throws IOException {
     HttpApi http = http(node("HTTP/1.1 403 Forbidden\r\nContent-Length: 3\r\n\r\nno\n"), node(OK));
     assertThatThrownBy(() -> http.get("/v1/zones")).hasMessage("no");

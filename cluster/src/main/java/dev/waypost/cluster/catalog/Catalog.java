@@ -40,6 +40,7 @@ import dev.waypost.model.Provision;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -517,16 +518,11 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
               asker.confirm();
               return entry;
             });
-    long version;
     try {
-      version = unlessRefused(reply.join());
+      return unlessRefused(reply.join());
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    fetch(version, WRITE_TIMEOUT);
-    GroupPlacement group = control.view().placement(GroupPlacement.CATALOG);
-    join(Keepers.majorityOf(group, node -> puller.hasSaved(node, version), WRITE_TIMEOUT));
-    return version;
   }
 
   /// Logs a record that no request asked for, and waits until this node has it.
@@ -562,7 +558,25 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
     @Override
     public CompletableFuture<long[]> submit(List<byte[]> entries) {
-      return send(CatalogMachine.group(entries)).thenApply(CatalogMachine::versionsOf);
+      return send(CatalogMachine.group(entries))
+          .thenApply(CatalogMachine::versionsOf)
+          .thenCompose(
+              versions -> kept(Arrays.stream(versions).max().orElseThrow()).thenApply(_ -> versions));
+    }
+
+    /// Completes once this node has a version and most of the group have saved it, and so all the
+    /// earlier ones. A refusal has none.
+    private CompletableFuture<Void> kept(long version) {
+      if (version < 0) {
+        return CompletableFuture.completedFuture(null);
+      }
+      return fetched(version, WRITE_TIMEOUT)
+          .thenCompose(
+              _ ->
+                  Keepers.majorityOf(
+                      control.view().placement(GroupPlacement.CATALOG),
+                      node -> puller.hasSaved(node, version),
+                      WRITE_TIMEOUT));
     }
   }
 
@@ -574,9 +588,13 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
   }
 
   private void fetch(long version, Duration timeout) {
-    if (store().version() < version) {
-      join(copy.await(version).orTimeout(timeout.toMillis(), MILLISECONDS));
-    }
+    join(fetched(version, timeout));
+  }
+
+  private CompletableFuture<Void> fetched(long version, Duration timeout) {
+    return store().version() >= version
+        ? CompletableFuture.completedFuture(null)
+        : copy.await(version).orTimeout(timeout.toMillis(), MILLISECONDS);
   }
 
   private List<NodeId> replicas() {

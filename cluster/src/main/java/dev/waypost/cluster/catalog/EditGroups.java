@@ -23,7 +23,7 @@ final class EditGroups {
     /// Learns all that was committed before the call and that bears on an edit. It blocks.
     void prepare();
 
-    /// Logs these as one entry, and gives the machine's reply to each.
+    /// Logs these as one entry, and gives the machine's reply to each once it may be acknowledged.
     CompletableFuture<long[]> submit(List<byte[]> entries);
   }
 

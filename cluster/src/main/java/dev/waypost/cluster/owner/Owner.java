@@ -63,6 +63,9 @@ public final class Owner implements Ownership {
 
   private static final Duration CATALOG_POLL = Duration.ofMillis(20);
 
+  /// Time for a heartbeat's answer to come before a turn.
+  private static final Duration CATALOG_LEAD = Duration.ofMillis(10);
+
   /// An owner logs nothing while it is unsure of the time, and looks this often.
   private static final Duration CLOCK_POLL = Duration.ofMillis(5);
 
@@ -345,14 +348,12 @@ public final class Owner implements Ownership {
         yield 0;
       }
       case Scheduler.Sleep(long nanos) -> {
-        boolean polls = awaitCatalog(group, held, version) && !crew.answering().isEmpty();
-        long most = untilPaying > 0 ? Math.min(nanos, untilPaying) : nanos;
+        long most = Math.min(nanos, nanosUntilCatalogLook(group, crew, held, version, now));
+        most = untilPaying > 0 ? Math.min(most, untilPaying) : most;
         // A batch may have come, or an entry landed, while the scheduler was deciding.
         boolean landed =
             scheduler.awaitsLanding() && !flights.isEmpty() && flights.element().isDone();
-        yield landed || scheduler.isWorthWaking()
-            ? 0
-            : Math.min(most, polls ? CATALOG_POLL.toNanos() : most);
+        yield landed || scheduler.isWorthWaking() ? 0 : most;
       }
     };
   }
@@ -370,15 +371,22 @@ public final class Owner implements Ownership {
         : allowances.nanosUntilWorthPaying(debt, coresPerShard(), now);
   }
 
-  /// Sees to it that the next catalog version is noticed. Returns whether only followers lack it.
-  private boolean awaitCatalog(RaftGroup group, long held, long version) {
+  /// Sees to it that the next catalog version is noticed. Amid a stream of edits, what the
+  /// followers hold matters only at the next turn, so they are not asked until just before it.
+  private long nanosUntilCatalogLook(RaftGroup group, Crew crew, long held, long version, long now) {
+    long untilAsking = scheduler.nanosUntilTurn(now) - CATALOG_LEAD.toNanos();
+    if (held > catalogVersion && untilAsking > 0) {
+      return untilAsking;
+    }
     if (held > version) {
       group.sendHeartbeats();
-    } else if (catalogAwaited <= held) {
+      return crew.answering().isEmpty() ? Long.MAX_VALUE : CATALOG_POLL.toNanos();
+    }
+    if (catalogAwaited <= held) {
       catalogAwaited = held + 1;
       var _ = node.catalog().await(catalogAwaited).thenRun(this::wake);
     }
-    return held > version;
+    return Long.MAX_VALUE;
   }
 
   /// Takes in the outcomes of entries. After one that failed, no stream can go on.

@@ -138,6 +138,10 @@ public final class Scheduler {
     return nowNanos - stormEndNanos < 0;
   }
 
+  long nanosUntilTurn(long nowNanos) {
+    return pacer.nanosUntilTurn(nowNanos);
+  }
+
   /// Whether it logs only at the turns of the [Cadence].
   boolean isSteady() {
     return pacer.isSteady();

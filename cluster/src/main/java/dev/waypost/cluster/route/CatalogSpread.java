@@ -16,7 +16,6 @@ import java.util.concurrent.TimeUnit;
 final class CatalogSpread {
   private static final String QUESTION = "catalog-version";
   private static final Duration ROUND = Duration.ofSeconds(2);
-  private static final Duration POLL = Duration.ofMillis(4);
 
   private final Questions questions;
   private final NavigableMap<Long, CompletableFuture<Void>> waiting = new TreeMap<>();
@@ -83,12 +82,9 @@ final class CatalogSpread {
 
   private static byte[] answer(Shard shard, byte[] request) throws InterruptedException {
     long wanted = new ByteReader(request).varint();
-    long deadline = System.nanoTime() + ROUND.toNanos() / 2;
-    while (shard.catalogVersion() < wanted && System.nanoTime() - deadline < 0) {
-      if (!shard.isOwner()) {
-        throw new NotLeaderException("this node no longer owns " + shard.group());
-      }
-      Thread.sleep(POLL);
+    shard.awaitCatalogVersion(wanted, System.nanoTime() + ROUND.toNanos() / 2);
+    if (shard.catalogVersion() < wanted && !shard.isOwner()) {
+      throw new NotLeaderException("this node no longer owns " + shard.group());
     }
     return new ByteWriter().varint(shard.catalogVersion()).toByteArray();
   }

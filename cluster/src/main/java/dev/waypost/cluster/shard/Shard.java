@@ -17,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,8 @@ public final class Shard {
 
   private final String group;
   private final ShardState state;
+  private final Lock changeLock = new ReentrantLock();
+  private final Condition changed = changeLock.newCondition();
   private volatile @Nullable Ownership owner;
 
   Shard(String group, ShardState state) {
@@ -65,6 +70,30 @@ public final class Shard {
   /// The catalog version of the last entry.
   public long catalogVersion() {
     return state.ledger().catalogVersion();
+  }
+
+  /// Waits until it has applied an entry with this catalog version or a later one, or is no longer
+  /// the owner, or until a time by [System#nanoTime].
+  public void awaitCatalogVersion(long version, long deadlineNanos) throws InterruptedException {
+    changeLock.lockInterruptibly();
+    try {
+      long leftNanos = deadlineNanos - System.nanoTime();
+      while (catalogVersion() < version && isOwner() && leftNanos > 0) {
+        leftNanos = changed.awaitNanos(leftNanos);
+      }
+    } finally {
+      changeLock.unlock();
+    }
+  }
+
+  /// It has applied an entry as the owner, or its owner has changed.
+  void onChange() {
+    changeLock.lock();
+    try {
+      changed.signalAll();
+    } finally {
+      changeLock.unlock();
+    }
   }
 
   /// How many it had after the last entry that this replica judged.
@@ -199,5 +228,6 @@ public final class Shard {
 
   void setOwner(@Nullable Ownership owner) {
     this.owner = owner;
+    onChange();
   }
 }

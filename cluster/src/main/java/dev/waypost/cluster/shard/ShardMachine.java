@@ -380,6 +380,7 @@ public final class ShardMachine implements Machine {
     Ownership owner = current.owner();
     if (owner != null) {
       owner.onApplied(progress());
+      current.onChange();
     }
     return APPLIED;
   }

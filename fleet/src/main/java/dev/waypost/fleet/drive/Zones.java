@@ -3,7 +3,9 @@ package dev.waypost.fleet.drive;
 import dev.waypost.client.HttpApi;
 import dev.waypost.fleet.sim.Load;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -11,7 +13,11 @@ import java.util.stream.Stream;
 /// Puts a load's zones into a cluster, as an administrator's program would.
 public final class Zones {
   private static final int IN_FORCE_EVERYWHERE = 200;
-  private static final int REQUESTS_AT_ONCE = 4;
+  private static final int REQUESTS_FOR_A_NODE = 4;
+
+  /// Every node takes in every zone, so more that parse would gain nothing.
+  private static final int MOST_NODES = 3;
+
   private static final long PROGRESS_NANOS = 5_000_000_000L;
 
   private Zones() {}
@@ -28,10 +34,13 @@ public final class Zones {
     long toldNanos = startNanos;
     long zones = 0;
     try (batches) {
-      int atOnce = load.zonesInAnyOrder() ? REQUESTS_AT_ONCE : 1;
+      List<HttpApi> nodes = http.throughEachNode();
+      int parsers = load.zonesInAnyOrder() ? Math.min(MOST_NODES, nodes.size()) : 1;
+      int atOnce = load.zonesInAnyOrder() ? REQUESTS_FOR_A_NODE * parsers : 1;
+      var turn = new AtomicInteger();
       for (var saved =
               batches
-                  .gather(Gatherers.mapConcurrent(atOnce, batch -> save(http, batch)))
+                  .gather(Gatherers.mapConcurrent(atOnce, batch -> save(nodes.get(turn.getAndIncrement() % parsers), batch)))
                   .iterator();
           saved.hasNext(); ) {
         zones += saved.next();
