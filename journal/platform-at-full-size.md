@@ -12,3 +12,5 @@ That shows what a webhook and an edit cost, but only more machines can tell thes
 3. How late is the slowest alert when four nodes of twelve are cut off, and when they come back?
 
 Twelve nodes are what the target names. Six generators of 8 cores are the fewest that have carried this load, since each also receives a sixth of the webhooks.
+
+Run 1 showed sinks that never caught up, full collections and slow splits. Run 2 asks the same of the build with their cures.

@@ -102,24 +102,34 @@ final class HeadRecords implements AlertRecords {
 
   @Override
   public boolean forEach(AlertPlace from, Visitor visitor) {
-    return forEachPicked(_ -> true, from, visitor);
+    for (int i = firstFrom(from.stamp()); i < count; i++) {
+      if (!visit(i, from, visitor)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override
   public boolean forEachOf(String operator, AlertPlace from, Visitor visitor) {
-    return forEachPicked(groupsOf(operator, 0, marks()), from, visitor);
-  }
-
-  private boolean forEachPicked(IntPredicate picks, AlertPlace from, Visitor visitor) {
-    for (int i = firstFrom(from.stamp()); i < count; i++) {
-      if (picks.test(i)) {
-        Stored record = record(offsets[i]);
-        if (!record.isBefore(from) && !visitor.visit(record)) {
-          return false;
-        }
+    long code = DeviceKey.operatorCode(operator);
+    IntList numbers = marks.mayBeOf(code, firstFrom(from.stamp()), bytes, offsets, count);
+    for (int i = numbers.size() - 1; i >= 0; i--) {
+      if (isGroupOf(code, numbers.getInt(i)) && !visit(numbers.getInt(i), from, visitor)) {
+        return false;
       }
     }
     return true;
+  }
+
+  /// Returns whether to go on.
+  private boolean visit(int number, AlertPlace from, Visitor visitor) {
+    Stored record = record(offsets[number]);
+    return record.isBefore(from) || visitor.visit(record);
+  }
+
+  private boolean isGroupOf(long operatorCode, int number) {
+    return open(number) > 0 && DeviceKey.operatorCode(bytes, in.position()) == operatorCode;
   }
 
   @Override
@@ -182,10 +192,7 @@ final class HeadRecords implements AlertRecords {
     long code = DeviceKey.operatorCode(operator);
     long wanted = RecordMarks.operatorOf(code) | flags;
     long mask = RecordMarks.OPERATOR | flags;
-    return i ->
-        (all[i] & mask) == wanted
-            && open(i) > 0
-            && DeviceKey.operatorCode(bytes, in.position()) == code;
+    return i -> (all[i] & mask) == wanted && isGroupOf(code, i);
   }
 
   private IntList offsetsOf(String operator, String device, IntPredicate picks) {

@@ -4,6 +4,8 @@ import dev.waypost.model.AlertItems;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.DeviceKey;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -25,6 +27,11 @@ final class RecordMarks {
   private static final long SALT = new SecureRandom().nextLong();
 
   private final LongArrayList marks = new LongArrayList(0);
+
+  /// For each record, the number of the last before it with the same bits of an operator, or -1.
+  private final IntArrayList earlierOfOperator = new IntArrayList(0);
+
+  private final Int2IntMap lastOfOperator = new Int2IntOpenHashMap(0);
   private final AlertItems items = new AlertItems();
   private boolean hasAmendments;
 
@@ -32,6 +39,10 @@ final class RecordMarks {
   private final IntArrayList earlier = new IntArrayList(0);
 
   private int[] newest = new int[1];
+
+  RecordMarks() {
+    lastOfOperator.defaultReturnValue(-1);
+  }
 
   static long operatorOf(long operatorCode) {
     return HashCommon.mix(operatorCode ^ SALT) & OPERATOR;
@@ -50,6 +61,7 @@ final class RecordMarks {
       boolean isGroup = in.count() > 0;
       int length = in.count();
       marks.add(isGroup ? markOf(records, in.position(), length) : 0);
+      earlierOfOperator.add(lastOfOperator.put(keyOf(marks.getLong(i)), i));
       hasAmendments |= !isGroup;
     }
     return marks.elements();
@@ -80,6 +92,29 @@ final class RecordMarks {
       earlier.add(newest[chain]);
       newest[chain] = i + 1;
     }
+  }
+
+  /// The numbers from `first` up to `count` of the records that may be an operator's, last first.
+  /// It takes time only for those, since a sink that is behind has few among very many.
+  IntList mayBeOf(long operatorCode, int first, byte[] records, int[] offsets, int count) {
+    int last;
+    int[] links;
+    synchronized (this) {
+      var _ = of(records, offsets, count);
+      last = lastOfOperator.get(keyOf(operatorOf(operatorCode)));
+      links = earlierOfOperator.elements();
+    }
+    var found = new IntArrayList();
+    for (int i = last; i >= first; i = links[i]) {
+      if (i < count) {
+        found.add(i);
+      }
+    }
+    return found;
+  }
+
+  private static int keyOf(long mark) {
+    return (int) ((mark & OPERATOR) >>> Integer.SIZE);
   }
 
   /// False if none of those records is one.

@@ -561,7 +561,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
       return send(CatalogMachine.group(entries))
           .thenApply(CatalogMachine::versionsOf)
           .thenCompose(
-              versions -> kept(Arrays.stream(versions).max().orElseThrow()).thenApply(_ -> versions));
+              versions ->
+                  kept(Arrays.stream(versions).max().orElseThrow()).thenApply(_ -> versions));
     }
 
     /// Completes once this node has a version and most of the group have saved it, and so all the

@@ -373,7 +373,8 @@ public final class Owner implements Ownership {
 
   /// Sees to it that the next catalog version is noticed. Amid a stream of edits, what the
   /// followers hold matters only at the next turn, so they are not asked until just before it.
-  private long nanosUntilCatalogLook(RaftGroup group, Crew crew, long held, long version, long now) {
+  private long nanosUntilCatalogLook(
+      RaftGroup group, Crew crew, long held, long version, long now) {
     long untilAsking = scheduler.nanosUntilTurn(now) - CATALOG_LEAD.toNanos();
     if (held > catalogVersion && untilAsking > 0) {
       return untilAsking;

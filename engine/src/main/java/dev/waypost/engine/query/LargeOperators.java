@@ -21,7 +21,8 @@ public final class LargeOperators {
   /// limit.
   private static final int SMALL = 64 << 10;
 
-  /// In devices, their job zones and held positions.
+  /// In devices, their job zones and held positions. With more operators than this in its slices, a
+  /// shard must grow by as many, so that looking costs each new device no more than one operator.
   private static final int GROWTH = 10_000;
 
   /// And one part in so many of those that are held, or a storm would have a look at every call.
@@ -38,6 +39,7 @@ public final class LargeOperators {
   private List<String> largest = List.of();
   private long smallBytes;
   private long nextLookSize;
+  private long operatorsAtLook;
   private int callsUntilLook;
 
   public LargeOperators(Supplier<List<World>> slices, Supplier<Set<String>> behind) {
@@ -53,7 +55,7 @@ public final class LargeOperators {
     if (--callsUntilLook < 0 || size > nextLookSize) {
       lookAtAll(worlds);
       long held = worlds.stream().mapToLong(world -> world.counts[Counter.HELD.ordinal()]).sum();
-      nextLookSize = size + GROWTH + held / HELD_PARTS;
+      nextLookSize = size + Math.max(GROWTH, operatorsAtLook) + held / HELD_PARTS;
       callsUntilLook = CALLS_BETWEEN_LOOKS;
     }
     Set<String> watched = new HashSet<>(largest);
@@ -80,7 +82,12 @@ public final class LargeOperators {
 
   private void lookAtAll(List<World> worlds) {
     Map<String, Usage> all = new HashMap<>();
-    worlds.forEach(world -> add(world.operators.select(null), all));
+    operatorsAtLook = 0;
+    for (World world : worlds) {
+      List<Operator> operators = world.operators.select(null);
+      operatorsAtLook += operators.size();
+      add(operators, all);
+    }
     large.clear();
     smallBytes = 0;
     all.forEach(

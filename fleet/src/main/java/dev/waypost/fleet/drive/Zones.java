@@ -40,7 +40,10 @@ public final class Zones {
       var turn = new AtomicInteger();
       for (var saved =
               batches
-                  .gather(Gatherers.mapConcurrent(atOnce, batch -> save(nodes.get(turn.getAndIncrement() % parsers), batch)))
+                  .gather(
+                      Gatherers.mapConcurrent(
+                          atOnce,
+                          batch -> save(nodes.get(turn.getAndIncrement() % parsers), batch)))
                   .iterator();
           saved.hasNext(); ) {
         zones += saved.next();

@@ -16,6 +16,10 @@ record LanePlace(List<Run> runs) {
     return runs.stream().allMatch(run -> run.place().stamp() > stamp);
   }
 
+  long oldestStamp() {
+    return runs.stream().mapToLong(run -> run.place().stamp()).reduce(Long.MAX_VALUE, Math::min);
+  }
+
   /// This place, moved on wherever it is not past a stamp.
   LanePlace past(long stamp) {
     return new LanePlace(

@@ -84,6 +84,11 @@ final class PageDelivery implements AutoCloseable {
     }
   }
 
+  /// Whether it knows something of failed tries that the next page needs.
+  boolean isRecovering() {
+    return backoff.isFailing() || taken.length > 0;
+  }
+
   /// Reads as many alerts as there is room for, and one at least. Null if that one is large, and
   /// has to wait for room.
   private @Nullable Loaded load(Source source) throws IOException {

@@ -90,7 +90,9 @@ record SavedPlaces(NavigableMap<String, byte[]> notes, SlotRange slots) {
         var next =
             new Progress(
                 sink.generation(), controlVersion, lane.place.within(sink.from()), follows);
-        places.add(note(sink.id(), next));
+        if (!next.equals(note)) {
+          places.add(note(sink.id(), next));
+        }
       }
       markIsBehind |= stays && lane.movedStamp > mark;
       if (follows && (lane.busy || lane.movedStamp > target)) {

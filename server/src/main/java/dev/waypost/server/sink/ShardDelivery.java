@@ -39,6 +39,12 @@ final class ShardDelivery {
   /// A sink keeps up if it takes an alert within this time. Its place is saved within twice that.
   private static final Duration ROUND = Duration.ofMillis(250);
 
+  /// With more lanes than this behind, it is the node that is. A note or a read for each would keep
+  /// it so. Their rounds are longer, and their lags are told by their places.
+  private static final int MANY_LANES = 256;
+
+  private static final int LONGEST_ROUNDS = 20;
+
   private static final Duration IDLE_LOOK = Duration.ofSeconds(30);
   private static final Duration ARCHIVE_LOOK = Duration.ofSeconds(1);
   private static final int NOTES_AT_ONCE = 1_000;
@@ -49,6 +55,7 @@ final class ShardDelivery {
   private final Shard shard;
   private final Ownership owner;
   private final OwnerLease lease;
+  private final LaneStarts starts;
   private final SavedPlaces saved;
   private final Map<String, SinkLane> bySink = new HashMap<>();
   private final Map<String, List<SinkLane>> byOperator = new HashMap<>();
@@ -68,10 +75,16 @@ final class ShardDelivery {
   private boolean stopped;
 
   /// @param outlets all that the control tables have at `controlVersion`
-  ShardDelivery(Owned owned, OwnerLease lease, Collection<Outlet> outlets, long controlVersion) {
+  ShardDelivery(
+      Owned owned,
+      OwnerLease lease,
+      LaneStarts starts,
+      Collection<Outlet> outlets,
+      long controlVersion) {
     shard = owned.shard;
     owner = owned.owner;
     this.lease = lease;
+    this.starts = starts;
     this.controlVersion = controlVersion;
     saved = new SavedPlaces(shard.notes(), owned.slots);
     changed = new HashSet<>(saved.sinkIds());
@@ -103,7 +116,7 @@ final class ShardDelivery {
   }
 
   private synchronized void add(Outlet outlet, Standing from, boolean mustLook) {
-    var lane = new SinkLane(outlet, shard, lease, from, this::noteChange);
+    var lane = new SinkLane(outlet, shard, lease, starts, from, this::noteChange);
     bySink.put(lane.sink().id(), lane);
     byOperator.computeIfAbsent(lane.sink().operator(), _ -> new ArrayList<>(1)).add(lane);
     if (mustLook) {
@@ -202,7 +215,10 @@ final class ShardDelivery {
         }
         tell();
         long target = toldStamp;
-        Thread.sleep(ROUND);
+        int rounds = 0;
+        do {
+          Thread.sleep(ROUND);
+        } while (++rounds < LONGEST_ROUNDS && areManyBehind(target));
         save(target);
       } catch (InterruptedException _) {
         return;
@@ -212,6 +228,17 @@ final class ShardDelivery {
         LockSupport.parkNanos(ROUND.toNanos());
       }
     }
+  }
+
+  private synchronized boolean areManyBehind(long stamp) {
+    return changed.stream()
+        .map(bySink::get)
+        .filter(
+            lane ->
+                lane != null && lane.isBusy() && lane.isGettingOn() && lane.reachedStamp() <= stamp)
+        .skip(MANY_LANES)
+        .findAny()
+        .isPresent();
   }
 
   private synchronized void awaitChange() throws InterruptedException {
@@ -298,16 +325,21 @@ final class ShardDelivery {
           List.copyOf(
               operator == null ? bySink.values() : byOperator.getOrDefault(operator, List.of()));
     }
+    List<SinkLane> busy = lanes.stream().filter(SinkLane::isBusy).toList();
+    boolean roughly = busy.size() > MANY_LANES;
     return new Statuses(
-        lanes.stream()
-            .filter(SinkLane::isBusy)
-            .collect(toMap(lane -> lane.sink().id(), lane -> status(lane, nowMillis))),
+        busy.stream()
+            .collect(toMap(lane -> lane.sink().id(), lane -> status(lane, roughly, nowMillis))),
         saved.slots().size());
   }
 
-  private Outlet.Status status(SinkLane lane, long nowMillis) {
+  private Outlet.Status status(SinkLane lane, boolean roughly, long nowMillis) {
     try {
-      long lagMillis = Math.max(0, nowMillis - lane.oldestWaitingStamp() / 1000);
+      long stamp =
+          roughly && lane.isGettingOn() && lane.reachedStamp() > 0
+              ? lane.reachedStamp()
+              : lane.oldestWaitingStamp();
+      long lagMillis = Math.max(0, nowMillis - stamp / 1000);
       return new Outlet.Status(lagMillis / 1000.0, lane.error(), saved.slots().size());
     } catch (IOException e) {
       return new Outlet.Status(lane.busyFor().toMillis() / 1000.0, e.getMessage(), 0);

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Delivers one shard's alerts to one sink, while this node owns the shard. It has a virtual thread
-/// from when it is woken until it has caught up. Safe for any thread.
+/// while it delivers a page, and waits for that among the [LaneStarts]. Safe for any thread.
 ///
 /// Its place moves only past what the receiver has taken. A deposed owner may go on for a moment
 /// beside the new one: each sends in order from a place that was reached, so that only repeats.
@@ -34,6 +34,7 @@ final class SinkLane {
   private final Outlet outlet;
   private final Shard shard;
   private final OwnerLease ownership;
+  private final LaneStarts starts;
   private final Consumer<String> onMoved;
   private volatile LanePlace place;
   private volatile @Nullable String error;
@@ -41,6 +42,10 @@ final class SinkLane {
   private volatile boolean stopped;
   private volatile long wokenNanos;
   private @Nullable Thread thread;
+
+  /// For the lane's thread: whom to tell once it has read.
+  private @Nullable Runnable unread;
+
   private long movedStamp;
   private boolean busy;
   private boolean hasNews;
@@ -49,10 +54,16 @@ final class SinkLane {
   ///
   /// @param onMoved is given the sink's id whenever it has passed some alerts
   SinkLane(
-      Outlet outlet, Shard shard, OwnerLease ownership, Standing from, Consumer<String> onMoved) {
+      Outlet outlet,
+      Shard shard,
+      OwnerLease ownership,
+      LaneStarts starts,
+      Standing from,
+      Consumer<String> onMoved) {
     this.outlet = outlet;
     this.shard = shard;
     this.ownership = ownership;
+    this.starts = starts;
     this.onMoved = onMoved;
     place = from.place();
     movedStamp = from.movedStamp();
@@ -72,8 +83,17 @@ final class SinkLane {
       busy = true;
       wokenNanos = System.nanoTime();
       if (sink().pausedBecause() == null && !stopped) {
-        thread = Thread.ofVirtual().name("sink").start(this::run);
+        starts.add(this::start);
       }
+    }
+  }
+
+  private synchronized void start(Runnable onRead) {
+    hasNews = false;
+    if (stopped) {
+      onRead.run();
+    } else {
+      thread = Thread.ofVirtual().name("sink").start(() -> run(onRead));
     }
   }
 
@@ -104,6 +124,16 @@ final class SinkLane {
     return Duration.ofNanos(System.nanoTime() - wokenNanos);
   }
 
+  /// Whether nothing but the amount of work is known to keep a busy lane so.
+  boolean isGettingOn() {
+    return error == null && sink().pausedBecause() == null;
+  }
+
+  /// It has delivered all before this stamp.
+  long reachedStamp() {
+    return place.oldestStamp();
+  }
+
   /// The stamp of its oldest undelivered alert, or the greatest long if there is none. A lane that
   /// is stuck reads the log only once for this.
   long oldestWaitingStamp() throws IOException {
@@ -127,9 +157,7 @@ final class SinkLane {
     try {
       return firstUndelivered(standing, shard);
     } catch (DamagedSegmentException _) {
-      return standing.place().runs().stream()
-          .mapToLong(run -> run.place().stamp())
-          .reduce(Long.MAX_VALUE, Math::min);
+      return standing.place().oldestStamp();
     }
   }
 
@@ -152,31 +180,44 @@ final class SinkLane {
     return first;
   }
 
-  private void run() {
+  private void run(Runnable onRead) {
+    unread = onRead;
     try (var pages =
         new PageDelivery(outlet, ownership, inHand, failure -> error = failure.getMessage())) {
-      for (boolean more = true; more && !stopped; ) {
-        more = step(pages) || staysBusy();
+      boolean more = step(pages);
+      while (more && !stopped && pages.isRecovering()) {
+        more = step(pages);
       }
+      noteRead();
+      endTurn(more);
     } catch (InterruptedException _) {
       // The lane was stopped.
+      noteRead();
     }
   }
 
-  private synchronized boolean staysBusy() {
-    busy = hasNews;
-    hasNews = false;
-    thread = busy ? thread : null;
-    return busy;
+  private void noteRead() {
+    if (unread != null) {
+      unread.run();
+      unread = null;
+    }
   }
 
-  /// Delivers a page, and returns whether to go on at once.
+  private synchronized void endTurn(boolean more) {
+    thread = null;
+    busy = more || hasNews;
+    if (busy) {
+      starts.add(this::start);
+    }
+  }
+
+  /// Delivers a page, and returns whether there is more.
   private boolean step(PageDelivery pages) throws InterruptedException {
     try {
       boolean more = false;
       for (FeedCursor.Run run : place.runs()) {
         // What has expired had been delivered, or is from before a redelivery was asked for.
-        AlertLog.Page page = pages.next(limit -> read(shard, sink(), run, limit));
+        AlertLog.Page page = pages.next(limit -> readInTurn(run, limit));
         pass(run, page);
         if (page.expired() && sink().onlyOperator() == null) {
           outlet.pause(
@@ -195,6 +236,14 @@ final class SinkLane {
         Thread.sleep(PAUSE_AFTER_FAULT);
       }
       return true;
+    }
+  }
+
+  private AlertLog.Page readInTurn(FeedCursor.Run run, int limit) throws IOException {
+    try {
+      return read(shard, sink(), run, limit);
+    } finally {
+      noteRead();
     }
   }
 

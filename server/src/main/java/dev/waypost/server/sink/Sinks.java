@@ -49,6 +49,7 @@ public final class Sinks implements AutoCloseable {
 
   private final Node node;
   private final WebhookClients clients = new WebhookClients();
+  private final LaneStarts starts = new LaneStarts();
   private final SinkNetworks networks;
   private final PageRoom room = PageRoom.forHeap(Runtime.getRuntime().maxMemory());
   private final Semaphore spareBatches = KafkaWindow.spareFor(Runtime.getRuntime().maxMemory());
@@ -218,7 +219,8 @@ public final class Sinks implements AutoCloseable {
     followed = view;
     for (Owned shard : owned) {
       deliveries.computeIfAbsent(
-          shard, _ -> new ShardDelivery(shard, leaseOn(shard), outlets.values(), view.version()));
+          shard,
+          _ -> new ShardDelivery(shard, leaseOn(shard), starts, outlets.values(), view.version()));
     }
   }
 
@@ -282,6 +284,7 @@ public final class Sinks implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     reconcile();
+    starts.close();
     clients.close();
   }
 }

@@ -1,0 +1,71 @@
+package dev.waypost.server.sink;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/// Gives a node's busy lanes their threads in turn, no faster than they get to read their pages.
+/// Safe for any thread.
+///
+/// A new fleet wakes every lane at once. With a thread each, tens of thousands would be ahead of
+/// every request that the node serves, and hold their stacks and pages meanwhile. A lane that waits
+/// here holds nothing, and finds more to send when its turn comes.
+final class LaneStarts implements AutoCloseable {
+  static final int AT_ONCE = 32;
+
+  /// A read that takes longer is waiting for a disk or an archive, which other lanes may not need.
+  private static final Duration PATIENCE = Duration.ofMillis(20);
+
+  /// A lane that wants a thread.
+  @FunctionalInterface
+  interface Lane {
+    /// Does not block.
+    ///
+    /// @param onRead is to be run once, when the lane has read its page or will read none
+    void start(Runnable onRead);
+  }
+
+  private final BlockingQueue<Lane> waiting = new LinkedBlockingQueue<>();
+  private final Duration patience;
+
+  /// Not a virtual one, whose children would go ahead of the lanes that have had their answers.
+  private final Thread starter;
+
+  LaneStarts() {
+    this(PATIENCE);
+  }
+
+  LaneStarts(Duration patience) {
+    this.patience = patience;
+    starter = Thread.ofPlatform().daemon().name("start sinks").start(this::run);
+  }
+
+  void add(Lane lane) {
+    waiting.add(lane);
+  }
+
+  private void run() {
+    List<Lane> some = new ArrayList<>();
+    try {
+      while (true) {
+        some.add(waiting.take());
+        waiting.drainTo(some, AT_ONCE - 1);
+        var unread = new CountDownLatch(some.size());
+        some.forEach(lane -> lane.start(unread::countDown));
+        some.clear();
+        var _ = unread.await(patience.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    } catch (InterruptedException _) {
+      // It was closed.
+    }
+  }
+
+  @Override
+  public void close() {
+    starter.interrupt();
+  }
+}

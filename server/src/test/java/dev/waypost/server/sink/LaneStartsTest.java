@@ -1,0 +1,54 @@
+package dev.waypost.server.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class LaneStartsTest {
+  private static final int LANES = 1_000;
+
+  private record Started(int lane, int unread, Runnable onRead) {}
+
+  @Test
+  void lanesStartInTheirOrderAndOnlyAsEarlierOnesHaveRead() throws InterruptedException {
+    BlockingQueue<Started> started = new LinkedBlockingQueue<>();
+    var unread = new AtomicInteger();
+    List<Integer> order = new ArrayList<>();
+    try (var starts = new LaneStarts(Duration.ofDays(1))) {
+      for (int i = 0; i < LANES; i++) {
+        int lane = i;
+        starts.add(onRead -> started.add(new Started(lane, unread.incrementAndGet(), onRead)));
+      }
+      while (order.size() < LANES) {
+        Started next = started.take();
+        assertThat(next.unread).isLessThanOrEqualTo(LaneStarts.AT_ONCE);
+        order.add(next.lane);
+        unread.decrementAndGet();
+        next.onRead.run();
+      }
+    }
+    assertThat(order).isEqualTo(IntStream.range(0, LANES).boxed().toList());
+  }
+
+  @Test
+  void lanesWhoseReadsHangStopNoOthers() throws InterruptedException {
+    var waiting = new CountDownLatch(LANES);
+    try (var starts = new LaneStarts(Duration.ofMillis(1))) {
+      for (int i = 0; i < LANES; i++) {
+        starts.add(_ -> waiting.countDown());
+      }
+      waiting.await();
+    }
+    assertThat(waiting.getCount()).isZero();
+  }
+}
