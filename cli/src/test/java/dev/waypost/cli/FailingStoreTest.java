@@ -83,6 +83,14 @@ class FailingStoreTest {
   }
 
   @Test
+  void aLargeUploadThatIsRefusedKeepsTheReason() {
+    proxy.setFaults(_ -> Fault.DENIES);
+
+    assertThatThrownBy(() -> store.write("file", out -> out.write(new byte[2 << 20])))
+        .hasMessageContaining("Access Denied");
+  }
+
+  @Test
   void aReadWhoseAnswerStopsHalfWayEnds() throws IOException {
     store.write("file", out -> out.write(new byte[100_000]));
     proxy.setFaults(_ -> Fault.STOPS_ANSWERING);

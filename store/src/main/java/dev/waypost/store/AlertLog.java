@@ -73,6 +73,10 @@ public final class AlertLog {
       return new Wanted(id -> id.mayOverlap(period), list);
     }
 
+    static Wanted corrections(Selection period, String list) {
+      return new Wanted(id -> !id.isArchived() || id.object().corrected().overlap(period), list);
+    }
+
     static Wanted amendments(String list) {
       return new Wanted(id -> !id.isArchived() || id.object().amends(), list);
     }
@@ -245,18 +249,16 @@ public final class AlertLog {
     return new Page(items.groups(), scan.alerts, next, !scan.full && reach == through, false);
   }
 
-  /// Where a page of visits must end, if all that it comes to first are objects of its period.
+  /// Where a page of visits must end, if it comes to many objects of its period before any file.
   long reachOfVisits(Selection period, long fromStamp) {
-    SegmentSeries.View<AlertHead> view = series.view();
-    boolean isBroad =
-        segmentsFrom(view, fromStamp).stream()
-            .limit(MOST_OBJECTS)
-            .map(Segment::id)
-            .allMatch(
-                id ->
-                    id.isArchived()
-                        && (id.mayOverlap(period) || id.object().times().runs().isEmpty()));
-    return isBroad ? reachOf(view, fromStamp) : Long.MAX_VALUE;
+    return segmentsFrom(series.view(), fromStamp).stream()
+        .map(Segment::id)
+        .takeWhile(SegmentId::isArchived)
+        .filter(id -> id.mayOverlap(period))
+        .skip(MOST_OBJECTS - 1)
+        .mapToLong(SegmentId::lastStamp)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   List<Hours> timesOfObjects(long fromStamp, long throughStamp) {
@@ -264,6 +266,7 @@ public final class AlertLog {
         .map(Segment::id)
         .filter(id -> id.isArchived() && id.afterStamp() < throughStamp)
         .map(id -> id.object().times())
+        .distinct()
         .toList();
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// The file form of [AlertRecords]: the records, then each list, which the [SegmentDirectory]
@@ -104,9 +105,11 @@ final class AlertSegment implements AlertRecords {
     return offsets;
   }
 
-  /// Adds the periods outside which [#list] gives nothing for a selection.
-  void addVisitTimesTo(Hours.Builder times) throws IOException {
-    for (SegmentDirectory.Extent list : lists().values()) {
+  /// Adds the periods outside which [#list] gives nothing of some lists for a selection.
+  void addVisitTimesTo(Hours.Builder times, Predicate<String> names) throws IOException {
+    Map<String, SegmentDirectory.Extent> lists = lists();
+    lists.keySet().removeIf(names.negate());
+    for (SegmentDirectory.Extent list : lists.values()) {
       for (ByteReader in = list.read(file); in.hasMore(); in.skip(in.count())) {
         VisitFilter.addPeriodTo(times, in);
       }

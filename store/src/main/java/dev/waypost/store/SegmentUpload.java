@@ -8,7 +8,11 @@ import java.io.IOException;
 /// to know to pass over the object.
 final class SegmentUpload {
   private final Hours.Builder times = new Hours.Builder();
+  private final Hours.Builder corrected = new Hours.Builder();
   private boolean amends;
+
+  /// Such a segment shows that no node of release 0.5.0 is left to read the manifest.
+  private boolean isIndexed;
 
   private SegmentUpload() {}
 
@@ -21,8 +25,9 @@ final class SegmentUpload {
         file,
         segment.kind() == SegmentId.Kind.POSITIONS ? notes::addPositions : notes::addAlerts);
     Hours times = notes.times.build(segment.lastStamp() / 1000);
-    return segment.with(
-        new Archived(place, upload, file.pageCount() * PageReader.PAGE_BYTES, times, notes.amends));
+    Hours corrected = notes.isIndexed ? notes.corrected.build(segment.lastStamp() / 1000) : times;
+    long sizeBytes = file.pageCount() * PageReader.PAGE_BYTES;
+    return segment.with(new Archived(place, upload, sizeBytes, times, corrected, notes.amends));
   }
 
   /// @param segment as [#describe] gave it
@@ -70,7 +75,9 @@ final class SegmentUpload {
 
   private boolean addAlerts(Pack.Part part) throws IOException {
     var records = new AlertSegment(part.pages(), part.afterStamp());
-    records.addVisitTimesTo(times);
+    records.addVisitTimesTo(times, _ -> true);
+    records.addVisitTimesTo(corrected, list -> list.startsWith(AlertRecords.correctionsOf("")));
+    isIndexed |= records.isIndexed();
     amends |= !records.amendedOperators().isEmpty();
     return true;
   }

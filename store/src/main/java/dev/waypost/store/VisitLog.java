@@ -158,7 +158,7 @@ public final class VisitLog {
   }
 
   /// For archived segments alone. A correction covers the times of all its visit's versions, so
-  /// only an object that shares an hour with these can correct their visits.
+  /// only an object whose corrections share an hour with these can correct their visits.
   private void scanObjects(
       Selection selection,
       SlotRange slots,
@@ -172,7 +172,7 @@ public final class VisitLog {
             selection,
             from.stamp(),
             Long.MAX_VALUE,
-            id -> !id.isArchived() || times.stream().anyMatch(id.object().times()::overlap));
+            id -> !id.isArchived() || times.stream().anyMatch(id.object().corrected()::overlap));
     scan(selection, slots, from, throughStamp, overlay, taker);
   }
 
@@ -318,7 +318,7 @@ public final class VisitLog {
         };
     log.forEachPart(
         fromStamp,
-        Wanted.visits(period, list).before(throughStamp).among(segments),
+        Wanted.corrections(period, list).before(throughStamp).among(segments),
         records ->
             records.afterStamp() < throughStamp
                 && records.forEach(

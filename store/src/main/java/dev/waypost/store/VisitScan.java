@@ -53,7 +53,8 @@ final class VisitScan implements AlertRecords.Visitor {
       return false;
     }
     group.wrap(record.bytes(), 0, record.bytes().length).next();
-    if (key != null && Arrays.mismatch(key, record.bytes()) < key.length) {
+    if ((key != null && Arrays.mismatch(key, record.bytes()) < key.length)
+        || !slots.contains(group.slot())) {
       return true;
     }
     if (group.isAttachment()) {
@@ -101,7 +102,6 @@ final class VisitScan implements AlertRecords.Visitor {
 
   private boolean offer(Correction first, AlertRecords.Stored record, int number) {
     return !logged.picks(first.visit())
-        || !slots.contains(group.slot())
         || taker.take(
             overlay.newest(first),
             new AlertPlace(record.stamp(), record.group(), Holes.STAYS.placeOf(record, number)));

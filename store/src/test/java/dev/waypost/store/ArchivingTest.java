@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
@@ -480,7 +481,6 @@ class ArchivingTest {
   }
 
   @Test
-  @KnownBug("archive-is-read-whole")
   void aPageOfVisitsLooksIntoFewObjects() throws IOException {
     addManySegments();
     archive();
@@ -507,6 +507,31 @@ class ArchivingTest {
     assertThat(all).isEqualTo(visits);
   }
 
+  @Test
+  void aPeriodThatBeginsAmidTheArchiveIsReadInPagesWithItsLaterCorrections() throws IOException {
+    addManySegments(2 * HOUR);
+    List<Visit> logged = visitsOf(owner, ACME);
+    Selection period = ACME.between(logged.get(logged.size() / 2).endMillis(), Long.MAX_VALUE);
+    Visit removed = visitsOf(owner, period).getFirst();
+    var removal = new ByteWriter();
+    Correction.first(Correction.Kind.STANDS, "acme", removed)
+        .next(Correction.Kind.REMOVED, removed)
+        .writeTo(removal);
+    new Traffic.Entry(owner.lastStamp() + 1, new byte[0], removal.toByteArray())
+        .appendUnderCurrentRules(owner);
+    owner.cut();
+    save(owner);
+    List<Visit> visits = visitsOf(owner, period);
+    ShardHistory fresh = open("fresh", Manifest.fromBytes(archive().toBytes()));
+
+    var page =
+        fresh.visits().read(period, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100_000);
+
+    assertThat(page.next()).isNotNull();
+    assertThat(bucket.touched).hasSize(AlertLog.MOST_OBJECTS + 1);
+    assertThat(visitsOf(fresh, period)).isEqualTo(visits).doesNotContain(removed);
+  }
+
   /// The last try of a look-up reads like this. Other devices' wrong clocks have those times too.
   @Test
   @KnownBug("archive-is-read-whole")
@@ -525,7 +550,7 @@ class ArchivingTest {
     owner.setPacking(new Packing(1, Long.MAX_VALUE));
     for (int i = 0; i < 3 * AlertLog.MOST_OBJECTS; i++) {
       traffic.pause(pauseMillis);
-      traffic.entries(20).forEach(entry -> entry.appendTo(owner));
+      traffic.entries(20).forEach(entry -> entry.appendUnderCurrentRules(owner));
       owner.cut();
     }
     save(owner);
@@ -576,9 +601,12 @@ class ArchivingTest {
 
   private static List<Visit> visitsOf(ShardHistory history, Selection selection)
       throws IOException {
-    return history
-        .visits()
-        .read(selection, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100_000)
-        .visits();
+    List<Visit> visits = new ArrayList<>();
+    for (AlertPlace next = AlertPlace.START; next != null; ) {
+      var page = history.visits().read(selection, SlotRange.ALL, next, Long.MAX_VALUE, 100_000);
+      visits.addAll(page.visits());
+      next = page.next();
+    }
+    return visits;
   }
 }

@@ -17,6 +17,7 @@ import dev.waypost.model.SlotRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -31,6 +32,15 @@ final class Traffic {
     void appendTo(ShardHistory history) {
       history.append(
           stamp, new PositionBatch().decode(rows, 0, rows.length), groups, groups.length);
+    }
+
+    void appendUnderCurrentRules(ShardHistory history) {
+      history.append(
+          stamp,
+          new PositionBatch().decode(rows, 0, rows.length),
+          groups,
+          groups.length,
+          new ShardHistory.Context(0, 0, List.of(), List.of(), Map.of()));
     }
   }
 

@@ -24,7 +24,9 @@ public final class StoreProxy implements Closeable {
     /// The store carries the request out, and the client gets a 500.
     LOSES_ANSWER,
     FAILS_CONDITION,
-    IS_DOWN
+    IS_DOWN,
+    /// With a reason, and before the body if the client offers that.
+    DENIES
   }
 
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
@@ -69,10 +71,14 @@ public final class StoreProxy implements Closeable {
       while (head.indexOf("\r\n\r\n", Math.max(0, head.length() - 4)) < 0) {
         head.append((char) in.readUnsignedByte());
       }
+      Fault fault = faults.apply(head.toString());
       if (head.indexOf("100-continue") >= 0) {
+        if (fault == Fault.DENIES) {
+          deny(client);
+          return fault;
+        }
         send(client, "HTTP/1.1 100 Continue\r\n\r\n");
       }
-      Fault fault = faults.apply(head.toString());
       if (fault == Fault.STOPS_READING) {
         Thread.sleep(Long.MAX_VALUE);
       }
@@ -85,6 +91,7 @@ public final class StoreProxy implements Closeable {
       switch (fault) {
         case FAILS_CONDITION -> refuse(client, 412);
         case IS_DOWN -> refuse(client, 503);
+        case DENIES -> deny(client);
         case LOSES_ANSWER -> {
           ask(request);
           refuse(client, 500);
@@ -109,6 +116,11 @@ public final class StoreProxy implements Closeable {
 
   private static void refuse(Socket client, int status) throws IOException {
     send(client, "HTTP/1.1 " + status + " Refused\r\nContent-Length: 0" + END);
+  }
+
+  private static void deny(Socket client) throws IOException {
+    String body = "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>";
+    send(client, "HTTP/1.1 403 Forbidden\r\nContent-Length: " + body.length() + END + body);
   }
 
   private static void send(Socket to, String bytes) throws IOException {
