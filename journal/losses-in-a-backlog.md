@@ -48,6 +48,6 @@ The whole of `storm` at scale 0.02 gives as many alerts as before, with no wrong
   The same trip with no loss would presumably go wrong unnamed. That was not tried.
 - Seeds 1 to 1,300 of `theEngineAgreesWithTheReferenceModel` had four mismatches, none among those that CI runs. Seeds 415 and 711 failed with this rule off too, and 711 has since been fixed.
   Seed 590 was this rule's: a repeat from just before a position with no fix passed for a gap's neighbour.
-  Of seeds 1,500 to 4,499, three still differ. Seed 2791 does so with the rule off too. Seeds 3027 and 3179 do only with it on, and 3179 has a slow shuffle with a position that has no fix. Which side is right there is not known.
+  Of seeds 1,500 to 4,499, three still differ. [None was this rule's fault](bugs/five-seeds-of-the-simulation.md).
 - In seed 1074 only one exit's noise differed, by a metre, and I took that for harmless. It was a fault of this rule, seven minutes earlier. A straggler made the search leave a held position out of the line for a moment, and the gap round it passed for a loss whose wait was over.
   A gap is now no loss while any held run lies in it.

@@ -43,15 +43,9 @@ class HiddenGapTest {
   /// The truck stands, and then drives off. One live position parts each of three gaps from the
   /// next, and all their backlogs come late.
   @Test
-  @KnownBug("two-gaps-become-the-usual-interval")
   void twoGapsInARowDoNotHideAThird() {
     Trip trip = Trip.nearA();
-    trip.stepMillis = 1_000;
-    List<Position> track =
-        IntStream.range(0, 90)
-            .mapToObj(i -> Trip.OUT.east(i * 7 % 5 + 15.0 * Math.max(0, i - 58)))
-            .map(place -> Trip.withoutSeq(trip.record(place, 1).getFirst()))
-            .toList();
+    List<Position> track = standAndDriveOff(trip);
     trip.live(track.subList(0, 28)).live(track.subList(34, 35));
     trip.seconds(13).send(track.subList(28, 34)).live(track.subList(48, 49));
     trip.seconds(4).send(track.subList(35, 48)).live(track.subList(56, 60));
@@ -59,6 +53,27 @@ class HiddenGapTest {
     trip.live(track.subList(61, 90)).seconds(120);
     assertThat(trip.engine.outcome().guesses()).isEmpty();
     assertThat(trip.count(Counter.RESTARTS)).isZero();
+  }
+
+  @Test
+  @KnownBug("two-gaps-become-the-usual-interval")
+  void norDoTwoWhoseBacklogsComeOnlyAfterTheThird() {
+    Trip trip = Trip.nearA();
+    List<Position> track = standAndDriveOff(trip);
+    trip.live(track.subList(0, 28)).live(track.subList(34, 35));
+    trip.live(track.subList(48, 49)).live(track.subList(56, 60));
+    trip.seconds(1).send(Trip.join(track.subList(49, 56), track.subList(60, 61)));
+    trip.live(track.subList(61, 90)).send(track.subList(28, 34)).send(track.subList(35, 48));
+    assertThat(trip.seconds(120).engine.outcome().guesses()).isEmpty();
+    assertThat(trip.count(Counter.RESTARTS)).isZero();
+  }
+
+  private static List<Position> standAndDriveOff(Trip trip) {
+    trip.stepMillis = 1_000;
+    return IntStream.range(0, 90)
+        .mapToObj(i -> Trip.OUT.east(i * 7 % 5 + 15.0 * Math.max(0, i - 58)))
+        .map(place -> Trip.withoutSeq(trip.record(place, 1).getFirst()))
+        .toList();
   }
 
   /// A position comes each second. Every tenth is timed just before the last, at a skipped number.

@@ -75,6 +75,18 @@ final class ReferenceLateVisits {
     lost.getLast().expiresAt = small ? now + 60 : Integer.MAX_VALUE;
   }
 
+  /// For a straggler that has been mended and began no visit. Its gap is not read, unless other
+  /// late positions are kept. How the device stood before it may be out of date after other
+  /// mendings, and show a visit that never was.
+  void forgetIfOnlyFor(Heard straggler) {
+    if (lost.stream().anyMatch(gap -> !gap.filled && !gap.backlog.isEmpty())) {
+      return;
+    }
+    for (Lost gap : lost) {
+      gap.filled |= gap.missing() == 1 && index(gap.after) + 1 == index(straggler);
+    }
+  }
+
   void follow(Heard heard) {
     for (Lost outage : lost.stream().filter(ReferenceLateVisits::awaitsFollowing).toList()) {
       if (outage.following.isEmpty()

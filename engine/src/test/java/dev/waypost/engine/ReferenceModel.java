@@ -223,9 +223,16 @@ final class ReferenceModel {
     taken.put(straggler.arrival.index(), straggler);
     long from = beforeGaps.floorKey(straggler.arrival.index());
     ReferenceModel twin = twins.get().copyAll(beforeGaps.get(from));
+    boolean edited = twin.pairs.isBehind();
     taken.tailMap(from, false).values().forEach(twin::take);
     beforeGaps.tailMap(from).clear();
     beforeGaps.putAll(twin.beforeGaps);
+    if (!due.wasReported()
+        && !edited
+        && waiting.isEmpty()
+        && !twin.mayHaveEnteredBy(straggler, alerts())) {
+      late.forgetIfOnlyFor(straggler);
+    }
     correctedUpTo = due.changesVisits() ? last.arrival.index() : correctedUpTo;
     pairs.takeOver(
         twin.pairs,
@@ -238,6 +245,16 @@ final class ReferenceModel {
     last = twin.last;
     System.arraycopy(twin.track, 0, track, 0, track.length);
     quiet = false;
+  }
+
+  private boolean mayHaveEnteredBy(Heard heard, List<Alert> known) {
+    return hasSuspectBy(heard.arrival.index())
+        || pairs.borderline.firstEntering() <= heard.arrival.index()
+        || alerts().stream()
+            .filter(alert -> !known.contains(alert))
+            .anyMatch(
+                alert ->
+                    alert.type() == Alert.Type.ENTER && alert.timeMillis() <= heard.timeMillis());
   }
 
   private ReferenceModel copyAll(ReferenceModel other) {

@@ -139,6 +139,26 @@ class SimulationTest {
   }
 
   @Test
+  void aStragglerInAHoleDoesNotReorderTheHeldPositions() {
+    compareWithModel(3_179);
+  }
+
+  @Test
+  void retriesFromBothSidesOfAWrapAreNotThePresent() {
+    compareWithModel(2_791);
+  }
+
+  @Test
+  void aSmallGapAfterAWildTimeAndPositionsWithNoFixIsNoOutage() {
+    forEach(LongStream.of(415, 5_647), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aMendedStragglerShowsNoVisitThatTheWholeTrackLacks() {
+    forEach(LongStream.of(3_027, 4_922), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void aStragglerBeginsNoEpoch() {
     forEach(
         LongStream.of(781_947, 782_413, 5_002_117, 5_004_841), SimulationTest::compareWithModel);

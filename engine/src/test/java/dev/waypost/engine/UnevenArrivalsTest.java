@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.engine.tick.Delay;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +43,6 @@ class UnevenArrivalsTest {
   }
 
   @Test
-  @KnownBug("retried-rows-are-named-as-another-clock")
   void norDoesARequestThatComesAgainBeforeAnOutage() {
     sendAt(4_400, 0, 576, 561, 540, 513, 488).sendAt(5_200, 5, 460).sendAt(8_200, 6, 435);
     sendAt(8_400, 7, 405, 377).sendAt(9_200, 9, 353).sendAt(10_600, 7, 405, 377);

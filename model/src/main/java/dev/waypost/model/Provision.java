@@ -129,6 +129,24 @@ public enum Provision {
   /// A few positions that are missing between two of a backlog are a small gap.
   LOSSES_ARE_SMALL_GAPS(Rules.V6),
 
+  /// Positions that keep step with both sides of a hole are late, whatever else is held.
+  STRAGGLERS_IN_STEP_NEED_NO_SEARCH(Rules.V6),
+
+  /// A straggler that is mended can give a late visit only by an enter that the log lacks.
+  ONLY_NEW_ENTERS_ARE_LATE_VISITS(Rules.V6),
+
+  /// A wild time at the front is forgotten as soon as held positions show it up.
+  A_WILD_FRONT_IS_FORGOTTEN_FIRST(Rules.V6),
+
+  /// Retries from both sides of a counter's wrap are as shuffled as any others.
+  RETRIES_GO_BACK_ACROSS_A_WRAP(Rules.V6),
+
+  /// With no `seq`, places do not show a run to be new while a look-up can tell.
+  LOOK_UPS_OUTRANK_PLACES(Rules.V6),
+
+  /// With no `seq`, a step that late positions fill was no interval.
+  FILLED_GAPS_ARE_NO_INTERVALS(Rules.V6),
+
   /// A position that keeps step up to a device's first is a straggler, and begins no new count.
   FIRST_POSITIONS_MAY_STRAGGLE(Rules.V6),
 

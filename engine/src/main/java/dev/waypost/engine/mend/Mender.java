@@ -24,6 +24,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.CloseCall;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Mending.Stay;
+import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +44,7 @@ public final class Mender {
   private final Twin logged;
   private final Twin timely;
 
-  /// Whether that one has had a tentative enter at the straggler, or before.
+  /// Whether that one has a tentative enter at the straggler, or before.
   private boolean mayHaveEntered;
 
   private final SmallGaps smallGaps;
@@ -123,8 +124,10 @@ public final class Mender {
   }
 
   private boolean beginsNoVisit(Fix straggler) {
+    List<Alert> known =
+        world.has(Provision.ONLY_NEW_ENTERS_ARE_LATE_VISITS) ? logged.alerts() : List.of();
     return !mayHaveEntered
-        && !timely.hasEnteredBy(straggler.mark())
+        && !timely.hasEnteredBy(straggler.mark(), known)
         && straggler.compareTo(timely.device.believedMark()) < 0;
   }
 
@@ -232,6 +235,7 @@ public final class Mender {
           || !timely.take(device, step)) {
         return false;
       }
+      mayHaveEntered &= !world.has(Provision.ONLY_NEW_ENTERS_ARE_LATE_VISITS);
       mayHaveEntered |= Borderline.mayEnterBy(timely.device, straggler);
     }
     long silence = Math.max(0, device.now() - device.heardAt());

@@ -85,11 +85,12 @@ final class Twin {
             && !edits.planInPlace(device, view).changes().isEmpty());
   }
 
-  /// Whether it has had an enter at a mark, or before.
-  boolean hasEnteredBy(Mark mark) {
+  /// Whether it has had an enter at a mark, or before, besides the `known` alerts.
+  boolean hasEnteredBy(Mark mark, List<Alert> known) {
     for (Alert alert : alerts()) {
       if (alert.type() == Alert.Type.ENTER
-          && Mark.compare(alert.epoch(), alert.seq(), mark.epoch(), mark.seq()) <= 0) {
+          && Mark.compare(alert.epoch(), alert.seq(), mark.epoch(), mark.seq()) <= 0
+          && !known.contains(alert)) {
         return true;
       }
     }

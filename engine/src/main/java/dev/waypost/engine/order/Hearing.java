@@ -3,6 +3,7 @@ package dev.waypost.engine.order;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Ledger;
+import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
@@ -197,10 +198,16 @@ final class Hearing {
                 .count()
             <= (device.follows(Provision.STRAYS_BEGIN_NO_EPOCH) ? 1 : 0);
     return IntStream.range(1, steps.size())
-            .filter(i -> steps.get(i).firstSeq < steps.get(i - 1).firstSeq)
+            .filter(i -> countsBack(device, steps.get(i - 1), steps.get(i)))
             .filter(i -> steps.get(i).fromMillis < steps.get(i - 1).fromMillis)
             .count()
         > (steps.getFirst().byTime ? steps.size() - 2 : seen ? 0 : 1);
+  }
+
+  private static boolean countsBack(Device device, Run before, Run step) {
+    return step.firstSeq < before.firstSeq
+        || (device.follows(Provision.RETRIES_GO_BACK_ACROSS_A_WRAP)
+            && Habits.rhythm(device).link(step, before).kind() == Link.Kind.ROLLS_OVER);
   }
 
   /// Whether each is further from the last place, by no more than twice their mean stride.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.order.Placement.Slot;
 import dev.waypost.engine.sequence.Fix;
+import dev.waypost.engine.sequence.Intervals;
 import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Outage;
@@ -124,6 +125,11 @@ final class Past {
       boolean mayGoOn = arriving != null && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS;
       boolean plain =
           !doubted && (arePlain(ledger.front(), runs, costs) || areAllPlain(ledger, costs));
+      if (!plain
+          && world.has(Provision.A_WILD_FRONT_IS_FORGOTTEN_FIRST)
+          && WildTimes.forgetFront(ledger, costs)) {
+        continue;
+      }
       if (LiveOrder.mayHold(world, ledger) && (!plain || costs.leavesOurTime(ledger.held.last()))) {
         List<Run> live = lineUpLive(device, ledger, now, mayGoOn ? arriving : null, costs);
         if (live != null) {
@@ -781,6 +787,7 @@ final class Past {
     Slot hole = own == null ? found : own;
     new Guesswork(world).checkLate(device, ledger, run, hole.before, requireNonNull(hole.after));
     ledger.unheard.endAt(run);
+    unlearnStep(device, run, hole);
     if (run.follows != Run.NOWHERE && !isPlain(hole, costs(device, ledger))) {
       ledger.wary = Recent.MOST; // Only their hashes would show copies of these.
     }
@@ -788,6 +795,27 @@ final class Past {
     countLate(device, run);
     if (!lateVisits.collect(device, run, hole.before, requireNonNull(hole.after))) {
       spend(ledger, run);
+    }
+  }
+
+  /// With no `seq` each step counts as an interval, and two long ones in a row would hide a third.
+  /// A run that lies in one shows the device's true interval there.
+  private void unlearnStep(Device device, Run run, Slot hole) {
+    Run after = requireNonNull(hole.after);
+    if (run.byTime
+        && hole.before != null
+        && mayLieBetween(hole.before, run, after)
+        && world.has(Provision.FILLED_GAPS_ARE_NO_INTERVALS)) {
+      long ownMillis =
+          run.size > 1
+              ? run.intervalMillis()
+              : Math.min(run.fromMillis - hole.before.toMillis, after.fromMillis - run.toMillis);
+      device.setIntervals(
+          Intervals.replace(
+              device.intervals(),
+              device.timeMillis() - after.fromMillis,
+              after.fromMillis - hole.before.toMillis,
+              ownMillis));
     }
   }
 

@@ -58,6 +58,11 @@ final class Stragglers {
   ///
   /// @param alone whether nothing else has come with it
   static @Nullable Slot sureHoleOf(Ledger ledger, Run run, Costs costs, boolean alone) {
+    Slot inStep =
+        ledger.held.count() > 1 ? holeInStepWith(ledger.judged, run, costs.rhythm()) : null;
+    if (inStep != null) {
+      return inStep;
+    }
     Slot hole = holeOf(ledger, run, costs);
     if (!wasStored(run, costs)) {
       return hole != null
@@ -78,6 +83,20 @@ final class Stragglers {
             && !Times.isWild(first.fromMillis, run.toMillis)
             && ledger.judged.stream().allMatch(judged -> judged.fromMillis > run.toMillis);
     return hole == null && earliest ? new Slot(null, first) : hole;
+  }
+
+  /// The remembered hole with both sides of which a run's counter and clock keep step. Left among
+  /// the held runs, it would have a search put those in another order.
+  private static @Nullable Slot holeInStepWith(List<Run> judged, Run run, Rhythm rhythm) {
+    for (int i = judged.size() - 1; i > 0 && run.toMillis < judged.get(i).fromMillis; i--) {
+      if (judged.get(i).outage != 0
+          && Trail.areInStep(judged.get(i - 1), run, rhythm)
+          && Trail.areInStep(run, judged.get(i), rhythm)
+          && rhythm.rules().has(Provision.STRAGGLERS_IN_STEP_NEED_NO_SEARCH)) {
+        return new Slot(judged.get(i - 1), judged.get(i));
+      }
+    }
+    return null;
   }
 
   private static boolean countsOnFromHeld(Ledger ledger, Run run, Rhythm rhythm) {

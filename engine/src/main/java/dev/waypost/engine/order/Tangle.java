@@ -267,12 +267,20 @@ final class Tangle {
       boolean tied = stop.isNear() || (i + 1 < stops.size() && stops.get(i + 1).isNear());
       for (int k = 0; k < leg.size() && !leg.isJudged(); k++) {
         Run position = leg.parts().get(k);
-        position.seen &= !tied && originOf(position).run.seen;
+        position.seen &= (!tied || awaitsLookUp(position)) && originOf(position).run.seen;
         position.follows = k == 0 ? position.follows : leg.parts().get(k - 1).toPlace;
         inOrder.add(position);
       }
     }
     join(inOrder, (run, next) -> next.isFoundAfter(run));
+  }
+
+  /// A retry too lies a short step from the front.
+  private boolean awaitsLookUp(Run position) {
+    return position.byTime
+        && position.lookedUp == 0
+        && ledger.inquiry != null
+        && world.has(Provision.LOOK_UPS_OUTRANK_PLACES);
   }
 
   /// What the way leaves out is chained as it was.

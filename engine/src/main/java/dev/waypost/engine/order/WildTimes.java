@@ -7,6 +7,7 @@ import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.storage.Spill;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the positions whose time alone is wrong. Left as it is, such a one would pay for a step of
 /// the clock, which sound runs could then be put behind for nothing.
@@ -16,13 +17,13 @@ final class WildTimes {
   /// Dates a held one whose number and arrival agree on when it was taken, or forgets the time of
   /// one at the front. Returns whether there was any. Its row keeps the time that it was sent with.
   static boolean dateOne(Ledger ledger, Costs costs) {
-    Run front = ledger.front();
-    if (front == null || !front.isTimed() || !costs.hasArrivals() || !costs.rhythm().measured()) {
+    if (!canTell(ledger.front(), costs)) {
       return false;
     }
-    if (front.isLone() && forgetLastByHeld(ledger, costs.rhythm())) {
+    if (forgetFront(ledger, costs)) {
       return true;
     }
+    Run front = ledger.judged.getLast();
     for (Run wild : ledger.nearest()) {
       if (wild.isLone() && areFarApart(front, wild)) {
         for (Run after : ledger.held.near(wild)) {
@@ -36,6 +37,17 @@ final class WildTimes {
       }
     }
     return false;
+  }
+
+  /// Forgets the time of one at the front, and returns whether there was one.
+  static boolean forgetFront(Ledger ledger, Costs costs) {
+    return canTell(ledger.front(), costs)
+        && ledger.judged.getLast().isLone()
+        && forgetLastByHeld(ledger, costs.rhythm());
+  }
+
+  private static boolean canTell(@Nullable Run front, Costs costs) {
+    return front != null && front.isTimed() && costs.hasArrivals() && costs.rhythm().measured();
   }
 
   /// A held run counts only if its counter and its clock agree on how much is missing.

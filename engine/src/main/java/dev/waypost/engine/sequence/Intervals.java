@@ -30,6 +30,18 @@ public final class Intervals {
     return least <= spanMillis && spanMillis <= most;
   }
 
+  /// Puts another in place of the one that ended `sinceMillis` before the newest did, if that is
+  /// among them and took `millis`.
+  public static long replace(long word, long sinceMillis, long millis, long otherMillis) {
+    for (int i = 0; i < Long.SIZE / Short.SIZE; i++) {
+      int shift = i * Short.SIZE;
+      if (addUpTo(word, i, sinceMillis) && addUpTo(word >>> shift, 1, millis)) {
+        return (word & ~(0xffffL << shift)) | push(0, otherMillis) << shift;
+      }
+    }
+    return word;
+  }
+
   /// The median of the last three, or 0 until there have been four.
   public static long usualMillis(long word) {
     if (word >>> (3 * Short.SIZE) == 0) {
