@@ -4,7 +4,6 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,7 +18,6 @@ final class OperatorNumbers {
   private final Long2IntOpenHashMap numbers =
       new Long2IntOpenHashMap(16, Hash.VERY_FAST_LOAD_FACTOR);
 
-  private final LongArrayList hashes = new LongArrayList();
   private final List<String> names = new ArrayList<>();
 
   OperatorNumbers() {
@@ -43,25 +41,13 @@ final class OperatorNumbers {
   }
 
   /// Adds the operators of valid rows to a set, and returns whether any was new to it.
-  ///
-  /// Nearly always none is. That is found in a loop of its own, where the table's cache misses
-  /// overlap.
   boolean addTo(BitSet set, byte[] rows) {
-    hashes.clear();
-    for (int at = 0; at < rows.length; at = PositionCursor.endOfRow(rows, at, rows.length)) {
-      hashes.add(DeviceKey.operatorCode(rows, at));
-    }
     boolean grows = false;
-    for (int i = 0; i < hashes.size(); i++) {
-      int number = numbers.get(hashes.getLong(i));
-      grows |= number == UNKNOWN || !set.get(number);
-    }
-    for (int at = 0;
-        grows && at < rows.length;
-        at = PositionCursor.endOfRow(rows, at, rows.length)) {
+    for (int at = 0; at < rows.length; at = PositionCursor.endOfRow(rows, at, rows.length)) {
       int number = numbers.get(DeviceKey.operatorCode(rows, at));
       if (number == UNKNOWN || !set.get(number)) {
         set.set(number == UNKNOWN ? numberOf(DeviceKey.operator(rows, at)) : number);
+        grows = true;
       }
     }
     return grows;
