@@ -7,6 +7,7 @@
   - Answer "quota exceeded", which only MQTT 5 has. The message then counts as acknowledged and must not be sent again (MQTT-4.4.0-2), so a position is lost.
   - Hang up. The client sends the same message first again (MQTT-4.4.0-1, MQTT-4.6.0-1).
   - Acknowledge it. Then it must be stored, and the limit limits nothing.
+- **For clients that can keep a refused message:** One that connects by MQTT 5 with the user property `refusals=answer` gets the second answer, as it would a 429 over HTTP, and nothing waits. It is not the default, since a client that has not asked drops such a message. Only our own test client has tried it.
 - **Wrong guesses:** None.
 - **Cost:** None known.
 - **Test:** `MqttTest.aDeviceOverALimitStopsNoOtherOnItsConnection`, marked as a known bug.

@@ -9,6 +9,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.DataInputStream;
@@ -24,6 +25,7 @@ final class MqttPublisher implements AutoCloseable {
 
   String clientId = "van";
   int keepAliveSeconds;
+  final MqttProperties properties = new MqttProperties();
 
   MqttPublisher(TestNodes nodes) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), nodes.mqttPort(0));
@@ -42,6 +44,7 @@ final class MqttPublisher implements AutoCloseable {
             .protocolVersion(version)
             .clientId(clientId)
             .keepAlive(keepAliveSeconds)
+            .properties(properties)
             .username("van")
             .password(key.getBytes(UTF_8))
             .build());

@@ -15,11 +15,14 @@ import dev.waypost.server.ingest.Credit;
 import dev.waypost.testing.KnownBug;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -262,6 +265,29 @@ class MqttTest {
     int before = refusals.get();
     awaitThat(() -> refusals.get() > before + 5);
     assertIsWhole(nodes.shards.saved(), 1);
+  }
+
+  @Test
+  void aClientThatAsksIsToldOfEachRefusedMessageAndItsOthersGoOn() throws Exception {
+    nodes.shards.limited = row -> row.device().equals("new");
+    try (var gateway = new MqttPublisher(nodes)) {
+      gateway.properties.add(new MqttProperties.UserProperty("refusals", "answer"));
+      gateway.connect(key, MQTT_5);
+      var all = new ByteArrayOutputStream();
+      for (int seq = 1; seq <= 200; seq++) {
+        all.writeBytes(gateway.publication(2 * seq - 1, "positions/new", fix(seq)));
+        all.writeBytes(gateway.publication(2 * seq, "positions/known", fix(seq)));
+      }
+      gateway.write(all.toByteArray());
+
+      for (int id = 1; id <= 400; id++) {
+        ByteBuffer receipt = ByteBuffer.wrap(gateway.read());
+        assertThat(receipt.getShort()).isEqualTo((short) id);
+        assertThat(receipt.hasRemaining() ? receipt.get() : 0)
+            .isEqualTo(id % 2 == 1 ? MqttReasonCodes.PubAck.QUOTA_EXCEEDED.byteValue() : 0);
+      }
+    }
+    assertIsWhole(nodes.shards.saved().stream().distinct().toList(), 200);
   }
 
   /// Nothing is acknowledged at QoS 0, so nothing has to wait for what is refused.

@@ -13,6 +13,8 @@ import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -36,8 +38,10 @@ final class MqttBatch {
   /// Rows that are saved together.
   ///
   /// @param awaited the numbers of those whose sender has kept a copy, and awaits an
-  ///   acknowledgement
-  record Part(PositionWriter rows, BitSet awaited) {
+  ///   acknowledgement that can only say that they are saved
+  /// @param first the number of the publication that the first row is of
+  /// @param ends for that publication and those after it, how many rows there are up to its last
+  record Part(PositionWriter rows, BitSet awaited, int first, IntList ends) {
     boolean isAllAwaited() {
       return awaited.cardinality() == rows.rows();
     }
@@ -49,11 +53,20 @@ final class MqttBatch {
   private final PositionOptions options;
   private final WayIn way;
   private final BitSet malformed = new BitSet();
+  private final BitSet overLimit = new BitSet();
+  private final boolean answersRefusals;
   private int next;
   private @Nullable MessageReader reading;
 
-  /// `bytes` is what the publications took on the wire.
-  MqttBatch(List<Publication> publications, int bytes, Caller caller, WayIn way) {
+  /// @param bytes what the publications took on the wire
+  /// @param answersRefusals whether the client has asked to be told of a limit, and not to wait
+  MqttBatch(
+      List<Publication> publications,
+      int bytes,
+      Caller caller,
+      WayIn way,
+      boolean answersRefusals) {
+    this.answersRefusals = answersRefusals;
     this.publications = publications;
     partBytes = bytes + bytes / 2;
     operator = caller.operator();
@@ -61,14 +74,12 @@ final class MqttBatch {
     this.way = way;
   }
 
-  /// MQTT 5 tells the client of a malformed payload. Earlier versions have no place for that.
-  static MqttMessage receipt(MqttMessageType type, int packetId, boolean malformed) {
-    byte reason =
-        (malformed ? MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID : MqttReasonCodes.PubAck.SUCCESS)
-            .byteValue();
+  /// Versions before MQTT 5 have no place for the reason.
+  static MqttMessage receipt(MqttMessageType type, int packetId, MqttReasonCodes.PubAck reason) {
     return new MqttMessage(
         new MqttFixedHeader(type, false, MqttQoS.AT_MOST_ONCE, false, 0),
-        new MqttPubReplyMessageVariableHeader(packetId, reason, MqttProperties.NO_PROPERTIES));
+        new MqttPubReplyMessageVariableHeader(
+            packetId, reason.byteValue(), MqttProperties.NO_PROPERTIES));
   }
 
   /// The most that it holds besides the publications: one's text, and a part in a growing buffer.
@@ -79,20 +90,50 @@ final class MqttBatch {
   /// Takes too long for an event loop.
   Part nextPart() {
     var rows = new PositionWriter(partBytes / 2);
-    var awaited = new BitSet();
+    var part = new Part(rows, new BitSet(), next, new IntArrayList());
     while (!isRead() && rows.size() < partBytes) {
       if (reading == null) {
         reading = open(next);
       }
       int before = rows.rows();
       boolean more = reading != null && reading.fill(rows, partBytes);
-      awaited.set(before, rows.rows(), publications.get(next).qos() != MqttQoS.AT_MOST_ONCE);
+      part.awaited().set(before, rows.rows(), !answersRefusals && isAnswered(next));
+      part.ends().size(next - part.first());
+      part.ends().add(rows.rows());
       if (!more) {
         reading = null;
         next++;
       }
     }
-    return new Part(rows, awaited);
+    return part;
+  }
+
+  /// Notes the rows of a part that a limit has refused, and returns how many nobody is told of.
+  int onLeftOut(Part part, BitSet rows) {
+    int untold = 0;
+    for (int i = 0, from = 0; i < part.ends().size() && !rows.isEmpty(); i++) {
+      int refused = rows.get(from, part.ends().getInt(i)).cardinality();
+      from = part.ends().getInt(i);
+      if (!isAnswered(part.first() + i)) {
+        untold += refused;
+      } else if (refused > 0) {
+        overLimit.set(part.first() + i);
+      }
+    }
+    return untold;
+  }
+
+  private boolean isAnswered(int index) {
+    return publications.get(index).qos() != MqttQoS.AT_MOST_ONCE;
+  }
+
+  private MqttReasonCodes.PubAck reasonFor(int index) {
+    if (overLimit.get(index)) {
+      return MqttReasonCodes.PubAck.QUOTA_EXCEEDED;
+    }
+    return malformed.get(index)
+        ? MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID
+        : MqttReasonCodes.PubAck.SUCCESS;
   }
 
   /// Completes once its malformed messages so far may be acknowledged.
@@ -109,8 +150,8 @@ final class MqttBatch {
     for (int i = 0; i < publications.size(); i++) {
       int id = publications.get(i).packetId();
       switch (publications.get(i).qos()) {
-        case AT_LEAST_ONCE -> receipts.add(receipt(MqttMessageType.PUBACK, id, malformed.get(i)));
-        case EXACTLY_ONCE -> receipts.add(receipt(MqttMessageType.PUBREC, id, malformed.get(i)));
+        case AT_LEAST_ONCE -> receipts.add(receipt(MqttMessageType.PUBACK, id, reasonFor(i)));
+        case EXACTLY_ONCE -> receipts.add(receipt(MqttMessageType.PUBREC, id, reasonFor(i)));
         default -> {}
       }
     }

@@ -55,6 +55,7 @@ final class MqttPublications {
   private final Channel channel;
   private final Connection connection;
   private final Caller caller;
+  private final boolean answersRefusals;
   private final Executor parsers;
   private final MqttSaver saver;
   private final Queue<MqttTurn> gathering = new ArrayDeque<>();
@@ -88,7 +89,14 @@ final class MqttPublications {
 
   private boolean givenUp;
 
-  MqttPublications(MqttService.Parts parts, Channel channel, Connection connection, Caller caller) {
+  /// @param answersRefusals see [MqttBatch]
+  MqttPublications(
+      MqttService.Parts parts,
+      Channel channel,
+      Connection connection,
+      Caller caller,
+      boolean answersRefusals) {
+    this.answersRefusals = answersRefusals;
     this.parts = parts;
     this.channel = channel;
     this.connection = connection;
@@ -220,7 +228,7 @@ final class MqttPublications {
     }
     gatheredBytes -= bytes;
     gatheredPublications -= publications.size();
-    var batch = new MqttBatch(publications, bytes, caller, parts.way());
+    var batch = new MqttBatch(publications, bytes, caller, parts.way(), answersRefusals);
     var room = new CompletableFuture<Boolean>();
     forSave.begin();
     working =
@@ -269,8 +277,8 @@ final class MqttPublications {
         leftOut -> {
           limited = false;
           forSave.end();
-          parts.way().saved(part.rows() - leftOut);
-          parts.way().lost(leftOut);
+          parts.way().saved(part.rows() - leftOut.cardinality());
+          parts.way().lost(batch.onLeftOut(part.part(), leftOut));
           if (batch.isRead()) {
             acknowledge(batch);
           } else {

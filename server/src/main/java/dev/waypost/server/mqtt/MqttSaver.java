@@ -3,6 +3,7 @@ package dev.waypost.server.mqtt;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.problem.Problem;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -10,13 +11,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /// Saves one connection's rows, and goes device by device once a limit refuses some. A refused
-/// device whose rows are all of QoS 0 is left out: nobody sends such rows again, so waiting for it
-/// would cost all others theirs. Any other is tried again, without those that are saved. For one
-/// attempt at a time.
+/// device with no rows that are awaited is left out: nobody sends those of QoS 0 again, so waiting
+/// for it would cost all others theirs. Any other is tried again, without those that are saved. For
+/// one attempt at a time.
 final class MqttSaver {
   private record Device(String operator, String id) {}
 
@@ -46,25 +46,29 @@ final class MqttSaver {
       apart = expectRefusals && !part.isAllAwaited();
     }
 
+    MqttBatch.Part part() {
+      return part;
+    }
+
     int rows() {
       return part.rows().rows();
     }
 
-    /// Gives how many rows were left out. After a failure it may be called again.
-    CompletableFuture<Integer> attempt() {
+    /// Gives the numbers of the rows that were left out. After a failure it may be called again.
+    CompletableFuture<BitSet> attempt() {
       if (rows() == 0) {
-        return CompletableFuture.completedFuture(0);
+        return CompletableFuture.completedFuture(new BitSet(0));
       }
       CompletableFuture<Boolean> whole =
           apart ? CompletableFuture.completedFuture(false) : unlessRefused(part.rows());
       return whole.thenCompose(
           taken ->
               taken
-                  ? CompletableFuture.completedFuture(0)
+                  ? CompletableFuture.completedFuture(new BitSet(0))
                   : whole.thenComposeAsync(_ -> byDevice(), parsers));
     }
 
-    private CompletableFuture<Integer> byDevice() {
+    private CompletableFuture<BitSet> byDevice() {
       apart = true;
       Map<Device, PositionWriter> devices = new LinkedHashMap<>();
       Set<Device> awaited = new HashSet<>();
@@ -79,32 +83,31 @@ final class MqttSaver {
           awaited.add(device);
         }
       }
-      var leftOut = new AtomicInteger();
       return CompletableFuture.allOf(
               devices.entrySet().stream()
-                  .map(
-                      its ->
-                          save(its.getKey(), its.getValue(), awaited.contains(its.getKey()))
-                              .thenAccept(leftOut::addAndGet))
+                  .map(its -> save(its.getKey(), its.getValue(), awaited.contains(its.getKey())))
                   .toArray(CompletableFuture[]::new))
-          .thenApply(
-              _ -> {
-                expectRefusals = leftOut.get() > 0;
-                return leftOut.get();
+          .thenApplyAsync(_ -> leftOut(), parsers);
+    }
+
+    private CompletableFuture<Void> save(Device device, PositionWriter rows, boolean awaited) {
+      return (awaited ? ingest.apply(rows).thenApply(_ -> true) : unlessRefused(rows))
+          .thenAccept(
+              taken -> {
+                if (taken) {
+                  saved.add(device);
+                }
               });
     }
 
-    /// Gives how many rows were left out.
-    private CompletableFuture<Integer> save(Device device, PositionWriter rows, boolean awaited) {
-      return (awaited ? ingest.apply(rows).thenApply(_ -> true) : unlessRefused(rows))
-          .thenApply(
-              taken -> {
-                if (!taken) {
-                  return rows.rows();
-                }
-                saved.add(device);
-                return 0;
-              });
+    private BitSet leftOut() {
+      var leftOut = new BitSet();
+      PositionCursor row = part.rows().cursor();
+      for (int i = 0; row.next(); i++) {
+        leftOut.set(i, !saved.contains(new Device(row.operator(), row.device())));
+      }
+      expectRefusals = !leftOut.isEmpty();
+      return leftOut;
     }
   }
 

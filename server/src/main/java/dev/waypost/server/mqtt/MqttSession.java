@@ -221,6 +221,17 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
     return connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
   }
 
+  /// A client must ask, since "quota exceeded" ends a message, and most would then drop it.
+  private static boolean wantsRefusalsAnswered(MqttConnectMessage connect) {
+    var asking = new MqttProperties.StringPair("refusals", "answer");
+    return connect
+        .variableHeader()
+        .properties()
+        .getProperties(MqttProperties.USER_PROPERTY)
+        .stream()
+        .anyMatch(property -> asking.equals(property.value()));
+  }
+
   /// MQTT 3.1 has no flag for it, and only MQTT 5 has a client refuse a session.
   private boolean resumes(MqttConnectMessage connect, MqttClients.Client client) {
     if (connect.variableHeader().isCleanSession() || client.id().isEmpty()) {
@@ -278,7 +289,7 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
       }
       case PUBREL -> {
         int id = ((MqttMessageIdVariableHeader) packet.variableHeader()).messageId();
-        reply(MqttBatch.receipt(MqttMessageType.PUBCOMP, id, false));
+        reply(MqttBatch.receipt(MqttMessageType.PUBCOMP, id, MqttReasonCodes.PubAck.SUCCESS));
       }
       case PINGREQ -> reply(MqttMessage.PINGRESP);
       case SUBSCRIBE -> {
@@ -356,7 +367,8 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
       takeOver(client, isFive(connect));
     }
     keepAlive(connect, properties);
-    publications = new MqttPublications(parts, channel, this, caller);
+    publications =
+        new MqttPublications(parts, channel, this, caller, wantsRefusalsAnswered(connect));
     reply(
         MqttMessageBuilders.connAck()
             .returnCode(CONNECTION_ACCEPTED)
