@@ -21,7 +21,8 @@ import javax.management.ObjectName;
 ///
 /// `java -cp waypost.jar:. DisasterCost SCALE PASSES FILE`, once it is compiled, with a node's
 /// options for Java. FILE keeps the positions between runs. The redraw comes at second 100, and the
-/// backlogs take from 110 to 170. `-Drehearse=true` has a rehearsal first, and `-Dprofiler=LIBRARY
+/// backlogs take from 110 to 170. `-Drehearse=true` has a rehearsal first, `-Dvectors=true`
+/// turns those on, and `-Dprofiler=LIBRARY
 /// -Dphase=NAME` profiles a phase of the last pass.
 public class DisasterCost {
   static final long START = 1_800_000_000_000L;
@@ -45,6 +46,12 @@ public class DisasterCost {
       long began = System.nanoTime();
       while (rehearsal.act(zones.catalog(), START - 600_000, () -> true) > 0) Thread.sleep(300);
       System.out.printf("rehearsed for %.1f s%n", (System.nanoTime() - began) / 1e9);
+    }
+    if (Boolean.getBoolean("vectors")) {
+      var vectors = dev.waypost.engine.pipeline.Vectors.make().orElseThrow();
+      for (int i = 0; i < 30_000; i++) vectors.practise();
+      Thread.sleep(3_000);
+      vectors.use(true);
     }
     long calm = zones.catalog().version();
     for (int pass = 1, passes = Integer.parseInt(args[1]); pass <= passes; pass++) {
