@@ -54,3 +54,19 @@ The reader wrote the changes to `EntryPackingTest`, `RowPackerTest`, `Allowances
 
 `TakeoverCostTest` was changed after these readings. It failed in one run of five, since its follower had never begun to judge: a node now takes on no standby of a busy shard in its first 12 s,
 and the test's load raced with the first order. It now waits for the standby before it sends, and its bounds are the same. It then passed 14 times in 14.
+
+## Two repairs of races, and two tests made stricter
+
+A model that wrote neither read d7da24b1 and a6e754e8, and ran both tests.
+
+| Test | Verdict |
+|---|---|
+| `TakeoverCostTest`, d7da24b1 | As strict. No bound changed, and the wait only makes sure of the standby whose takeover it counts. It no longer shows that a standby begins under a load that is already there, which `AdmissionTest` and `ReturningNodeIT` do |
+| `DurabilityTest`, a6e754e8 | As strict. It still cuts the power only after it has seen the draft, with the same losses and assertions, and a failed write still fails it. The cut may now also fall amid an entry. As before, the draft may be finished by the time of the cut, so a run can pass without having torn one |
+
+The same reader then tightened two tests that the table above found wanting.
+
+| Test | Now |
+|---|---|
+| `AdmissionTest` | It has two controls. With followers that obey at once, the first shard takes over 60 s and not under 20. At 1.4 times the load, positions wait over 10 s and not under 1.5 |
+| `RehearsalTest` | Each zone must have over 500 enters and as many exits, and an act that is cut short has no alert from after the cut. That found a fault: vehicles of a zone across the date line were put at longitude 0 |

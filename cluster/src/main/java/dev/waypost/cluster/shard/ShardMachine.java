@@ -359,6 +359,7 @@ public final class ShardMachine implements Machine {
       long workNanos = tookNanos + helpers.takeLentNanos();
       if (!entry.commands().isEmpty()
           && entry.commands().getLast() instanceof Command.Split split) {
+        group().sendHeartbeats(); // The new shard waits for a follower to hear of this commit.
         Splitting.carryOut(split, current, judges, node);
         gauges.count(state, false);
         checkpoints.onSplit(state.ledger().stamp());

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.geo.shape.Bounds;
+import dev.waypost.geo.shape.Ground;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
@@ -52,7 +53,8 @@ final class Troupe {
       this.operator = operator;
       this.name = name;
       homeLatE7 = random.nextInt(zone.southE7(), zone.northE7() + 1);
-      homeLonE7 = zone.westE7() / 2 + zone.eastE7() / 2;
+      boolean wraps = zone.westE7() == -Ground.HALF_TURN_E7 && zone.eastE7() == Ground.HALF_TURN_E7;
+      homeLonE7 = wraps ? zone.eastE7() : zone.westE7() / 2 + zone.eastE7() / 2;
     }
 
     Position next(long millis) {

@@ -50,6 +50,29 @@ class AdmissionTest {
     assertWhole(cluster);
   }
 
+  /// The control for the test above.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 13, 26, 39})
+  void ifFollowersObeyedAtOnceItsFirstShardWouldTakeAMinute(int secondOfRound) {
+    RolesSimulation cluster = afterAReturn(false, secondOfRound);
+
+    assertThat(cluster.runUntilOwns(cluster.nodes.getFirst(), 1)).isGreaterThan(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 13, 26, 39})
+  void whereTwoNodesBarelyCarryTheLoadAReturnHarmsOnlyIfFollowersObeyAtOnce(int secondOfRound) {
+    assertThat(worstWaitAfterAReturn(true, secondOfRound)).isLessThan(1.5);
+    assertThat(worstWaitAfterAReturn(false, secondOfRound)).isGreaterThan(10);
+  }
+
+  private static double worstWaitAfterAReturn(boolean admits, int secondOfRound) {
+    RolesSimulation cluster = afterAReturn(admits, secondOfRound);
+    cluster.offered = 1.4;
+    cluster.run(150);
+    return cluster.worstWait;
+  }
+
   @Test
   void aStormDrainsSoonerThanIfFollowersObeyedAtOnce() {
     assertThat(backlogLeft(true)).isLessThan(0.8 * backlogLeft(false));

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.shard;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.storage.Spill;
@@ -38,10 +40,16 @@ class RehearsalTest {
   void itsVehiclesComeAndGoInTheCatalogsOwnZonesWhereverThoseLie() throws IOException {
     ZoneCatalog zones = zones();
 
-    long alerts =
-        new Rehearsal(Spill.HEAP).play(zones, zones.version(), NOW_MILLIS, () -> true).alerts();
+    List<Alert> alerts =
+        new Rehearsal(Spill.HEAP)
+            .play(zones, zones.version(), NOW_MILLIS, () -> true)
+            .cursor()
+            .drain();
 
-    assertThat(alerts).isGreaterThan(1_000);
+    assertThat(alerts.stream().collect(groupingBy(each -> each.zone() + " " + each.type(), counting())))
+        .containsOnlyKeys(
+            "depot ENTER", "depot EXIT", "pole ENTER", "pole EXIT", "date-line ENTER", "date-line EXIT")
+        .allSatisfy((_, count) -> assertThat(count).isGreaterThan(500));
     assertThat(zones.version()).isEqualTo(2);
   }
 
@@ -75,10 +83,14 @@ class RehearsalTest {
     ZoneCatalog zones = zones();
     var asked = new AtomicInteger();
 
-    new Rehearsal(Spill.HEAP)
-        .play(zones, zones.version(), NOW_MILLIS, () -> asked.incrementAndGet() < 5);
+    List<Alert> alerts =
+        new Rehearsal(Spill.HEAP)
+            .play(zones, zones.version(), NOW_MILLIS, () -> asked.incrementAndGet() < 40)
+            .cursor()
+            .drain();
 
-    assertThat(asked).hasValue(5);
+    assertThat(asked).hasValue(40);
+    assertThat(alerts).isNotEmpty().allMatch(alert -> alert.timeMillis() < NOW_MILLIS + 20_000);
   }
 
   @Test
