@@ -14,6 +14,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,17 @@ final class Puller implements AutoCloseable {
   static final int BATCH_BYTES = 4 << 20;
   private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(WAIT_MILLIS + 500);
   static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+
+  /// Some records from a version on, which have been asked for.
+  private record Batch(long from, CompletableFuture<byte[]> answer) {
+    List<byte[]> records() {
+      List<byte[]> records = new ArrayList<>();
+      for (var in = new ByteReader(Peers.await(answer)); in.hasMore(); ) {
+        records.add(in.blob());
+      }
+      return records;
+    }
+  }
 
   private final LocalCopy copy;
   private final Peers peers;
@@ -257,8 +269,12 @@ final class Puller implements AutoCloseable {
   }
 
   private ByteReader recordsOf(NodeId node, long from) {
-    return new ByteReader(
-        Peers.await(peers.callBulk(node, METHOD, CatalogMachine.reply(from), TRANSFER_TIMEOUT)));
+    return new ByteReader(Peers.await(askFor(node, from).answer()));
+  }
+
+  private Batch askFor(NodeId node, long from) {
+    return new Batch(
+        from, peers.callBulk(node, METHOD, CatalogMachine.reply(from), TRANSFER_TIMEOUT));
   }
 
   /// Returns whether the node had anything new.
@@ -273,15 +289,20 @@ final class Puller implements AutoCloseable {
       long theirs = agreed.getAsLong();
       freshness.heard(theirs);
       boolean hadMore = false;
+      Batch ahead = null;
       while (!closed && (next = copy.store().version() + 1) <= theirs) {
-        ByteReader in = recordsOf(node, next);
-        if (!in.hasMore()
+        List<byte[]> records =
+            (ahead != null && ahead.from() == next ? ahead : askFor(node, next)).records();
+        long after = next + records.size();
+        // The next are on their way while these are indexed, which takes about as long.
+        ahead = records.isEmpty() || after > theirs ? null : askFor(node, after);
+        if (records.isEmpty()
             && !(isNeeded(next) && fetchGenerationOf(next))
             && !snapshots.skipPast(next, node)) {
           break;
         }
-        while (in.hasMore()) {
-          copy.append(next++, in.blob());
+        for (byte[] record : records) {
+          copy.append(next++, record);
         }
         copy.syncSoon();
         hadMore = true;

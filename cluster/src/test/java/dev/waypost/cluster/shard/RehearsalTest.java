@@ -46,9 +46,16 @@ class RehearsalTest {
             .cursor()
             .drain();
 
-    assertThat(alerts.stream().collect(groupingBy(each -> each.zone() + " " + each.type(), counting())))
+    assertThat(
+            alerts.stream()
+                .collect(groupingBy(each -> each.zone() + " " + each.type(), counting())))
         .containsOnlyKeys(
-            "depot ENTER", "depot EXIT", "pole ENTER", "pole EXIT", "date-line ENTER", "date-line EXIT")
+            "depot ENTER",
+            "depot EXIT",
+            "pole ENTER",
+            "pole EXIT",
+            "date-line ENTER",
+            "date-line EXIT")
         .allSatisfy((_, count) -> assertThat(count).isGreaterThan(500));
     assertThat(zones.version()).isEqualTo(2);
   }
