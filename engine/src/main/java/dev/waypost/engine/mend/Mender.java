@@ -41,8 +41,10 @@ import org.jspecify.annotations.Nullable;
 /// and if that fails, the straggler is a late position like any other.
 public final class Mender {
   private final World world;
-  private final Twin logged;
-  private final Twin timely;
+
+  // Most of a review's engines never need them.
+  private @Nullable Twin logged;
+  private @Nullable Twin timely;
 
   /// Whether that one has a tentative enter at the straggler, or before.
   private boolean mayHaveEntered;
@@ -52,8 +54,20 @@ public final class Mender {
   public Mender(World world, SmallGaps smallGaps) {
     this.smallGaps = smallGaps;
     this.world = world;
-    logged = new Twin(world);
-    timely = new Twin(world);
+  }
+
+  private Twin logged() {
+    if (logged == null) {
+      logged = new Twin(world);
+    }
+    return logged;
+  }
+
+  private Twin timely() {
+    if (timely == null) {
+      timely = new Twin(world);
+    }
+    return timely;
   }
 
   /// Looks at a position that has just come, which goes on to the order stage in any case. Returns
@@ -81,9 +95,9 @@ public final class Mender {
     if (index == steps.size() || !precedes(fix.mark(), steps.get(index).fix().mark())) {
       return false;
     }
-    timely.start(device, retrace.outset);
+    timely().start(device, retrace.outset);
     if (!precedes(
-        index == 0 ? timely.device.lastMark() : steps.get(index - 1).fix().mark(), fix.mark())) {
+        index == 0 ? timely().device.lastMark() : steps.get(index - 1).fix().mark(), fix.mark())) {
       return false;
     }
     if (retrace.straggler == null) {
@@ -101,12 +115,12 @@ public final class Mender {
   /// changes nothing.
   private boolean mendAtOnce(Device device, SmallGaps.Since since, Fix fix) {
     Fix next = since.steps().getFirst().fix();
-    timely.start(device, since.outset());
+    timely().start(device, since.outset());
     Fix straggler = inTime(fix, next);
     boolean mends =
-        fix.seq == timely.device.seq() + 1
+        fix.seq == timely().device.seq() + 1
             && fix.seq == next.seq - 1
-            && precedes(timely.device.lastMark(), fix.mark())
+            && precedes(timely().device.lastMark(), fix.mark())
             && precedes(fix.mark(), next.mark())
             && isUnrevised(device)
             && runBoth(device, since.outset(), since.steps(), straggler) != null
@@ -118,17 +132,17 @@ public final class Mender {
     return mends;
   }
 
-  /// For a [#timely] twin that has just been started.
+  /// For a [#timely()] twin that has just been started.
   private boolean isUnrevised(Device device) {
-    return !timely.device.isBehindEdits() && !device.has(Device.JOBS);
+    return !timely().device.isBehindEdits() && !device.has(Device.JOBS);
   }
 
   private boolean beginsNoVisit(Fix straggler) {
     List<Alert> known =
-        world.has(Provision.ONLY_NEW_ENTERS_ARE_LATE_VISITS) ? logged.alerts() : List.of();
+        world.has(Provision.ONLY_NEW_ENTERS_ARE_LATE_VISITS) ? logged().alerts() : List.of();
     return !mayHaveEntered
-        && !timely.hasEnteredBy(straggler.mark(), known)
-        && straggler.compareTo(timely.device.believedMark()) < 0;
+        && !timely().hasEnteredBy(straggler.mark(), known)
+        && straggler.compareTo(timely().device.believedMark()) < 0;
   }
 
   /// Tries again with a straggler whose twin had not come to agree with the device.
@@ -137,7 +151,7 @@ public final class Mender {
         device.has(Device.WATCHED) && !GapNotes.has(device) ? Retraces.of(device) : null;
     Fix straggler = retrace == null ? null : retrace.straggler;
     if (retrace != null && straggler != null) {
-      timely.start(device, retrace.outset);
+      timely().start(device, retrace.outset);
       mend(device, retrace, retrace.steps(), straggler);
     }
   }
@@ -149,8 +163,8 @@ public final class Mender {
     if (retrace == null) {
       return;
     }
-    logged.start(device, retrace.outset);
-    Device outset = logged.device;
+    logged().start(device, retrace.outset);
+    Device outset = logged().device;
     if (survivors.horizon().isAfter(outset.view(new ZoneView()))
         || !Handles.survive(outset, survivors)) {
       device.outages().retrace = null;
@@ -185,7 +199,7 @@ public final class Mender {
     return fix;
   }
 
-  /// The [#timely] twin must have been started. Returns whether the device took over its state.
+  /// The [#timely()] twin must have been started. Returns whether the device took over its state.
   private boolean mend(Device device, Retrace retrace, List<Step> steps, Fix straggler) {
     List<Step> filled = runBoth(device, retrace.outset, steps, straggler);
     if (filled == null) {
@@ -198,19 +212,20 @@ public final class Mender {
       retrace.straggler = null;
       retrace.setSteps(filled);
       if (mending.changesVisits()) {
-        retrace.spend(); // Its steps no longer give the alerts that were logged.
+        retrace.spend(); // Its steps no longer give the alerts that were logged().
       }
       return true;
     }
     return false;
   }
 
-  /// Has both twins take their steps. Returns those of the [#timely] one, or null if either fails.
+  /// Has both twins take their steps. Returns those of the [#timely()] one, or null if either
+  /// fails.
   private @Nullable List<Step> runBoth(
       Device device, byte[] outset, List<Step> steps, Fix straggler) {
     world.meter.chargeWork(device, device.episodeCount() / Retraces.EPISODES_PER_WORK);
     int index = countBefore(straggler, steps);
-    long version = index == 0 ? timely.device.viewVersion() : steps.get(index - 1).version();
+    long version = index == 0 ? timely().device.viewVersion() : steps.get(index - 1).version();
     List<Step> filled = new ArrayList<>(steps);
     filled.add(index, new Step(straggler, Math.max(version, straggler.undatedVersion)));
     return isRetraced(device, outset, steps) && runInTime(device, filled, straggler.mark())
@@ -219,37 +234,37 @@ public final class Mender {
   }
 
   private boolean isRetraced(Device device, byte[] outset, List<Step> steps) {
-    logged.start(device, outset);
+    logged().start(device, outset);
     for (Step step : steps) {
-      if (!logged.take(device, step)) {
+      if (!logged().take(device, step)) {
         return false;
       }
     }
-    return Retraces.isPlain(device) && Standing.isSame(device, logged.device);
+    return Retraces.isPlain(device) && Standing.isSame(device, logged().device);
   }
 
   private boolean runInTime(Device device, List<Step> steps, Mark straggler) {
-    mayHaveEntered = Borderline.mayEnterBy(timely.device, straggler);
+    mayHaveEntered = Borderline.mayEnterBy(timely().device, straggler);
     for (Step step : steps) {
-      if (timely.mayPresumeBy(step.fix().timeMillis, step.version())
-          || !timely.take(device, step)) {
+      if (timely().mayPresumeBy(step.fix().timeMillis, step.version())
+          || !timely().take(device, step)) {
         return false;
       }
       mayHaveEntered &= !world.has(Provision.ONLY_NEW_ENTERS_ARE_LATE_VISITS);
-      mayHaveEntered |= Borderline.mayEnterBy(timely.device, straggler);
+      mayHaveEntered |= Borderline.mayEnterBy(timely().device, straggler);
     }
     long silence = Math.max(0, device.now() - device.heardAt());
-    return !timely.mayPresumeBy(device.timeMillis() + silence, world.version);
+    return !timely().mayPresumeBy(device.timeMillis() + silence, world.version);
   }
 
   /// Whether the alerts that are to come would follow on from those that were logged.
   private boolean canTakeOver(Device device) {
-    Device twin = timely.device;
+    Device twin = timely().device;
     if (!Standing.isAsFar(device, twin) || twin.episodeCount() != device.episodeCount()) {
       return false;
     }
     if (!Standing.hasNoOtherTentatives(twin, device)) {
-      for (Alert alert : logged.alerts()) {
+      for (Alert alert : logged().alerts()) {
         if (Borderline.mayAlertBy(twin, new Mark(alert.epoch(), alert.seq(), alert.timeMillis()))) {
           return false;
         }
@@ -282,12 +297,12 @@ public final class Mender {
   }
 
   private Mending takeOver(Device device, Fix straggler, boolean wasReported) {
-    List<Stay> theirs = ended(logged);
-    List<Stay> ours = ended(timely);
+    List<Stay> theirs = ended(logged());
+    List<Stay> ours = ended(timely());
     if (device.episodeCount() > 0) {
       keepLoggedStarts(device, wasReported, theirs, ours);
     }
-    Standing.takeOver(device, timely.device);
+    Standing.takeOver(device, timely().device);
     if (!theirs.isEmpty() || !ours.isEmpty()) {
       keepZonesThatDiffer(theirs, ours);
     }
@@ -328,16 +343,16 @@ public final class Mender {
   private void keepLoggedStarts(
       Device device, boolean wasReported, List<Stay> theirs, List<Stay> ours) {
     Episodes own = requireNonNull(device.episodes());
-    Episodes others = timely.device.episodesToChange();
-    int seenDs = device.unobservedDs() - timely.device.unobservedDs();
+    Episodes others = timely().device.episodesToChange();
+    int seenDs = device.unobservedDs() - timely().device.unobservedDs();
     for (int pair = own.next(Episodes.NONE); pair != Episodes.NONE; pair = own.next(pair)) {
       int other = others.find(own.zone(pair));
       if (wasReported
           || others.openingSeq(other) != own.openingSeq(pair)
           || others.openingNumber(other) != own.openingNumber(pair)
           || others.enteredAtMillis(other) != own.enteredAtMillis(pair)) {
-        ours.add(timely.stay(others, other));
-        theirs.add(timely.stay(others, others.reopenAs(other, own, pair, -seenDs)));
+        ours.add(timely().stay(others, other));
+        theirs.add(timely().stay(others, others.reopenAs(other, own, pair, -seenDs)));
       }
     }
   }

@@ -24,6 +24,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.Provision;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// What is presumed of a device that has nothing left to be judged and says no more: that edits
 /// reach it where it stands, and that its lingers fall due.
@@ -34,23 +35,31 @@ public final class Silence {
   private final World world;
   private final Transitions transitions;
   private final Tracker tracker;
-  private final Rehearsal rehearsal;
   private final Edits edits;
   private final ZoneView view = new ZoneView();
 
+  /// Most of a review's engines never need it.
+  private @Nullable Rehearsal rehearsal;
+
   public Silence(World world, Transitions transitions, Tracker tracker) {
     this.tracker = tracker;
-    this.rehearsal = new Rehearsal(world);
     this.world = world;
     this.transitions = transitions;
     this.edits = new Edits(world, transitions);
   }
 
+  private Rehearsal rehearsal() {
+    if (rehearsal == null) {
+      rehearsal = new Rehearsal(world);
+    }
+    return rehearsal;
+  }
+
   /// Believes the suspects and tentatives of a device that has gone quiet, if that raises an alert.
   /// Returns when to try again, if it is too soon for that alert.
   long presumeSuspects(Device device, long now) {
-    rehearsal.presumed(device);
-    if (!rehearsal.raisedAlert()) {
+    rehearsal().presumed(device);
+    if (!rehearsal().raisedAlert()) {
       device.set(Device.QUIET, true);
     } else if (tracker.deadlineForAlert(device) > now) {
       return tracker.deadlineForAlert(device);
@@ -62,13 +71,13 @@ public final class Silence {
 
   /// Whether [#presumeSuspects] would raise an alert.
   boolean wouldPresume(Device device, long now) {
-    rehearsal.presumed(device);
-    return rehearsal.raisedAlert() && tracker.deadlineForAlert(device) <= now;
+    rehearsal().presumed(device);
+    return rehearsal().raisedAlert() && tracker.deadlineForAlert(device) <= now;
   }
 
   /// The device as its silence leaves it, for reading only, and good until the next call.
   public Device asLeft(Device device) {
-    return device.has(Device.QUIET) ? rehearsal.presumed(device) : device;
+    return device.has(Device.QUIET) ? rehearsal().presumed(device) : device;
   }
 
   /// Does what is due, and returns when more will be, by the operator's clock.
@@ -160,7 +169,7 @@ public final class Silence {
   /// Applies the revisions up to a version and a time, where the device stands.
   void reclassify(Device device, long version, long timeMillis) {
     if (device.has(Device.QUIET)) {
-      if (!wouldAct(device, version, timeMillis) && !rehearsal.raisedAlert()) {
+      if (!wouldAct(device, version, timeMillis) && !rehearsal().raisedAlert()) {
         return;
       }
       tracker.presume(device);
