@@ -11,8 +11,8 @@ import java.nio.file.*;
 import java.util.*;
 
 /// Plays a folder from `waypost simulate --out` with an owner's reviews, and prints what they cost.
-/// Segments are cut each minute, as on a shard at full load. Arguments: the folder, and whether to spare.
-/// `-Dfrom=60` counts from that second on, for a young fleet.
+/// Segments are cut each minute, as on a shard at full load. Arguments: the folder, and a Reviewer.Thrift.
+/// `-Dfrom=60` counts from that second on, and `-Dto` leaves out the end, when all fall silent.
 public class ReviewCost {
   public static void main(String[] args) throws Exception {
     var zones = UnsavedZones.create();
@@ -42,6 +42,7 @@ public class ReviewCost {
           seen.clear();
           lateBefore = replay.engine().count(dev.waypost.engine.tick.Counter.LATE);
         }
+        if (now - first > 1000L * Integer.getInteger("to", 1_000_000)) break;
         long listed = cpu.getCurrentThreadCpuTime();
         var due = reviewer.due(now);
         long[] listing = seen.computeIfAbsent("listing", _ -> new long[3]);
@@ -50,7 +51,7 @@ public class ReviewCost {
         for (var device : due) {
           Dossier d = record.dossiers().get(device.operator(), device.device());
           long began = cpu.getCurrentThreadCpuTime();
-          var result = reviewer.review(device, now, Boolean.parseBoolean(args[1]));
+          var result = reviewer.review(device, now, Reviewer.Thrift.valueOf(args[1]));
           String kind = result.map(r -> r.outcome().name()).orElse("put off") + " " + d.need()
               + (d.mending() != null ? " mended" : !d.stragglers().isEmpty() ? " stragglers" : !d.latecomers().equals(Latecomers.NONE) ? " late" : "")
               + (d.progress() != Dossier.NONE ? ", again" : "") + (d.stays().isEmpty() ? "" : ", stays");

@@ -56,10 +56,16 @@ final class Agenda {
     /// Whether it needed only a [Need#WATCH], and has had nothing but alerts since.
     boolean isOnlyWatched;
 
+    /// When its watch calls for a review, whether or not it has had alerts.
+    long watchEndMillis;
+
     boolean wasShelved;
 
     /// Whether it waits for more of its track only to spare a second review.
     boolean isSpared;
+
+    /// Whether its last review corrected nothing, and it has had no alert or late position since.
+    boolean wasFoundRight;
 
     /// Whether someone waits for it.
     boolean isHurried;
@@ -75,6 +81,7 @@ final class Agenda {
       Dossier was = dossier;
       note = newer;
       dossier = Dossier.fromBytes(note);
+      wasFoundRight &= dossier.need() != Need.REVIEW;
       if (dossier.need() != Need.REVIEW || !dossier.hasLatePositionsOf(was)) {
         isOnlyWatched = dossier.need() == Need.WATCH;
         wasShelved = false;
@@ -218,6 +225,39 @@ final class Agenda {
     return holds;
   }
 
+  /// Has a dossier that is only watched wait as long as it would have with no alerts. Returns
+  /// false, and does nothing, if that time is up or someone waits for it.
+  boolean awaitWatch(Dossier dossier, long nowMillis) {
+    Item item = itemOf(dossier);
+    if (item == null
+        || !item.isOnlyWatched
+        || item.isHurried
+        || dossier.need() != Need.REVIEW
+        || item.watchEndMillis <= nowMillis) {
+      return false;
+    }
+    item.isSpared = true;
+    item.dueMillis = item.watchEndMillis;
+    return true;
+  }
+
+  void onJudged(Dossier dossier, ReviewVerdict verdict) {
+    Item item = itemOf(dossier);
+    if (item != null) {
+      item.wasFoundRight = verdict.corrections() == 0;
+    }
+  }
+
+  /// Whether a review would only repeat one that found all to be right, with a few positions more.
+  boolean isFollowUp(Dossier dossier) {
+    Item item = itemOf(dossier);
+    return item != null
+        && item.wasFoundRight
+        && dossier.need() == Need.NEXT_POSITION
+        && dossier.latecomers().equals(Latecomers.NONE)
+        && !Dossier.diverge(dossier.stays());
+  }
+
   boolean mayShelve(Dossier dossier) {
     Item item = itemOf(dossier);
     return item != null && !item.wasShelved && !item.isHurried;
@@ -247,6 +287,7 @@ final class Agenda {
   private static Item schedule(Item item, long nowMillis) {
     Need need = item.dossier.need();
     item.isSpared = false;
+    item.watchEndMillis = need == Need.WATCH ? nowMillis + WATCH_MILLIS : item.watchEndMillis;
     item.latestMillis =
         need == Need.REVIEW
             ? Math.min(item.latestMillis, nowMillis + LONGEST_RUN_MILLIS)

@@ -127,9 +127,9 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
     ended = true;
     var reviewer = new Reviewer(this);
     for (Reviewer.Case device : reviewer.all()) {
-      for (var result = reviewer.review(device, 0, false);
+      for (var result = reviewer.review(device, 0, Reviewer.Thrift.NONE);
           result.isPresent();
-          result = reviewer.review(device, 0, false)) {
+          result = reviewer.review(device, 0, Reviewer.Thrift.NONE)) {
         log(result.get().verdict());
       }
     }

@@ -65,6 +65,16 @@ public final class Reviewer {
     GIVEN_UP
   }
 
+  /// How short of time the reviews' thread is. Each puts off all that the one before does.
+  public enum Thrift {
+    NONE,
+    /// A device that is only watched is reviewed every ten minutes, and not at each of its alerts.
+    /// After a review that corrected nothing, its next few positions are awaited together.
+    SOME,
+    /// What is unlikely to move a visit waits until one review will do.
+    MOST
+  }
+
   public record Result(Outcome outcome, ReviewVerdict verdict) {}
 
   private final Host host;
@@ -135,9 +145,8 @@ public final class Reviewer {
   }
 
   /// Empty if there is nothing to do for now.
-  ///
-  /// @param sparing whether to let what is unlikely to move a visit wait until one review will do
-  public Optional<Result> review(Case device, long nowMillis, boolean sparing) throws IOException {
+  public Optional<Result> review(Case device, long nowMillis, Thrift thrift) throws IOException {
+    boolean sparing = thrift == Thrift.MOST;
     Present present = presentOf(host, device);
     Dossier dossier = present.dossier();
     agenda.putOff(dossier, nowMillis);
@@ -159,6 +168,8 @@ public final class Reviewer {
         && !present.awaitsBacklog()
         && agenda.spare(dossier, nowMillis)) {
       return Optional.empty();
+    } else if (thrift == Thrift.SOME && putsOffRepeat(present, nowMillis)) {
+      return Optional.empty();
     }
     if (!dossier.hasNews(present.status())) {
       if (present.nowMillis() - dossier.stamp() / 1000 > Limits.DAY
@@ -171,9 +182,13 @@ public final class Reviewer {
     }
     Unjudged.Cause cause = Unjudged.Cause.FAILED;
     try {
-      return Optional.of(Review.of(host.archive(), present, () -> agenda.defer(dossier, nowMillis)))
-          .filter(verdict -> verdict.changes(dossier))
-          .map(verdict -> new Result(Outcome.JUDGED, naming(verdict, present)));
+      ReviewVerdict verdict =
+          Review.of(host.archive(), present, () -> agenda.defer(dossier, nowMillis));
+      if (!verdict.changes(dossier)) {
+        return Optional.empty();
+      }
+      agenda.onJudged(dossier, verdict);
+      return Optional.of(new Result(Outcome.JUDGED, naming(verdict, present)));
     } catch (UnreviewableException e) {
       logGivenUp(device, e, nowMillis);
       cause = e.why;
@@ -187,6 +202,17 @@ public final class Reviewer {
         ReviewVerdict.of(left, findings.corrections())
             .leaving(dossier.fromMillis(), dossier.toMillis(), cause);
     return Optional.of(new Result(Outcome.GIVEN_UP, naming(verdict, present)));
+  }
+
+  /// Nine reviews in ten have no new late position, and one in 300 of those corrects anything. See
+  /// `journal/reviews-of-aged-devices.md`.
+  private boolean putsOffRepeat(Present present, long nowMillis) {
+    Dossier dossier = present.dossier();
+    return present.doubt() == null
+        && (agenda.awaitWatch(dossier, nowMillis)
+            || (agenda.isFollowUp(dossier)
+                && present.isEarly()
+                && agenda.spare(dossier, nowMillis)));
   }
 
   /// Whether the zone of a stay that only the record has was edited, or has reached a date. The

@@ -16,6 +16,7 @@ import dev.waypost.model.AlertIds;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
+import dev.waypost.record.Reviewer.Thrift;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// One van that reports every 10 s, and a depot 200 m wide. Times are seconds from the start.
 class CorrectionTest {
@@ -334,7 +337,7 @@ class CorrectionTest {
         ReviewVerdict.of(
             shard.record.dossiers().get(OPERATOR, "van"),
             List.of(Correction.first(Correction.Kind.REMOVED, OPERATOR, gone))));
-    shard.record.log(shard.reviewer.review(van, 0, false).orElseThrow().verdict());
+    shard.record.log(shard.reviewer.review(van, 0, Thrift.NONE).orElseThrow().verdict());
     assertThat(shard.visits()).map(Visit::episode).hasSize(2).doesNotContain(first);
   }
 
@@ -344,12 +347,13 @@ class CorrectionTest {
     shard.reviewing = false;
     send(250, 600);
     var van = new Reviewer.Case(OPERATOR, "van");
-    ReviewVerdict stale = shard.reviewer.review(van, 0, false).orElseThrow().verdict();
+    ReviewVerdict stale = shard.reviewer.review(van, 0, Thrift.NONE).orElseThrow().verdict();
     at(OUT, 900).send(800, 900);
     shard.record.log(stale);
     assertThat(changes()).containsExactly("v1 100-800");
 
-    ReviewVerdict fresh = new Reviewer(shard.record).review(van, 0, false).orElseThrow().verdict();
+    ReviewVerdict fresh =
+        new Reviewer(shard.record).review(van, 0, Thrift.NONE).orElseThrow().verdict();
     shard.record.log(fresh);
     shard.record.log(fresh);
     assertThat(changes()).containsExactly("v1 100-800", "v2 100-300", "v1 500-800");
@@ -379,7 +383,9 @@ class CorrectionTest {
     var owner = new Reviewer(shard.record);
     for (long millis = 0; millis <= 70_000; millis += 1_000) {
       for (Reviewer.Case device : owner.due(millis)) {
-        owner.review(device, millis, true).ifPresent(result -> shard.record.log(result.verdict()));
+        owner
+            .review(device, millis, Thrift.MOST)
+            .ifPresent(result -> shard.record.log(result.verdict()));
       }
     }
     assertThat(visits()).containsExactly("100-300", "500-");
@@ -396,7 +402,7 @@ class CorrectionTest {
     at(OUT, 100).at(IN, 600).at(OUT, 700);
     List<Delivery> deliveries = new ArrayList<>(Delivery.timely(track));
     deliveries.set(30, new Delivery(track.get(30), START_MILLIS + 365_000));
-    shard.sparing = true;
+    shard.thrift = Thrift.MOST;
     shard.deliver(deliveries);
   }
 
@@ -406,6 +412,32 @@ class CorrectionTest {
     assertThat(shard.visits().getFirst().unobservedMillis()).isEqualTo(20_000);
     shard.passUntil(shard.nowMillis() + 3_600_000);
     assertThat(shard.visits().getFirst().unobservedMillis()).isZero();
+  }
+
+  /// The van's first position is late, so it is watched. It then has an alert every minute.
+  @ParameterizedTest
+  @CsvSource({"NONE, 5, 28, 32", "SOME, 4, 2, 3"})
+  void aWatchedDeviceIsReviewedAtEachAlertOnlyWhileThatIsCheap(
+      Thrift thrift, int first, int least, int most) throws IOException {
+    at(OUT, 200);
+    for (int second = 260; second < 2_000; second += 120) {
+      at(IN, second).at(OUT, second + 60);
+    }
+    List<Delivery> deliveries = new ArrayList<>(Delivery.timely(track));
+    deliveries.set(0, new Delivery(track.getFirst(), START_MILLIS + 25_000));
+    shard.thrift = thrift;
+    shard.deliver(deliveries);
+
+    long watchedStamp = 1000 * (START_MILLIS + 200_000);
+    assertThat(shard.verdicts)
+        .filteredOn(verdict -> verdict.dossier.stamp() <= watchedStamp)
+        .hasSize(first);
+    assertThat(shard.verdicts)
+        .filteredOn(verdict -> verdict.dossier.stamp() > watchedStamp)
+        .hasSizeBetween(least, most);
+    shard.reviewer.unsettled(OPERATOR);
+    shard.passUntil(shard.nowMillis() + 3_000);
+    assertThat(shard.reviewer.unsettled(OPERATOR)).as("once someone has asked").isEmpty();
   }
 
   @Test
@@ -434,7 +466,7 @@ class CorrectionTest {
             (i, delay) ->
                 deliveries.set(i, new Delivery(track.get(i), track.get(i).timeMillis() + delay)));
     deliveries.remove(30);
-    shard.sparing = true;
+    shard.thrift = Thrift.MOST;
     shard.deliver(deliveries).settle();
     assertThat(shard.visits().getFirst().unobservedMillis()).isEqualTo(20_000);
   }

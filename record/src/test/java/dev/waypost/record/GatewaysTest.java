@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.CatalogWriter;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Position;
+import dev.waypost.record.Reviewer.Thrift;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,7 +68,7 @@ class GatewaysTest {
 
   @Test
   void aBusyNodeAwaitsNoMoreOfATrackWhileSomeoneWaitsForItsReview() throws IOException {
-    shard.sparing = true;
+    shard.thrift = Thrift.MOST;
     send(IntStream.range(0, 25));
     send(IntStream.range(40, 46));
     shard.passUntil(shard.nowMillis() + 90_000);
@@ -95,7 +96,7 @@ class GatewaysTest {
     Reviewer.Result result =
         shard
             .reviewer
-            .review(new Reviewer.Case(OPERATOR, "van"), shard.nowMillis(), false)
+            .review(new Reviewer.Case(OPERATOR, "van"), shard.nowMillis(), Thrift.NONE)
             .orElseThrow();
     shard.record.log(result.verdict());
 

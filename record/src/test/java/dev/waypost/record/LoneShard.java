@@ -20,6 +20,7 @@ import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
+import dev.waypost.record.Reviewer.Thrift;
 import dev.waypost.store.AlertLog;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Correction;
@@ -51,7 +52,7 @@ final class LoneShard implements Reviewer.Host {
   final List<ReviewVerdict> verdicts = new ArrayList<>();
   Reviewer reviewer;
   boolean reviewing = true;
-  boolean sparing;
+  Thrift thrift = Thrift.NONE;
 
   /// While it is, waits stand and nothing is reviewed.
   boolean isDown;
@@ -219,7 +220,7 @@ final class LoneShard implements Reviewer.Host {
     if (reviewing && !isDown && nowMillis - reviewedMillis >= 1000) {
       reviewedMillis = nowMillis;
       for (Reviewer.Case device : reviewer.due(nowMillis)) {
-        reviewer.review(device, nowMillis, sparing).ifPresent(this::log);
+        reviewer.review(device, nowMillis, thrift).ifPresent(this::log);
       }
     }
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.record.Reviewer.Thrift;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ class SteadyBacklogsTest extends WithVan {
   @ParameterizedTest
   @CsvSource({"false, 45", "true, 165"})
   void aVisitIsCorrectedWhileTheyKeepComing(boolean isBusy, int seconds) throws IOException {
-    shard.sparing = isBusy;
+    shard.thrift = isBusy ? Thrift.MOST : Thrift.NONE;
     drive(0, seconds, i -> i < 10);
     assertThat(shard.visits()).map(Trial::times).containsExactly("dock 0-20000");
   }

@@ -3,6 +3,7 @@ package dev.waypost.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Position;
+import dev.waypost.record.Reviewer.Thrift;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,13 +139,20 @@ class TroubledTripsTest {
 
   @Test
   void andOnABusyNodeToo() {
-    Trial trial = new Trial(folder, Delivery::stragglingOnTheMove, shard -> shard.sparing = true);
+    Trial trial =
+        new Trial(folder, Delivery::stragglingOnTheMove, shard -> shard.thrift = Thrift.MOST);
     assertThat(trial.inEveryDetail().run(IntStream.range(FIRST, FIRST + TRIPS)).wrong).isEmpty();
   }
 
   @Test
+  void reviewingWatchedDevicesSeldomLeavesNoVisitWrong() {
+    Trial trial = new Trial(folder, Delivery::straggling, shard -> shard.thrift = Thrift.SOME);
+    assertThat(trial.run(IntStream.range(FIRST, FIRST + TRIPS)).wrong).isEmpty();
+  }
+
+  @Test
   void aBusyNodeLetsStragglersWaitAndLeavesNoneOut() {
-    Trial trial = new Trial(folder, Delivery::straggling, shard -> shard.sparing = true);
+    Trial trial = new Trial(folder, Delivery::straggling, shard -> shard.thrift = Thrift.MOST);
     IntStream rare = IntStream.of(358, 979, 1109);
     assertThat(
             trial.run(IntStream.concat(IntStream.range(FIRST, FIRST + TRIPS), rare).distinct())

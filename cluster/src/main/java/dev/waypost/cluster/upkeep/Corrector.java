@@ -194,7 +194,7 @@ public final class Corrector implements AutoCloseable {
     for (int found = 0;
         !rota.isEmpty() && now - began < SLICE_MILLIS && found < CORRECTIONS_PER_ENTRY; ) {
       Job job = rota.take();
-      Reviewer.Result result = review(job, now, slack.isSpent());
+      Reviewer.Result result = review(job, now, slack.thrift());
       if (result != null) {
         verdicts.computeIfAbsent(job.subject.shard, _ -> new ArrayList<>()).add(result.verdict());
         requireNonNull(reviews.get(result.outcome())).increment();
@@ -211,10 +211,10 @@ public final class Corrector implements AutoCloseable {
   }
 
   /// One that fails is due again later.
-  private static Reviewer.@Nullable Result review(Job job, long nowMillis, boolean sparing) {
+  private static Reviewer.@Nullable Result review(Job job, long nowMillis, Reviewer.Thrift thrift) {
     try {
       return job.subject.isCurrent()
-          ? job.reviewer.review(job.device, nowMillis, sparing).orElse(null)
+          ? job.reviewer.review(job.device, nowMillis, thrift).orElse(null)
           : null;
     } catch (IOException | RuntimeException e) {
       LOG.warn("The review of {} is put off: {}", job.device, Peers.messageOf(e));

@@ -26,6 +26,7 @@ import dev.waypost.record.KeptExits;
 import dev.waypost.record.Recomputed;
 import dev.waypost.record.ReviewVerdict;
 import dev.waypost.record.Reviewer;
+import dev.waypost.record.Reviewer.Thrift;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Archived;
 import dev.waypost.store.Erased;
@@ -218,7 +219,7 @@ final class VanShard {
 
   private Optional<ReviewVerdict> reviewIfDue() throws IOException {
     return new Reviewer(host())
-        .review(new Reviewer.Case(OPERATOR, "van"), 0, false)
+        .review(new Reviewer.Case(OPERATOR, "van"), 0, Thrift.NONE)
         .map(Reviewer.Result::verdict);
   }
 

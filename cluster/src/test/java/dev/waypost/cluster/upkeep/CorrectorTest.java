@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.limit.ReadTurns;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.record.Reviewer.Thrift;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,8 +39,11 @@ class CorrectorTest {
 
   @Test
   void reviewsArePutOffOnlyWhenTheirThreadIsShortOfTime() {
-    assertThat(putsOffAfterAMinute(400)).isFalse();
-    assertThat(putsOffAfterAMinute(700)).isTrue();
+    assertThat(thriftAfter(3_600, 9)).isEqualTo(Thrift.NONE);
+    assertThat(thriftAfter(60, 90)).isEqualTo(Thrift.NONE);
+    assertThat(thriftAfter(3_600, 15)).isEqualTo(Thrift.SOME);
+    assertThat(thriftAfter(60, 400)).isEqualTo(Thrift.SOME);
+    assertThat(thriftAfter(60, 700)).isEqualTo(Thrift.MOST);
   }
 
   @Test
@@ -62,13 +66,13 @@ class CorrectorTest {
     return given;
   }
 
-  private static boolean putsOffAfterAMinute(long reviewMillisPerSecond) {
+  private static Thrift thriftAfter(int seconds, long reviewMillisPerSecond) {
     var slack = new ReviewSlack();
-    for (int second = 0; second < 60; second++) {
+    for (int second = 0; second < seconds; second++) {
       slack.pass(1_000, false);
       slack.spend(reviewMillisPerSecond);
     }
-    return slack.isSpent();
+    return slack.thrift();
   }
 
   /// Whether a round looks at the node's shards, which would take it `takesMillis`.
