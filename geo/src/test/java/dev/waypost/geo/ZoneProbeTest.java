@@ -172,7 +172,13 @@ class ZoneProbeTest {
     probe.loadAnnounced();
     checkClearance(trial, view, to, probe.clearanceAfter(announced));
     boolean uneventful = covered || probe.clearanceAfter(announced) != Clearance.NONE;
+    probe.expect(announced);
+    probe.move(trial.operator, view, to[0], to[1], from[0], from[1]);
+    int[] enteredBackwards = probe.entered().toArray();
+    probe.expect(trial.random.nextBoolean() ? announced : ZoneProbe.NO_STEP);
     probe.move(trial.operator, view, from[0], from[1], to[0], to[1], coarse);
+    probe.expect(ZoneProbe.NO_STEP);
+    assertThat(probe.left().toArray()).isEqualTo(enteredBackwards);
     assertThat(uneventful && probe.entered().size() + probe.left().size() > 0).isFalse();
     assertThat(probe.entered().toArray())
         .isEqualTo(trial.select(view, zone -> trial.holds(zone, to) && !trial.holds(zone, from)));

@@ -72,7 +72,7 @@ public final class HandOver {
   }
 
   private static void copy(dev.waypost.legacy.frozen.state.Operator from, Operator to) {
-    to.clock.pausedMillis = from.pausedMillis;
+    to.clock.pause(from.pausedMillis);
     to.clock.backlogRefusedAt = from.backlogRefusedAt;
     to.sweptDeepAt = from.sweptDeepAt;
     to.setLastVersions(from.lastUndatedVersion, from.lastDatedVersion);

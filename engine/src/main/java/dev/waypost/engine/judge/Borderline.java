@@ -1,5 +1,7 @@
 package dev.waypost.engine.judge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.engine.episode.Margins;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.sequence.Fix;
@@ -319,7 +321,7 @@ public final class Borderline {
     if (device.nextLingerMillis() > device.believedTimeMillis() || !stands(device, node)) {
       return false;
     }
-    Episodes open = device.episodesToChange();
+    Episodes open = requireNonNull(device.episodes());
     int pair = open.find(zone(node));
     int revision = open.revision(pair);
     return transitions.lingerDueMillis(open, pair) <= device.believedTimeMillis()
@@ -448,7 +450,7 @@ public final class Borderline {
 
   /// From the pair's present revision, and negative inside. An edit may have given it a margin.
   private double metersOutside(Device device, int node, Estimate place, double limitMeters) {
-    Episodes open = device.episodesToChange();
+    Episodes open = requireNonNull(device.episodes());
     int revision = open.revision(open.find(zone(node)));
     return Double.isNaN(revisions.exitMarginMeters(revision))
         ? -depths.metersInside(revision, place, limitMeters)

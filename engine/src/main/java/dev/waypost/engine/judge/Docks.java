@@ -73,9 +73,7 @@ final class Docks {
         }
       }
     }
-    Episodes open = device.episodes();
-    if (nearest == Revisions.NONE
-        || (open != null && open.find(revisions.zone(nearest)) != Episodes.NONE)) {
+    if (nearest == Revisions.NONE || isOpen(device, revisions.zone(nearest))) {
       return;
     }
     if ((leastMeters == 0 && depths.isDeeperThan(nearest, place, reachMeters))
@@ -98,10 +96,13 @@ final class Docks {
     if (!device.isPinned(zone)) {
       return true;
     }
-    Episodes open = device.episodes();
-    return open != null
-        && open.find(zone) != Episodes.NONE
+    return isOpen(device, zone)
         && revisions.haveSameShape(revision, device.pinnedOr(zone, revision));
+  }
+
+  private static boolean isOpen(Device device, int zone) {
+    Episodes open = device.episodes();
+    return open != null && open.find(zone) != Episodes.NONE;
   }
 
   /// Breaks a tie in a way that does not hang on the order in which zones were saved.

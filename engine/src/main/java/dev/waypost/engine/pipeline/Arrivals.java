@@ -19,6 +19,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.engine.track.Foresight;
 import dev.waypost.engine.track.TrackFilter.Verdict;
+import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
@@ -100,6 +101,7 @@ public final class Arrivals {
   /// The rows from `backlogOffset` on queued as backlog.
   public void take(PositionBatch batch, int backlogOffset) {
     setTerms(world.version, backlogOffset);
+    readAhead.sum += world.operators.touchFor(batch.size());
     int stride = world.meter.rowsAtOnce();
     for (int first = 0; first < batch.size(); first += stride) {
       int count = find(batch, first, Math.min(stride, batch.size() - first));
@@ -200,30 +202,31 @@ public final class Arrivals {
     } else {
       beginOneByOne(batch, count);
     }
+    readAhead.devices();
     announceAll();
-    readAhead.load();
+    readAhead.steps();
     finishAll(batch, count);
+    world.probe.expect(ZoneProbe.NO_STEP);
     pipeline.table.retireUnheard();
   }
 
   /// Standing and moving devices take different branches throughout, which the processor predicts
-  /// only if each kind comes in a run. One device's positions keep their order. This loop also
-  /// reads their operators ahead.
+  /// only if each kind comes in a run. One device's positions keep their order.
   private void putStandingFirst(int count) {
     int standing = 0;
-    long read = 0;
     for (int i = 0; i < count; i++) {
       order[standing] = i;
       moving[i - standing] = i;
       standing += Integer.bitCount(~device.moveTo(devices[i]).flags() & Device.MOVING);
-      read += device.operator().touch();
     }
-    readAhead.sum += read;
     System.arraycopy(moving, 0, order, standing, count - standing);
   }
 
   private void beginOneByOne(PositionBatch batch, int count) {
     putStandingFirst(count);
+    for (int from = 0; from < count; from += Frame.LANES) {
+      readAhead.operators(devices, from, -1L >>> -Math.min(Frame.LANES, count - from));
+    }
     for (int k = 0; k < count; k++) {
       begin(batch, order[k], null);
     }
@@ -233,7 +236,6 @@ public final class Arrivals {
     if (shortWay == null) {
       shortWay = new ShortWay(world, rows, devices);
     }
-    readAhead.summaries(devices, count);
     for (int from = 0; from < count; from += Frame.LANES) {
       long left = shortWay.take(kernel, batch, from, Math.min(Frame.LANES, count - from), terms);
       readAhead.operators(devices, from, left);
@@ -266,6 +268,7 @@ public final class Arrivals {
       passage.stage = stage;
       passage.fix.previousMillis = previousMillis(batch, rows[i]);
       passageNumbers[i] = unfinished++;
+      readAhead.device(device);
     }
   }
 
@@ -304,11 +307,11 @@ public final class Arrivals {
       device.moveTo(passage.device);
       if (passage.stage == PLACED) {
         passage.step = readAhead.step(device, passage.place.latE7, passage.place.lonE7);
-      } else if (passage.stage == SUSPECTED) {
-        readAhead.suspect(device);
       } else if (passage.stage == STAMPED) {
         // The later positions of a backlog start from places that are not known yet, but nearby.
-        readAhead.position(device, passage.fix);
+        passage.step = readAhead.position(device, passage.fix);
+      } else {
+        passage.step = ZoneProbe.NO_STEP;
       }
     }
   }
@@ -327,6 +330,7 @@ public final class Arrivals {
         untaken.add(passage.device);
         continue;
       }
+      world.probe.expect(passage.step);
       try {
         long standing = watching ? pipeline.vigil.standing(device) : 0;
         if (!finish(device, passage) && !Waits.mayAwaitAmidUpload(device)) {
@@ -387,7 +391,9 @@ public final class Arrivals {
     fix.arrivedAt = device.arrivalAt();
     fix.undatedVersion = terms.version();
     long aheadMillis = fix.timeMillis - world.wallMillis;
-    boolean old = -aheadMillis > Tick.BACKLOG_AGE_MILLIS + world.lagMillis(device.operator());
+    boolean old =
+        -aheadMillis > Tick.BACKLOG_AGE_MILLIS
+            && -aheadMillis > Tick.BACKLOG_AGE_MILLIS + world.lagMillis(device.operator());
     device.set(Device.BEHIND_BACKLOG, queuedAsBacklog || (old && mayHaveBacklog(device, fix)));
     boolean onTime = Math.abs(aheadMillis) <= Limits.CLOCK_TOLERANCE_MILLIS;
     boolean keptTime = device.has(Device.KEEPS_TIME);

@@ -4,9 +4,11 @@ import dev.waypost.engine.judge.Judge;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DeviceTable;
+import dev.waypost.engine.state.Operator;
 import dev.waypost.engine.state.Timers;
 import dev.waypost.engine.state.World;
 import dev.waypost.geo.grid.Clearance;
+import dev.waypost.geo.search.ZoneProbe;
 
 /// Brings into the processor's cache what a group of devices is about to need. It changes nothing.
 ///
@@ -16,19 +18,18 @@ import dev.waypost.geo.grid.Clearance;
 /// has many of those reads in flight at once.
 final class ReadAhead {
   static final int GROUP = DeviceTable.GROUP;
+  static final int MOST_TIMERS = 128;
 
   private final World world;
   private final Judge judge;
   private final Device other;
-  private final int[] due = new int[128];
+  private final int[] due = new int[MOST_TIMERS];
   private final int[] flagged = new int[GROUP];
-  private final int[] withExtras = new int[GROUP];
-  private final int[] withSuspects = new int[GROUP];
+  private final int[] left = new int[GROUP];
   private final int[] stepping = new int[GROUP];
-  private final int[] withTentatives = new int[GROUP];
-  private int tentatives;
-  private int extras;
-  private int suspects;
+  private final int[] revisions = new int[GROUP];
+  private final Fix suspect = new Fix();
+  private int leftCount;
   private int steps;
 
   /// Keeps the reads from being optimised away.
@@ -40,66 +41,92 @@ final class ReadAhead {
     other = new Device(world);
   }
 
-  /// Reads what the [ShortWay] needs of some devices' operators.
-  void summaries(int[] devices, int count) {
+  /// Reads the operators of the devices from `from` on that have a bit in `lanes`.
+  void operators(int[] devices, int from, long lanes) {
+    int count = 0;
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      flagged[count++] =
+          other.moveTo(devices[from + Long.numberOfTrailingZeros(rest)]).operatorIndex();
+    }
     long read = 0;
     for (int i = 0; i < count; i++) {
-      read += world.operators.summaries.touch(other.moveTo(devices[i]));
-    }
-    sum += read;
-  }
-
-  /// Reads the operators of those from `from` on that have a bit in `lanes`.
-  void operators(int[] devices, int from, long lanes) {
-    long read = 0;
-    for (long rest = lanes; rest != 0; rest &= rest - 1) {
-      read += other.moveTo(devices[from + Long.numberOfTrailingZeros(rest)]).operator().touch();
+      read += world.operators.get(flagged[i]).touch();
     }
     sum += read;
   }
 
   /// Reads the outages that some devices' next positions will be added to.
   void outages(int[] devices, int count) {
-    sum += world.rows.touchExtras(flagged, select(devices, count, Device.WATCHED), true);
+    int watched = select(devices, count, Device.WATCHED);
+    sum += world.rows.notes.touch(flagged, watched);
+    sum += world.rows.extras.touch(flagged, select(flagged, watched, Device.OUTAGES), true);
   }
 
   /// Fills [#flagged] with the devices that have any of some flags, and returns how many.
   private int select(int[] devices, int count, int flags) {
     int selected = 0;
     for (int i = 0; i < count; i++) {
-      flagged[selected] = devices[i];
-      selected += -(other.moveTo(devices[i]).flags() & flags) >>> 31;
+      int device = devices[i];
+      flagged[selected] = device;
+      selected += -(other.moveTo(device).flags() & flags) >>> 31;
     }
     return selected;
   }
 
-  /// Announces a position that has yet to be put in sequence and filtered.
-  void position(Device device, Fix fix) {
-    withExtras[extras] = device.index();
-    extras += device.has(Device.EXTRAS) ? 1 : 0;
-    withSuspects[suspects] = device.index();
-    suspects += device.has(Device.SUSPECTS) ? 1 : 0;
-    if (device.has(Device.GAPS) && fix.seq != device.seq() + 1) {
-      return; // It will be held.
-    }
-    if (!device.isClear(fix.latE7, fix.lonE7)
-        || device.has(Device.IN_MARGIN)
-        || (device.operator().isAheadOf(device) && judge.mayMeetEdit(device))) {
-      step(device, fix.latE7, fix.lonE7);
-    }
+  /// Notes a device that the second pass will take up. [#devices] must follow.
+  void device(Device device) {
+    left[leftCount++] = device.index();
   }
 
-  /// Announces that a device will gain a suspect.
-  void suspect(Device device) {
-    withSuspects[suspects++] = device.index();
+  /// Reads what those devices have besides their rows, as far as announcing their steps needs it.
+  void devices() {
+    long read = 0;
+    for (int i = 0; i < leftCount; i++) {
+      read += other.moveTo(left[i]).operator().zones.number();
+    }
+    read +=
+        world.rows.suspects.touch(
+            left, leftCount, flagged, select(left, leftCount, Device.SUSPECTS));
+    read += world.rows.extras.touch(flagged, select(left, leftCount, Device.EXTRAS), false);
+    int tentative = select(left, leftCount, Device.TENTATIVE);
+    read += world.rows.tentatives.touch(flagged, tentative);
+    for (int i = 0; i < tentative; i++) {
+      revisions[i] = world.rows.tentatives.revision(world.rows.tentatives.first(flagged[i]));
+    }
+    read += world.revisions.touchShapes(revisions, tentative);
+    sum +=
+        read
+            + world.rows.episodes.touch(
+                flagged, select(left, leftCount, Device.TENTATIVE | Device.IN_MARGIN));
+    leftCount = 0;
+  }
+
+  /// Announces a position that has yet to be put in sequence and filtered. Returns the number of
+  /// its step, or of the step to its device's first suspect, or [ZoneProbe#NO_STEP].
+  int position(Device device, Fix fix) {
+    if (device.has(Device.GAPS) ? fix.seq != device.seq() + 1 : isRepeatOrEarly(device, fix)) {
+      return ZoneProbe.NO_STEP;
+    }
+    Fix next = device.has(Device.SUSPECTS) ? device.suspect(0, suspect) : fix;
+    if (!device.isClear(next.latE7, next.lonE7)) {
+      return step(device, next.latE7, next.lonE7);
+    }
+    return !device.isClear(fix.latE7, fix.lonE7)
+            || device.has(Device.IN_MARGIN)
+            || (device.operator().isAheadOf(device) && judge.mayMeetEdit(device))
+        ? step(device, fix.latE7, fix.lonE7)
+        : ZoneProbe.NO_STEP;
+  }
+
+  /// Such a position is as a rule dropped or held.
+  private static boolean isRepeatOrEarly(Device device, Fix fix) {
+    return device.has(Device.STEADY) && (fix.seq == device.seq() || fix.seq > device.seq() + 1);
   }
 
   /// Announces that a device will be judged at a place, and returns the number that
   /// [ZoneProbe#prefetch] gave the step.
   int step(Device device, int latE7, int lonE7) {
     stepping[steps++] = device.index();
-    withTentatives[tentatives] = device.index();
-    tentatives += device.has(Device.TENTATIVE) ? 1 : 0;
     boolean placed = device.has(Device.PLACED);
     return world.probe.prefetch(
         device.operator().zones,
@@ -110,21 +137,15 @@ final class ReadAhead {
         device.coarseClearance());
   }
 
-  /// Reads all that was announced.
-  void load() {
-    long read = world.rows.touchExtras(withExtras, extras, false);
-    read += world.rows.suspects.touch(withSuspects, suspects);
-    read += world.rows.tentatives.touch(withTentatives, tentatives);
+  /// Reads what the steps that were announced will need.
+  void steps() {
     world.probe.loadAnnounced();
     int eventful = 0;
     for (int step = 0; step < steps; step++) {
       stepping[eventful] = stepping[step];
       eventful += world.probe.clearanceAfter(step) == Clearance.NONE ? 1 : 0;
     }
-    sum += read + world.rows.episodes.touch(stepping, eventful);
-    extras = 0;
-    suspects = 0;
-    tentatives = 0;
+    sum += world.rows.episodes.touch(stepping, eventful);
     steps = 0;
   }
 
@@ -146,9 +167,21 @@ final class ReadAhead {
     for (int i = 0; i < count; i++) {
       read += world.rows.touchRow(due[i]);
     }
-    read += world.rows.touchExtras(flagged, select(due, count, Device.EXTRAS), false);
+    for (int i = 0; i < count; i++) {
+      Operator operator = other.moveTo(due[i]).operator();
+      read += operator.touch() + operator.arrears.credit;
+    }
+    read += world.rows.extras.touch(flagged, select(due, count, Device.EXTRAS), false);
+    read += world.rows.suspects.touch(flagged, select(due, count, Device.SUSPECTS));
     int holding = select(due, count, Device.GAPS);
-    read += world.rows.lonePositions.touch(flagged, holding);
+    read +=
+        world.rows.lonePositions.touch(flagged, holding) + world.rows.notes.touch(flagged, holding);
+    for (int i = 0; i < holding; i++) {
+      read +=
+          other.moveTo(flagged[i]).operator().tally.devices
+              + world.rows.suspects.count(flagged[i])
+              + world.rows.tentatives.first(flagged[i]);
+    }
     sum += read + world.rows.episodes.touch(flagged, holding);
     return count;
   }

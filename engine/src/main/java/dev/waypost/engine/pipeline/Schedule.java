@@ -107,8 +107,9 @@ public final class Schedule {
     long sweepRows =
         SWEEP_ROWS_PER_TICK / calendar.slices() + table.size() * bounded / SWEEP_PASS_MILLIS;
     pipeline.rollCall.advance(sweepRows);
+    timersRead = 0;
     while (true) {
-      long timerAt = timerSteps > 0 ? nextTimer(end) : NEVER;
+      long timerAt = timerSteps > 0 ? nextTimer(end, true) : NEVER;
       long sweepAt = sweepRows > 0 ? sweep.dueAt() : NEVER;
       long jobAt = timerSteps > 0 ? jobSweep.dueAt() : NEVER;
       long at = Math.min(Math.min(timerAt, sweepAt), jobAt);
@@ -145,8 +146,8 @@ public final class Schedule {
               if (delay.stoodMillis() > 0) {
                 for (Operator operator : select(name)) {
                   // The meter has stopped the clock of one whose rows are queued.
-                  operator.clock.pausedMillis +=
-                      world.meter.stopsClockOf(operator) ? 0 : delay.stoodMillis();
+                  operator.clock.pause(
+                      world.meter.stopsClockOf(operator) ? 0 : delay.stoodMillis());
                 }
               }
             });
@@ -162,10 +163,11 @@ public final class Schedule {
   }
 
   /// The time of the first timer. If it is by `until`, it still counts.
-  private long nextTimer(long until) {
+  private long nextTimer(long until, boolean readsAhead) {
     while (timers.firstTime(until) <= until) {
-      if (timersRead-- <= 0) {
-        timersRead = readAhead.timers(timers, until) / 2;
+      if (readsAhead && timersRead-- <= 0) {
+        int count = readAhead.timers(timers, until);
+        timersRead = count < ReadAhead.MOST_TIMERS ? count : count / 2;
       }
       if (device.moveTo(timers.firstDevice()).wakeAt() == timers.firstTime(until)) {
         break;
@@ -254,7 +256,7 @@ public final class Schedule {
     if (world.meter.canAnyGoOn() || pipeline.rollCall.isUnderWay()) {
       return 0;
     }
-    long at = Math.min(nextTimer(NEVER - 1), Math.min(sweep.dueAt(), jobSweep.dueAt()));
+    long at = Math.min(nextTimer(NEVER - 1, false), Math.min(sweep.dueAt(), jobSweep.dueAt()));
     long date = Math.min(sweep.nextDateMillis(), jobSweep.nextDateMillis());
     long millis =
         Math.min(

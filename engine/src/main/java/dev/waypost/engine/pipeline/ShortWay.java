@@ -49,6 +49,7 @@ final class ShortWay {
   private final Device device;
   private final Frame frame = new Frame();
   private final Foresight foresight = new Foresight(frame);
+  private final int[] tracks = new int[Frame.LANES];
 
   // By place in the group, which are those of Arrivals.
   private final int[] rows;
@@ -73,12 +74,15 @@ final class ShortWay {
   /// Finishes what it can of a frame's worth of the group, and returns a bit for each lane left.
   long take(Kernel kernel, PositionBatch batch, int from, int lanes, Terms terms) {
     first = from;
-    long plain = ask(batch, lanes, terms);
+    askPositions(batch, lanes);
+    foresight.askTracks(world.rows.words, tracks, lanes);
+    long usual = markFirsts(lanes);
     kernel.run(frame, lanes);
-    long done = world.erasedSteps == null ? plain & JudgeLanes.uneventful(frame) : 0;
-    for (long rest = done; rest != 0; rest &= rest - 1) {
-      finish(batch, Long.numberOfTrailingZeros(rest), terms);
-    }
+    long done =
+        world.erasedSteps == null
+            ? withoutDoubts(batch, usual & JudgeLanes.uneventful(frame), terms)
+            : 0;
+    finish(batch, done, terms);
     for (long rest = firsts & ~done; rest != 0; rest &= rest - 1) {
       device.moveTo(devices[from + Long.numberOfTrailingZeros(rest)]).set(Device.UNFINISHED, false);
     }
@@ -98,86 +102,99 @@ final class ShortWay {
     return (firsts >>> lane & 1) == 0 ? null : foresight.moveTo(lane);
   }
 
-  /// Fills the frame. Returns the lanes in which only the filter and the zones are in question.
-  private long ask(PositionBatch batch, int lanes, Terms terms) {
-    long plain = 0;
+  // Each of these loops is short enough to be compiled whole, with what it calls.
+  private void askPositions(PositionBatch batch, int lanes) {
+    for (int i = 0; i < lanes; i++) {
+      int lane = i & (Frame.LANES - 1);
+      int row = rows[first + i];
+      device.moveTo(devices[first + i]);
+      tracks[i] = device.filterAt();
+      int statedDm = batch.accuracyDm(row);
+      int isStated = -statedDm >> 31;
+      foresight.ask(
+          lane,
+          batch.timeMillis(row) - Foresight.timeMillis(device.row(), device.filterAt()),
+          batch.latE7(row),
+          batch.lonE7(row),
+          (statedDm & isStated)
+              | (OperatorSummaries.defaultAccuracyDm(operators.of(device)) & ~isStated),
+          GuessedSpeed.unmark(batch.speedDmps(row)));
+      JudgeLanes.ask(frame, lane, device);
+    }
+  }
+
+  /// Sets [#firsts], and returns those of them whose devices have nothing unusual going on.
+  private long markFirsts(int lanes) {
     long later = 0;
+    long unusual = 0;
     for (int lane = 0; lane < lanes; lane++) {
-      int row = rows[first + lane];
       int flags = device.moveTo(devices[first + lane]).flags();
-      long summary = operators.of(device);
-      ask(batch, row, lane & (Frame.LANES - 1), summary);
-      long doubts =
-          doubts(batch, row, terms) | -(long) Integer.bitCount((flags & ~HARMLESS) ^ SOUND);
-      if (OperatorSummaries.isSettled(summary, device)
-          && Sequencer.isOfEpoch(device, batch.epoch(row))) {
-        plain |= ~doubts >>> 63 << lane;
-      }
-      later |= (long) Integer.bitCount(flags & Device.UNFINISHED) << lane;
       device.set(Device.UNFINISHED, true);
+      later |= (long) Integer.bitCount(flags & Device.UNFINISHED) << lane;
+      unusual |= -(long) Integer.bitCount((flags & ~HARMLESS) ^ SOUND) >>> 63 << lane;
     }
     firsts = -1L >>> -lanes & ~later;
-    return plain;
+    return firsts & ~unusual;
   }
 
-  private void ask(PositionBatch batch, int row, int lane, long summary) {
-    int statedDm = batch.accuracyDm(row);
-    int isStated = -statedDm >> 31;
-    foresight.ask(
-        lane,
-        device.row(),
-        device.filterAt(),
-        batch.timeMillis(row),
-        batch.latE7(row),
-        batch.lonE7(row),
-        (statedDm & isStated) | (OperatorSummaries.defaultAccuracyDm(summary) & ~isStated),
-        GuessedSpeed.unmark(batch.speedDmps(row)));
-    JudgeLanes.ask(frame, lane, device);
+  /// Those of some lanes whose positions are live and usable, follow the last in good time, and are
+  /// due no linger. A branch for each of these would be mispredicted.
+  private long withoutDoubts(PositionBatch batch, long lanes, Terms terms) {
+    long doubted = 0;
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      int i = first + Long.numberOfTrailingZeros(rest);
+      int row = rows[i];
+      device.moveTo(devices[i]);
+      long time = batch.timeMillis(row);
+      long step = time - device.timeMillis();
+      long unequal =
+          (batch.seq(row) - 1 ^ device.seq())
+              | (Foresight.timeMillis(device.row(), device.filterAt())
+                  ^ device.believedTimeMillis());
+      long negativeIfDoubted =
+          unequal
+              | -unequal
+              | time
+              | (time - (world.wallMillis - Tick.BACKLOG_AGE_MILLIS))
+              | (world.wallMillis + Limits.CLOCK_TOLERANCE_MILLIS - time)
+              | (step - 1)
+              | (Limits.CLOCK_TOLERANCE_MILLIS - step)
+              | (3 * device.usualIntervalMillis() / 2 - step)
+              | (device.nextLingerMillis() - 1 - time)
+              | (CoarseFixes.LEAST_DM - 1 - batch.accuracyDm(row))
+              | (Math.min(Math.abs(batch.latE7(row)), Math.abs(batch.lonE7(row))) - 1)
+              | (terms.backlogOffset() - 1L - batch.offset(row));
+      boolean isPlain =
+          operators.isSettled(operators.of(device), device)
+              && Sequencer.isOfEpoch(device, batch.epoch(row));
+      doubted |= Long.lowestOneBit(rest) & (isPlain ? negativeIfDoubted >> 63 : -1);
+    }
+    return lanes & ~doubted;
   }
 
-  /// Negative unless a position is live and usable, follows the last one in good time, and is due
-  /// no linger. A branch for each of these would be mispredicted.
-  private long doubts(PositionBatch batch, int row, Terms terms) {
-    long time = batch.timeMillis(row);
-    long step = time - device.timeMillis();
-    long unequal =
-        (batch.seq(row) - 1 ^ device.seq())
-            | (Foresight.timeMillis(device.row(), device.filterAt()) ^ device.believedTimeMillis());
-    return unequal
-        | -unequal
-        | time
-        | (time - (world.wallMillis - Tick.BACKLOG_AGE_MILLIS))
-        | (world.wallMillis + Limits.CLOCK_TOLERANCE_MILLIS - time)
-        | (step - 1)
-        | (Limits.CLOCK_TOLERANCE_MILLIS - step)
-        | (3 * device.usualIntervalMillis() / 2 - step)
-        | (device.nextLingerMillis() - 1 - time)
-        | (CoarseFixes.LEAST_DM - 1 - batch.accuracyDm(row))
-        | (Math.min(Math.abs(batch.latE7(row)), Math.abs(batch.lonE7(row))) - 1)
-        | (terms.backlogOffset() - 1L - batch.offset(row));
-  }
-
-  private void finish(PositionBatch batch, int number, Terms terms) {
-    int lane = number & (Frame.LANES - 1);
-    int row = rows[first + lane];
-    device.moveTo(devices[first + lane]);
-    long time = batch.timeMillis(row);
-    long step = time - device.timeMillis();
-    device.change(CLEARED, Device.STEADY | JudgeLanes.moving(frame, lane));
-    device.setMissed(device.missed() << 1);
-    device.setSeq(device.seq() + 1);
-    device.setTimeMillis(time);
-    device.setIntervals(Intervals.push(device.intervals(), step));
-    device.setPace(Pace.join(device.pace(), Pace.of(time, world.wallMillis), step));
-    device.setHeardAt(Math.max(device.heardAt(), world.arrivalAt(operators.clockOf(device))));
-    foresight.follow(lane, device.row(), device.filterAt(), time);
-    device.believeLast(
-        Halves.pair(batch.latE7(row), batch.lonE7(row)),
-        JudgeLanes.place(frame, lane),
-        JudgeLanes.marginMeters(frame, lane));
-    device.setView(
-        world.version,
-        Math.max(device.viewUndatedVersion(), terms.undatedVersionAt(time)),
-        Math.max(device.viewTimeMillis(), Math.min(time, world.latestViewMillis)));
+  private void finish(PositionBatch batch, long lanes, Terms terms) {
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      int lane = Long.numberOfTrailingZeros(rest) & (Frame.LANES - 1);
+      int row = rows[first + lane];
+      long time = batch.timeMillis(row);
+      device.moveTo(devices[first + lane]);
+      device.change(CLEARED, Device.STEADY | JudgeLanes.moving(frame, lane));
+      long step = time - device.timeMillis();
+      device.setMissed(device.missed() << 1);
+      device.setSeq(device.seq() + 1);
+      device.setTimeMillis(time);
+      device.setIntervals(Intervals.push(device.intervals(), step));
+      device.setHeardAt(Math.max(device.heardAt(), world.arrivalAt(operators.of(device))));
+      device.believeLast(
+          Halves.pair(batch.latE7(row), batch.lonE7(row)),
+          JudgeLanes.place(frame, lane),
+          JudgeLanes.marginMeters(frame, lane));
+      device.setView(
+          world.version,
+          Math.max(device.viewUndatedVersion(), terms.undatedVersionAt(time)),
+          Math.max(device.viewTimeMillis(), Math.min(time, world.latestViewMillis)));
+      foresight.follow(lane, device.row(), device.filterAt(), time);
+      device.setPace(Pace.join(device.pace(), Pace.of(time, world.wallMillis), step));
+    }
   }
 }

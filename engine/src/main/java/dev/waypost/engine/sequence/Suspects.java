@@ -106,9 +106,14 @@ public final class Suspects {
 
   /// See `ReadAhead`.
   public long touch(int[] devices, int count) {
+    return touch(devices, count, devices, count);
+  }
+
+  /// The same for some devices that may gain suspects, and some that have them.
+  public long touch(int[] gaining, int gainingCount, int[] devices, int count) {
     long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += held[devices[i]];
+    for (int i = 0; i < gainingCount; i++) {
+      sum += held[gaining[i]];
     }
     for (int i = 0; i < count; i++) {
       int first = offset(devices[i], 0);

@@ -166,7 +166,7 @@ public final class JobSweep {
 
   private void call(Device device, byte[] key, long clock, long wallMillis) {
     long lagged = clock + world.lagMillis(device.operator());
-    long at = lagged - device.operator().clock.pausedMillis;
+    long at = lagged - device.operator().clock.pausedMillis();
     long version = world.undatedBy(world.version);
     calls.add(new Call(lagged + SWEEP_GRACE_MILLIS, key, at, version, wallMillis));
   }

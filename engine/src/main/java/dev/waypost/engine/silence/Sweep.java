@@ -304,7 +304,7 @@ public final class Sweep {
 
   private News order(Operator operator, long clock, long wallMillis) {
     long lagMillis = world.lagMillis(operator);
-    long at = clock - operator.clock.pausedMillis + lagMillis;
+    long at = clock - operator.clock.pausedMillis() + lagMillis;
     var order =
         new Order(
             operator.index,

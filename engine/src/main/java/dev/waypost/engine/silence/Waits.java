@@ -79,7 +79,7 @@ public final class Waits {
     Outages outages = device.outages();
     return outages.onlyKeepsPositions()
         && (!outages.hasFresh()
-            || device.wakeAt() <= outages.deadline + device.operator().clock.pausedMillis);
+            || device.wakeAt() <= outages.deadline + device.operator().clock.pausedMillis());
   }
 
   public void afterPosition(Device device) {

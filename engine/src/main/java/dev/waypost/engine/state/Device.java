@@ -194,12 +194,18 @@ public final class Device extends DeviceRow {
 
   /// Its operator's clock, which its waits run on.
   public long now() {
-    return world.now(operator());
+    long summary = world.operators.summaries.of(this);
+    return OperatorSummaries.hasClock(summary)
+        ? world.clock - world.operators.summaries.pausedMillis(summary)
+        : world.now(operator());
   }
 
   /// Where that clock counts a position that comes now as having come.
   public long arrivalAt() {
-    return world.arrivalAt(operator());
+    long summary = world.operators.summaries.of(this);
+    return OperatorSummaries.hasClock(summary)
+        ? world.arrivalAt(summary)
+        : world.arrivalAt(operator());
   }
 
   /// What our wall clock showed when a position came. Earlier releases did not keep that, so for

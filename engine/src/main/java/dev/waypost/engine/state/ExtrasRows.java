@@ -152,7 +152,7 @@ public final class ExtrasRows {
   }
 
   /// Reads the objects of some devices, one step down their references at a time. See `ReadAhead`.
-  long touch(int[] devices, int count, boolean onlyOutages) {
+  public long touch(int[] devices, int count, boolean onlyOutages) {
     long read = 0;
     for (int depth = 0; depth < DEPTH; depth++) {
       for (int i = 0; i < count; i++) {

@@ -275,7 +275,7 @@ public final class GapNotes {
   }
 
   /// See `ReadAhead`.
-  long touch(int[] devices, int count) {
+  public long touch(int[] devices, int count) {
     long read = 0;
     for (int i = 0; i < count; i++) {
       byte[] own = notes[devices[i]];

@@ -70,7 +70,7 @@ public final class Meter {
         for (Operator operator : world.operators.select(name)) {
           meet(operator);
           if (!world.isSlice() && stopsClockOf(operator)) {
-            operator.clock.pausedMillis += elapsedMillis;
+            operator.clock.pause(elapsedMillis);
           }
         }
       }
@@ -80,7 +80,7 @@ public final class Meter {
       Arrears arrears = operator.arrears;
       long debt = Math.min(0, arrears.credit);
       open(operator).credit = debt + Math.max(1, given.workFor(operator.name) / queueing.size());
-      operator.clock.pausedMillis += arrears.hasQueue() ? elapsedMillis : 0;
+      operator.clock.pause(arrears.hasQueue() ? elapsedMillis : 0);
     }
     for (String name : new TreeSet<>(given.prices().keySet())) {
       Operator operator = world.operators.named(name);

@@ -156,7 +156,7 @@ public final class Operator {
 
   /// See `ReadAhead`.
   public long touch() {
-    return lastUndatedVersion + clock.pausedMillis;
+    return lastUndatedVersion + (strict ? 1 : 0);
   }
 
   public void countReclassified(long version) {
@@ -167,7 +167,7 @@ public final class Operator {
   }
 
   void writeTo(StateWriter out, Rules rules) {
-    out.bytes.varint(clock.pausedMillis).varint(lastUndatedVersion).varint(lastDatedVersion);
+    out.bytes.varint(clock.pausedMillis()).varint(lastUndatedVersion).varint(lastDatedVersion);
     out.bytes.signed(latestEffectiveMillis).signed(clock.backlogRefusedAt).signed(sweptDeepAt);
     out.each(reclassified.entrySet(), e -> out.bytes.varint(e.getKey()).varint(e.getValue()));
     arrears.writeTo(out);
@@ -183,7 +183,7 @@ public final class Operator {
 
   void readFrom(StateReader in, Rules rules) {
     ByteReader bytes = in.bytes();
-    clock.pausedMillis = bytes.varint();
+    clock.pause(bytes.varint() - clock.pausedMillis());
     lastUndatedVersion = bytes.varint();
     lastDatedVersion = bytes.varint();
     latestEffectiveMillis = bytes.signed();

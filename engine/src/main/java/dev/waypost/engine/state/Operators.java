@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// The operators that an engine has met, numbered in that order. One that it has let go leaves its
 /// number unused.
 public final class Operators {
-  public final OperatorSummaries summaries = new OperatorSummaries();
+  public final OperatorSummaries summaries;
 
   private final ZoneCatalog catalog;
   private final List<Operator> all = new ArrayList<>();
@@ -40,6 +40,7 @@ public final class Operators {
 
   Operators(ZoneCatalog catalog) {
     this.catalog = catalog;
+    summaries = new OperatorSummaries(catalog.horizon().version());
   }
 
   /// Has each operator that [#named] adds passed on first.
@@ -87,7 +88,7 @@ public final class Operators {
 
   /// Gives each clock its own delay for a tick.
   void setDelays(Map<String, Delay> newDelays) {
-    delayed.forEach(clock -> clock.delay = Delay.NONE);
+    delayed.forEach(clock -> clock.setDelay(Delay.NONE));
     takeDelays(newDelays);
     newDelays.forEach((name, delay) -> delay(find(name), delay));
   }
@@ -100,13 +101,14 @@ public final class Operators {
 
   private void delay(@Nullable Operator operator, @Nullable Delay delay) {
     if (operator != null && delay != null) {
-      operator.clock.delay = delay;
+      operator.clock.setDelay(delay);
       delayed.add(operator.clock);
     }
   }
 
   /// For a slice, in a shard that has all its operators.
   void shareClocksOf(Operators shards) {
+    summaries.shareClocksOf(shards.summaries);
     all.forEach(operator -> operator.shareClockOf(requireNonNull(shards.find(operator.name))));
   }
 
@@ -135,6 +137,15 @@ public final class Operators {
       byIndex[operator.index] = operator;
     }
     anyWatched = all.stream().anyMatch(operator -> operator.watched);
+  }
+
+  /// Reads the tables by which so many positions will find their operators. See `ReadAhead`.
+  public long touchFor(int positions) {
+    long read = summaries.touchAllFor(positions, numbered);
+    for (int index = 0; index < numbered && index < 32L * positions; index += 16) {
+      read += has(index) ? 1 : 0;
+    }
+    return read;
   }
 
   /// See [Operator#watched].

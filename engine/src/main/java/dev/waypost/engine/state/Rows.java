@@ -111,13 +111,7 @@ public final class Rows {
     return all[at] + all[at + 8] + all[at + 16] + all[at + 24] + all[at + DeviceRow.WORDS - 1];
   }
 
-  /// Reads the extras of some devices, one step down their references at a time.
-  public long touchExtras(int[] devices, int count, boolean onlyOutages) {
-    return extras.touch(devices, count, onlyOutages)
-        + (onlyOutages ? notes.touch(devices, count) : 0);
-  }
-
-  /// The same for the parts of a range of devices that do not lie in their order.
+  /// Reads the parts of a range of devices that do not lie in their order.
   public void touchParts(int first, int end) {
     int[] devices = new int[end - first];
     int count = 0;
@@ -125,7 +119,7 @@ public final class Rows {
       devices[count] = index;
       count += extras.object(index) == null ? 0 : 1;
     }
-    readSum += touchExtras(devices, count, false) + extras.touchPacked(first, end);
+    readSum += extras.touch(devices, count, false) + extras.touchPacked(first, end);
     Arrays.setAll(devices, i -> first + i);
     readSum += suspects.touch(devices, devices.length) + tentatives.touch(devices, devices.length);
     readSum += notes.touch(devices, devices.length);

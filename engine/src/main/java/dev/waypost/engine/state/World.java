@@ -169,7 +169,7 @@ public final class World {
 
   /// The operator's clock, which also stands still for our delays to that operator alone.
   public long now(Operator operator) {
-    return clock - operator.clock.pausedMillis;
+    return clock - operator.clock.pausedMillis();
   }
 
   /// Takes up a tick's delays.
@@ -186,18 +186,23 @@ public final class World {
 
   /// Where the operator's clock will stand when it has reached the sending of this tick's rows.
   public long arrivalAt(Operator operator) {
-    return arrivalAt(operator.clock);
+    return arrivalAt(operator.clock.pausedMillis(), delayOf(operator).leadMillis());
   }
 
-  public long arrivalAt(OperatorClock own) {
-    return clock
-        - own.pausedMillis
-        + Math.max(everyonesDelay.leadMillis(), delayOf(own).leadMillis());
+  /// The same by one of the [OperatorSummaries].
+  public long arrivalAt(long summary) {
+    return arrivalAt(
+        operators.summaries.pausedMillis(summary),
+        delaysByName ? operators.summaries.leadMillis(summary) : 0);
+  }
+
+  private long arrivalAt(long pausedMillis, long leadMillis) {
+    return clock - pausedMillis + Math.max(everyonesDelay.leadMillis(), leadMillis);
   }
 
   /// How far the operator's clock is behind the present, because its senders are.
   public long lagMillis(Operator operator) {
-    return Math.max(everyonesDelay.lagMillis(), delayOf(operator.clock).lagMillis());
+    return Math.max(everyonesDelay.lagMillis(), delayOf(operator).lagMillis());
   }
 
   /// Takes up one device's pins, and puts away the last one's.
@@ -214,8 +219,8 @@ public final class World {
     pinsInUse.putAway(spill);
   }
 
-  private Delay delayOf(OperatorClock own) {
-    return delaysByName ? own.delay : Delay.NONE;
+  private Delay delayOf(Operator operator) {
+    return delaysByName ? operator.clock.delay() : Delay.NONE;
   }
 
   public void count(Counter counter) {

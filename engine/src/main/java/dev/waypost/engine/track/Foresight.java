@@ -44,31 +44,32 @@ public final class Foresight {
     return this;
   }
 
-  /// Gives a lane the arguments of [TrackFilter#review].
-  public void ask(
-      int lane,
-      long[] row,
-      int at,
-      long timeMillis,
-      int lat,
-      int lon,
-      int accuracyDm,
-      int speedDmps) {
+  /// Gives the first lanes the tracks that begin at some places of an array.
+  public void askTracks(long[] rows, int[] starts, int lanes) {
     Frame into = frame;
-    long elapsedMillis = timeMillis - timeMillis(row, at);
-    into.setPair(TRACK, lane, row[at]);
-    into.set(TRACK + 3, lane, (int) row[at + 1]);
-    into.setPair(TRACK + 4, lane, row[at + 2]);
-    into.setPair(TRACK + 6, lane, row[at + 3]);
-    into.setPair(TRACK + 8, lane, row[at + 4]);
-    into.setPair(TRACK + 10, lane, row[at + 5]);
-    into.setPair(TRACK + 12, lane, row[at + 6]);
-    into.setPair(TRACK + 14, lane, row[at + 7]);
-    into.set(POSITION, lane, lat);
-    into.set(POSITION + 1, lane, lon);
-    into.set(ELAPSED, lane, elapsedMillis == (int) elapsedMillis ? (int) elapsedMillis : 0);
-    into.set(ACCURACY, lane, accuracyDm);
-    into.set(SPEED, lane, speedDmps);
+    for (int i = 0; i < lanes; i++) {
+      int lane = i & (Frame.LANES - 1);
+      int at = starts[i];
+      into.setPair(TRACK + 14, lane, rows[at + 7]);
+      into.setPair(TRACK, lane, rows[at]);
+      into.set(TRACK + 3, lane, (int) rows[at + 1]);
+      into.setPair(TRACK + 4, lane, rows[at + 2]);
+      into.setPair(TRACK + 6, lane, rows[at + 3]);
+      into.setPair(TRACK + 8, lane, rows[at + 4]);
+      into.setPair(TRACK + 10, lane, rows[at + 5]);
+      into.setPair(TRACK + 12, lane, rows[at + 6]);
+    }
+  }
+
+  /// Gives a lane its position.
+  ///
+  /// @param elapsedMillis since its track's [#timeMillis]
+  public void ask(int lane, long elapsedMillis, int lat, int lon, int accuracyDm, int speedDmps) {
+    frame.set(SPEED, lane, speedDmps);
+    frame.set(POSITION, lane, lat);
+    frame.set(POSITION + 1, lane, lon);
+    frame.set(ELAPSED, lane, elapsedMillis == (int) elapsedMillis ? (int) elapsedMillis : 0);
+    frame.set(ACCURACY, lane, accuracyDm);
   }
 
   /// That of a track's last believed position.

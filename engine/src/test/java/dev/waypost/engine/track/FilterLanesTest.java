@@ -11,6 +11,7 @@ import dev.waypost.testing.Seeds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -32,27 +33,29 @@ class FilterLanesTest {
     var formula = new Formula();
     var _ = new FilterLanes(formula);
     Kernel kernel = formula.compile().orElseThrow();
+    int[] starts = IntStream.range(0, Frame.LANES).map(lane -> lane * TrackFilter.LONGS).toArray();
 
     for (int i = 0; i < FLEETS; i++) {
       List<Wanderer> fleet = Stream.generate(this::anywhere).limit(Frame.LANES).toList();
-      long[][] tracks = new long[Frame.LANES][TrackFilter.LONGS];
+      long[] tracks = new long[Frame.LANES * TrackFilter.LONGS];
       for (int position = 0; position < POSITIONS; position++) {
         for (int lane = 0; lane < Frame.LANES; lane++) {
           Wanderer at = fleet.get(lane);
           at.advance();
           foresight.ask(
               lane,
-              tracks[lane],
-              0,
-              at.timeMillis,
+              at.timeMillis - Foresight.timeMillis(tracks, starts[lane]),
               at.latE7,
               at.lonE7,
               at.accuracyDm,
               at.speedDmps);
         }
+        foresight.askTracks(tracks, starts, Frame.LANES);
         kernel.run(frame, Frame.LANES);
         for (int lane = 0; lane < Frame.LANES; lane++) {
-          compare(lane, tracks[lane], fleet.get(lane));
+          long[] track = Arrays.copyOfRange(tracks, starts[lane], starts[lane] + TrackFilter.LONGS);
+          compare(lane, track, fleet.get(lane));
+          System.arraycopy(track, 0, tracks, starts[lane], track.length);
         }
       }
     }

@@ -38,9 +38,9 @@ final class Lookahead {
   private final Cell cell;
   private final StepScan scan = new StepScan();
 
+  final Surveys surveys = new Surveys();
+
   // By step.
-  private int[] ends = {};
-  private long[] coarse = {};
   private long[] clearances = {};
   private int[] cellsEnd = {};
   private int steps;
@@ -51,9 +51,7 @@ final class Lookahead {
   private int[] blocks = {};
   private int cells;
 
-  private long[] entries = {};
   private long[] lines = {};
-  private int shapes;
 
   /// Keeps the compiler from dropping the reads.
   long sink;
@@ -70,7 +68,7 @@ final class Lookahead {
   /// start covers it.
   int add(
       OperatorZones operator, int fromLon, int fromLat, int lon, int lat, long coarseClearance) {
-    if (steps == coarse.length) {
+    if (steps == surveys.room()) {
       makeRoom(Math.max(FEWEST_STEPS, 8 * steps));
     }
     boolean covered = Clearance.covers(coarseClearance, 1, fromLon, fromLat, lon, lat);
@@ -80,24 +78,25 @@ final class Lookahead {
         addCells(operator, Integer.numberOfTrailingZeros(rest), fromLon, fromLat, lon, lat);
       }
     }
-    ends[4 * steps] = fromLon;
-    ends[4 * steps + 1] = fromLat;
-    ends[4 * steps + 2] = lon;
-    ends[4 * steps + 3] = lat;
-    coarse[steps] = covered ? coarseClearance : Clearance.NONE;
+    surveys.begin(
+        steps,
+        operator.number(),
+        fromLon,
+        fromLat,
+        lon,
+        lat,
+        covered ? coarseClearance : Clearance.NONE);
     cellsEnd[steps] = cells;
     return steps++;
   }
 
   private void makeRoom(int mostSteps) {
-    ends = Arrays.copyOf(ends, 4 * mostSteps);
-    coarse = Arrays.copyOf(coarse, mostSteps);
+    surveys.makeRoom(mostSteps);
     clearances = Arrays.copyOf(clearances, mostSteps);
     cellsEnd = Arrays.copyOf(cellsEnd, mostSteps);
     keys = Arrays.copyOf(keys, 2 * Grid.LEVELS * mostSteps);
     hashes = new int[keys.length];
     blocks = new int[keys.length];
-    entries = new long[4 * mostSteps];
     lines = new long[16 * mostSteps];
     tiles = new TileLookahead(cache, 2 * keys.length);
   }
@@ -111,11 +110,11 @@ final class Lookahead {
 
   void load() {
     MemorySegment memory = loadCells();
-    shapes = 0;
+    surveys.dropEntries();
     for (int step = 0; step < steps; step++) {
       clearances[step] = survey(memory, step);
     }
-    loadShapes(memory);
+    loadShapes();
     sink += tiles.load();
     steps = 0;
     cells = 0;
@@ -148,20 +147,21 @@ final class Lookahead {
 
   /// Lists the shapes and tiles that a step needs. If there are none, returns its end's clearance.
   private long survey(MemorySegment memory, int step) {
-    int fromLon = ends[4 * step];
-    int fromLat = ends[4 * step + 1];
-    int lon = ends[4 * step + 2];
-    int lat = ends[4 * step + 3];
+    int fromLon = surveys.coordinate(step, 0);
+    int fromLat = surveys.coordinate(step, 1);
+    int lon = surveys.coordinate(step, 2);
+    int lat = surveys.coordinate(step, 3);
     scan.start(0, fromLon, fromLat, lon, lat);
-    boolean clear =
-        coarse[step] != Clearance.NONE && Grid.holdWholeStep(0, fromLon, fromLat, lon, lat);
+    long coarse = surveys.coarseClearance(step);
+    int firstEntry = surveys.entryCount();
+    boolean whole = coarse != Clearance.NONE && Grid.holdWholeStep(0, fromLon, fromLat, lon, lat);
     for (int i = step == 0 ? 0 : cellsEnd[step - 1]; i < cellsEnd[step]; i++) {
       if (blocks[i] == HashSlots.ABSENT) {
         continue;
       }
       cell.open(memory, blocks[i]);
       if (cell.key() != keys[i]) {
-        clear = false; // Another cell has the same hash.
+        whole = false; // Another cell has the same hash.
       } else if (cell.tileSlot() != 0) {
         long from = TileLookahead.point(fromLon, fromLat);
         long to = TileLookahead.point(lon, lat);
@@ -169,33 +169,39 @@ final class Lookahead {
             cell.tileSlot(),
             Grid.holds(keys[i], fromLon, fromLat) ? from : to,
             Grid.holds(keys[i], lon, lat) ? to : from);
-        clear = false;
+        whole = false;
       } else {
-        int near = scan.scan(cell, 0);
-        for (int k = 0; k < near && shapes < entries.length; k++) {
-          entries[shapes++] = cell.entry(scan.near(k));
+        for (int k = 0, near = scan.scan(cell, 0); k < near; k++) {
+          whole &=
+              surveys.addEntry(
+                  cell.revision(scan.near(k)), cell.shapeAddress(scan.near(k)), scan.flags(k));
         }
-        clear &= (near | cell.older()) == 0;
+        whole &= cell.older() == 0;
       }
     }
-    scan.keepWithin(coarse[step], 1);
-    return clear ? scan.clearance(0) : Clearance.NONE;
+    if (!whole) {
+      return Clearance.NONE;
+    }
+    scan.keepWithin(coarse, 1);
+    surveys.complete(step, firstEntry, scan);
+    return surveys.entryCount() == firstEntry ? scan.clearance(0) : Clearance.NONE;
   }
 
-  private void loadShapes(MemorySegment memory) {
+  private void loadShapes() {
+    int shapes = surveys.entryCount();
     MemorySegment records = revisions.records();
     long sum = 0;
     for (int i = 0; i < shapes; i++) {
-      long shape = Cell.shapeAddress(memory, entries[i]);
+      long shape = surveys.shapeAddress(i);
       sum += records.get(BYTE, Math.max(0, shape - PREAMBLE_BYTES));
       sum += records.get(BYTE, shape + ShapeCursor.NODE_BYTES);
     }
     for (int i = 0; i < shapes; i++) {
-      sum += revisions.zone(Cell.revision(memory, entries[i]));
+      sum += revisions.zone(surveys.revision(i));
     }
     int count = 0;
     for (int i = 0; i < shapes; i++) {
-      long shape = Cell.shapeAddress(memory, entries[i]);
+      long shape = surveys.shapeAddress(i);
       long nextLine = (shape + ShapeCursor.NODE_BYTES + LINE_BYTES) & -LINE_BYTES;
       long end = Math.min(ShapeCursor.end(records, shape), shape + Grid.LARGE_SHAPE_BYTES);
       count = addLines(count, nextLine, end);

@@ -92,6 +92,37 @@ final class PointSearch {
     scan.keepInCell(0);
     step.measureEdges = step.lengthE7 < SLOW_STEP_E7;
     searchLevels(operator, 1, view, hasFrom, FINE_REACH_E7);
+    conclude(view);
+  }
+
+  /// As a [#run] with a start, for a step that is complete among some surveys.
+  void run(OperatorZones operator, ZoneView view, Surveys surveys, int number) {
+    this.operator = operator;
+    step.begin(
+        surveys.coordinate(number, 0),
+        surveys.coordinate(number, 1),
+        surveys.coordinate(number, 2),
+        surveys.coordinate(number, 3));
+    viewVersion = view.version();
+    step.mayCross = false;
+    step.mayShare =
+        Grid.key(operator, 0, step.toLon, step.toLat)
+            != Grid.key(operator, 0, step.fromLon, step.fromLat);
+    step.measureEdges = step.lengthE7 < SLOW_STEP_E7;
+    step.clearanceE7 = FINE_REACH_E7;
+    coarseClearance = surveys.coarseClearance(number);
+    measured = false;
+    for (int entry = surveys.firstEntry(number); entry < surveys.endEntry(number); entry++) {
+      searchEntry(surveys.revision(entry), surveys.shapeAddress(entry), surveys.flags(entry), true);
+    }
+    surveys.resume(number, scan);
+    if (measured) {
+      scan.keepNearerThan(step.clearanceE7);
+    }
+    conclude(view);
+  }
+
+  private void conclude(ZoneView view) {
     if (step.mayShare && !entered.isEmpty() && !left.isEmpty()) {
       cancelShared();
     }
@@ -197,14 +228,18 @@ final class PointSearch {
   private void searchEntries(int first, boolean from) {
     for (int i = 0, count = scan.scan(cell, first); i < count; i++) {
       int entry = scan.near(i);
-      boolean atStart = from && (scan.flags(i) & StepScan.AT_START) != 0;
-      boolean atEnd = (scan.flags(i) & StepScan.AT_END) != 0;
-      step.mayCross |= (scan.flags(i) & StepScan.CROSSABLE) != 0;
-      measured |= atEnd;
-      if (atStart || atEnd) {
-        revisions.open(cell.revision(entry), cell.shapeAddress(entry), step.shape);
-        step.testShape(cell.revision(entry), atStart, atEnd);
-      }
+      searchEntry(cell.revision(entry), cell.shapeAddress(entry), scan.flags(i), from);
+    }
+  }
+
+  private void searchEntry(int revision, long shapeAddress, int flags, boolean from) {
+    boolean atStart = from && (flags & StepScan.AT_START) != 0;
+    boolean atEnd = (flags & StepScan.AT_END) != 0;
+    step.mayCross |= (flags & StepScan.CROSSABLE) != 0;
+    measured |= atEnd;
+    if (atStart || atEnd) {
+      revisions.open(revision, shapeAddress, step.shape);
+      step.testShape(revision, atStart, atEnd);
     }
   }
 
@@ -252,7 +287,9 @@ final class PointSearch {
   }
 
   private void keepGoverning(IntList found, ZoneView view) {
-    revisions.keepGoverning(found, view);
-    found.sort();
+    if (!found.isEmpty()) {
+      revisions.keepGoverning(found, view);
+      found.sort();
+    }
   }
 }

@@ -173,6 +173,24 @@ final class StepScan {
     return Clearance.of(level, west, south, east, north);
   }
 
+  /// Takes four numbers.
+  void saveRoom(int[] into, int at) {
+    into[at] = west;
+    into[at + 1] = south;
+    into[at + 2] = east;
+    into[at + 3] = north;
+  }
+
+  /// Goes on with a step's end and the room that was saved for it, but can scan no more.
+  void resume(int lon, int lat, int[] room, int at) {
+    this.lon = lon;
+    this.lat = lat;
+    west = room[at];
+    south = room[at + 1];
+    east = room[at + 2];
+    north = room[at + 3];
+  }
+
   private void keepWithin(int westE7, int southE7, int beyondEastE7, int beyondNorthE7) {
     west = Math.max(west, westE7);
     south = Math.max(south, southE7);

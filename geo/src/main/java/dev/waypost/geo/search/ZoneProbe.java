@@ -24,6 +24,8 @@ public final class ZoneProbe {
   /// How many steps may be announced before [#loadAnnounced].
   public static final int MOST_ANNOUNCED = Lookahead.MOST_STEPS;
 
+  public static final int NO_STEP = -1;
+
   private final Revisions revisions;
   private final Grid grid;
   private final PointSearch points;
@@ -33,6 +35,8 @@ public final class ZoneProbe {
 
   /// It is large, and few probes need one.
   private @Nullable Lookahead lookahead;
+
+  private int expected = NO_STEP;
 
   private final MarginSearch margins = new MarginSearch();
   private final Cell cell;
@@ -78,6 +82,13 @@ public final class ZoneProbe {
   /// nothing in any view so far. This is then its end's [#clearance], and the coarse one stands.
   public long clearanceAfter(int step) {
     return lookahead().clearanceAfter(step);
+  }
+
+  /// After [#loadAnnounced]: a [#move] that turns out to be this step need not read its cells
+  /// again. Its view must be of a version that the catalog had by then. So this must be taken back,
+  /// with [#NO_STEP], before any later one is used or another step announced.
+  public void expect(int step) {
+    expected = step;
   }
 
   /// Sets [#entered] to every zone that holds the point.
@@ -126,7 +137,15 @@ public final class ZoneProbe {
       int lonE7,
       int latE7,
       long coarseClearance) {
-    points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7, coarseClearance);
+    if (expected != NO_STEP
+        && lookahead()
+            .surveys
+            .has(
+                expected, operator.number(), fromLonE7, fromLatE7, lonE7, latE7, coarseClearance)) {
+      points.run(operator, view, lookahead().surveys, expected);
+    } else {
+      points.run(operator, view, true, fromLonE7, fromLatE7, lonE7, latE7, coarseClearance);
+    }
   }
 
   /// How many revisions the cells at a point list, with those that are slow to test counted as
