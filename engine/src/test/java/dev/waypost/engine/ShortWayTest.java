@@ -41,6 +41,9 @@ class ShortWayTest {
   private static final int ZONES = 1_500;
   private static final int OPERATORS = 12;
 
+  /// The others have few zones and keep their settings, so that every run has ordinary positions.
+  private static final int CONFIGURED = 6;
+
   private final long seed = Seeds.ofThisRun();
   private final Random random = new Random(seed);
   private final CatalogWriter zones = CatalogWriter.inMemory();
@@ -120,7 +123,7 @@ class ShortWayTest {
     assertThat(plain.count(Counter.ALERTS)).isGreaterThan(1_000);
     assertThat(Vectors.finished() - finished)
         .as("seed %d", seed)
-        .isGreaterThan(plain.count(Counter.POSITIONS) / 20);
+        .isGreaterThan(plain.count(Counter.POSITIONS) / 10);
   }
 
   /// Makes an edit or two on the way.
@@ -136,7 +139,7 @@ class ShortWayTest {
     if (random.nextInt(15) == 0) {
       zones.configure(
           new OperatorSettings(
-              anyOperator(),
+              "o" + random.nextInt(CONFIGURED),
               random.nextInt(5) == 0,
               List.of(0, 0, 90, 4_500).get(random.nextInt(4))));
     }
@@ -154,8 +157,8 @@ class ShortWayTest {
 
   private Zone zone(int number) {
     Shape shape = Shape.circle(21 + inTown(), 52 + inTown(), Math.exp(random.nextDouble(2, 6.5)));
-    Zone zone = Zone.of("o" + number % OPERATORS, "z" + number, shape);
-    return zone.withRules(rules(number % OPERATORS));
+    int operator = number % (number < ZONES / 10 ? OPERATORS : CONFIGURED);
+    return Zone.of("o" + operator, "z" + number, shape).withRules(rules(operator));
   }
 
   private ZoneRules rules(int operator) {

@@ -94,7 +94,6 @@ public final class Arrivals {
     world = pipeline.world;
     device = new Device(world);
     readAhead = new ReadAhead(pipeline);
-    Arrays.setAll(passages, _ -> new Passage());
     terms = new Terms(world.catalog, 0, 0, 0);
   }
 
@@ -196,7 +195,7 @@ public final class Arrivals {
     readAhead.outages(devices, count);
     Arrays.fill(passageNumbers, 0, count, -1);
     unfinished = 0;
-    Kernel kernel = count < FEWEST_LANES ? null : Vectors.offer(count);
+    Kernel kernel = suitsLanes(count) ? Vectors.offer(count) : null;
     if (kernel != null) {
       beginInLanes(kernel, batch, count);
     } else {
@@ -220,6 +219,15 @@ public final class Arrivals {
       standing += Integer.bitCount(~device.moveTo(devices[i]).flags() & Device.MOVING);
     }
     System.arraycopy(moving, 0, order, standing, count - standing);
+  }
+
+  /// Only the first position of each device gains by them, so an upload does not.
+  private boolean suitsLanes(int count) {
+    int runs = 1;
+    for (int i = 1; i < count; i++) {
+      runs += -(devices[i] ^ devices[i - 1]) >>> 31;
+    }
+    return runs >= Math.max(FEWEST_LANES, count / 3);
   }
 
   private void beginOneByOne(PositionBatch batch, int count) {
@@ -249,6 +257,9 @@ public final class Arrivals {
 
   /// The first pass, for a place in the group.
   private void begin(PositionBatch batch, int i, @Nullable Foresight foresight) {
+    if (passages[unfinished] == null) {
+      passages[unfinished] = new Passage();
+    }
     Passage passage = passages[unfinished];
     passage.fix.read(batch, rows[i], world.wallMillis);
     passage.backlog = batch.offset(rows[i]) >= terms.backlogOffset();

@@ -6,7 +6,7 @@ import java.util.Random;
 /// by turns. Its next position is in its fields.
 public final class Wanderer {
   private static final int[] INTERVALS_MILLIS = {
-    250, 1_000, 2_000, 5_000, 5_000, 10_000, 15_000, 21_000, 30_000, 60_000, 70_000
+    1_000, 2_000, 5_000, 5_000, 10_000, 15_000, 21_000, 30_000, 60_000, 70_000
   };
   private static final double[] SPEEDS_MPS = {0, 0, 0, 0.05, 0.3, 0.8, 2, 8, 15, 30, 120};
   private static final double E7_PER_METER = 89.8;
@@ -36,7 +36,8 @@ public final class Wanderer {
     this.random = random;
     this.lat = lat * 1e7;
     this.lon = lon * 1e7;
-    intervalMillis = INTERVALS_MILLIS[random.nextInt(INTERVALS_MILLIS.length)];
+    intervalMillis =
+        random.nextInt(100) == 0 ? 310 : INTERVALS_MILLIS[random.nextInt(INTERVALS_MILLIS.length)];
     timeMillis = startMillis + random.nextInt(intervalMillis);
     sigmaMeters = Math.exp(random.nextDouble(-2, 4.2));
     whiteShare = Math.pow(random.nextDouble(), 3);
