@@ -34,7 +34,9 @@ public final class DeviceList {
                 PositionField.OPERATOR,
                 List.of(PositionField.DEVICE)));
     if (!csv.findHeader()) {
-      throw FieldNames.badHeader("found no device column: name one 'device'", csv.header());
+      throw csv.header().isEmpty()
+          ? new FormatException("it is empty")
+          : FieldNames.badHeader("found no device column: name one 'device'", csv.header());
     }
     Set<String> ids = new LinkedHashSet<>();
     try {
@@ -57,6 +59,9 @@ public final class DeviceList {
     Numbers.requireAllDigits(id, "device");
     if (id.isEmpty()) {
       throw new FormatException("device is missing");
+    }
+    if (id.toString().startsWith("```")) {
+      throw new FormatException("this looks like the end of a block of Markdown: delete it");
     }
     return TypedIds.usualSpelling(id.toString());
   }

@@ -31,6 +31,8 @@ class DeviceListTest {
       textBlock =
           """
           t1/t2                       | found no device column
+          ''                          | it is empty
+          ```csv/device/t1/```        | line 4: this looks like the end of a block
           device,owner/t1,Anna/,Jan   | line 3: device is missing
           imei/3.56938E+14            | line 2
           """)
