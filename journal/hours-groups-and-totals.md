@@ -100,3 +100,24 @@ The first column had two cores and the second five, so compare each with its own
 A joined page first had its shard send every visit from its slot to the shard's end. Its cursor now says how many slots the last page took, and only about so many are sent.
 The shard still passes over all of the period for each page, so joining costs over twice the plain list, and that factor grows with the period. A group's visits are also picked only after all have been sent.
 Devices were first looked up one by one whatever the group's size. Above 2,000 the fleet is now gone through.
+
+### Sending visits
+
+A profile of the joined totals had a third of its time in the JSON that carries visits from a shard, and a sixth in listing a whole head for each step of 5,000. These are on one node of four cores, with the same data, as medians of three in seconds.
+
+| Request | Before | Visits travel packed | And a head is read from the page's place |
+|---|---|---|---|
+| All visits as CSV | 3.0 | 2.2 | 1.5 |
+| The same, joined | 5.3 | 3.7 | 3.2 |
+| Totals by zone | 2.2 | 1.4 | 0.9 |
+| Totals by customer, joined, with free time and hours | 4.9 | 3.3 | 2.9 |
+
+A shard also passes over other slots' records before it decodes their alerts, which all three columns have. Joining still reads each record about four times, once for each page of its shard, and sends half as many visits again as it keeps.
+Totals could be added up in one pass in each shard, with one open chain for each pair. That would take about as long as the plain totals, and needs a second path for the filters, so it was not built.
+
+With 20 devices and 1,000 visits, each of these requests takes 23 to 41 ms, and each command 0.8 to 1.0 s, nearly all of it Java's start.
+
+### Files as people save them
+
+Of 45 re-saved variants of a group's file, one was misread: the closing line of a block of Markdown became a device. It is now refused, and an empty file is called that.
+None of 61 variants of a table of zones with hours and locks was misread. The 24 that were refused had other text in a cell that must hold hours or a number, an extra row, or no rows.

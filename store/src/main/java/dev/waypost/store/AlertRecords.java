@@ -115,6 +115,12 @@ interface AlertRecords {
     return forEach(list(operator, null), from, visitor);
   }
 
+  /// The same for those that [#list] gives for a selection.
+  default boolean forEachOf(Selection selection, AlertPlace from, Visitor visitor)
+      throws IOException {
+    return forEach(list(selection.operator(), selection), from, visitor);
+  }
+
   /// Visits every record from a place on, and returns whether it came to the end of them.
   default boolean forEach(AlertPlace from, Visitor visitor) throws IOException {
     IntList sample = list(SAMPLE, null);

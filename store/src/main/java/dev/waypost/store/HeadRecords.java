@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -130,6 +131,15 @@ final class HeadRecords implements AlertRecords {
 
   private boolean isGroupOf(long operatorCode, int number) {
     return open(number) > 0 && DeviceKey.operatorCode(bytes, in.position()) == operatorCode;
+  }
+
+  /// A list would go through all records for each page.
+  @Override
+  public boolean forEachOf(Selection selection, AlertPlace from, Visitor visitor)
+      throws IOException {
+    return (selection.device() == null && AlertKeys.of(selection, afterStamp) == null)
+        ? forEachOf(selection.operator(), from, visitor)
+        : AlertRecords.super.forEachOf(selection, from, visitor);
   }
 
   @Override

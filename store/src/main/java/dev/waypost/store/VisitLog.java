@@ -274,7 +274,7 @@ public final class VisitLog {
     log.forEachPart(
         from.stamp(),
         Wanted.visits(logged, selection.operator()).before(throughStamp),
-        records -> records.forEach(records.list(selection.operator(), logged), from, scan));
+        records -> records.forEachOf(logged, from, scan));
   }
 
   /// As [AlertLog#read], for every version of every closed visit. Each group is a [Correction].

@@ -229,7 +229,7 @@ public final class ClusterQueries {
 
   private static Page<List<Visit>> joined(Page<List<VisitSteps.Visits>> page) {
     return new Page<>(
-        page.items().stream().flatMap(step -> step.visits().stream()).toList(), page.cursor());
+        page.items().stream().flatMap(VisitSteps.Visits::stream).toList(), page.cursor());
   }
 
   /// Where a device is and what it waits for, if it has ever been heard.

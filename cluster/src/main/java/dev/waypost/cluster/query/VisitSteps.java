@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +40,31 @@ record VisitSteps(MemoryBudget memory) {
 
   private static final int MAX_VISITS = 5_000;
 
-  record Visits(List<Visit> visits, Walk.@Nullable Leg rest) implements Walk.Step {
+  /// As JSON, visits took longer to send than to find.
+  ///
+  /// @param packed takes the place of `visits`
+  record Visits(List<Visit> visits, byte @Nullable [] packed, Walk.@Nullable Leg rest)
+      implements Walk.Step {
+    static Visits answering(Walk.Question question, List<Visit> visits, Walk.@Nullable Leg rest) {
+      if (!question.packs()) {
+        return new Visits(visits, null, rest);
+      }
+      var out = new ByteWriter().varint(visits.size());
+      visits.forEach(visit -> visit.writeTo(out.text(visit.device())));
+      return new Visits(List.of(), out.toByteArray(), rest);
+    }
+
     @Override
     public int count() {
-      return visits.size();
+      return packed == null ? visits.size() : new ByteReader(packed).count();
+    }
+
+    Stream<Visit> stream() {
+      if (packed == null) {
+        return visits.stream();
+      }
+      var in = new ByteReader(packed);
+      return IntStream.range(0, in.count()).mapToObj(_ -> Visit.readFrom(in.text(), in));
     }
   }
 
@@ -93,7 +115,8 @@ record VisitSteps(MemoryBudget memory) {
     VisitLog.Page finished = log.read(selection, slots, left.from, stamp, limit);
     AlertPlace next = finished.next();
     if (next != null || finished.visits().size() == limit) {
-      return new Visits(
+      return Visits.answering(
+          question,
           left.among(finished.visits()),
           left.leg(next == null ? AlertPlace.after(stamp) : next, left.devices.afterHash()));
     }
@@ -104,7 +127,8 @@ record VisitSteps(MemoryBudget memory) {
             : log.read(selection, slots, AlertPlace.after(stamp), open.stamp, MAX_VISITS);
     // If the log could not be read as far as the open visits, they are read again later.
     AlertPlace shortOf = meanwhile.next();
-    return new Visits(
+    return Visits.answering(
+        question,
         Stream.of(
                 left.among(finished.visits()),
                 left.among(meanwhile.visits()),
@@ -117,7 +141,7 @@ record VisitSteps(MemoryBudget memory) {
   Visits open(Shard shard, Walk.Question question) throws IOException {
     int room = Math.min(question.limit(), MAX_VISITS);
     Open open = open(shard, Left.of(shard, question), question.selection(), room, false);
-    return new Visits(open.visits, open.rest);
+    return Visits.answering(question, open.visits, open.rest);
   }
 
   /// The open visits of as many devices as fit in `room`, and of one at least.

@@ -39,8 +39,18 @@ final class Walk {
   /// Which devices a walk through their places is for: those in any of the boxes, and after a hash.
   record Area(List<Bounds> boxes, @Nullable Long afterHash) {}
 
+  /// @param packs whether visits may come packed. Release 0.5.0 neither asks for that nor does it
   record Question(
-      Selection selection, @Nullable Area area, SlotRange slots, byte[] place, int limit) {
+      Selection selection,
+      @Nullable Area area,
+      SlotRange slots,
+      byte[] place,
+      int limit,
+      boolean packs) {
+    Question(Selection selection, @Nullable Area area, SlotRange slots, byte[] place, int limit) {
+      this(selection, area, slots, place, limit, true);
+    }
+
     /// The first of the slots asked about, as far as this shard has them.
     SlotRange slotsAt(Shard shard) {
       return slots.endingBy(shard.slots().to());
