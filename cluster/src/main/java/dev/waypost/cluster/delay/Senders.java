@@ -8,6 +8,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -299,45 +300,51 @@ public final class Senders {
   /// When the newest batch that has been logged for each operator, everyone or the [#CROWD] was
   /// closed. Waits begin from there, so another operator's prompt batches must not count.
   synchronized Map<String, Long> newestNanos(Set<String> names, long nowNanos) {
+    BitSet named = new BitSet();
+    names.stream()
+        .filter(name -> !name.equals(EVERYONE) && !name.equals(CROWD))
+        .forEach(name -> named.set(operators.numberOf(name)));
+    Int2LongMap carried = named.isEmpty() ? Int2LongMaps.EMPTY_MAP : newestCarriedOf(named);
+    long neverNanos = nowNanos - Holdup.LONGEST.toNanos();
     Map<String, Long> newest = new HashMap<>();
-    Int2LongMap byOperator = null;
     for (String name : names) {
       if (name.equals(EVERYONE)) {
         newest.put(name, newestNanos);
-        continue;
+      } else if (name.equals(CROWD)) {
+        newest.put(name, newestOfAny(crowdAt(nowNanos), neverNanos));
+      } else {
+        int number = operators.numberOf(name);
+        long nanos = later(neverNanos, newestByOperator.getOrDefault(number, neverNanos));
+        newest.put(name, later(nanos, carried.getOrDefault(number, nanos)));
       }
-      byOperator = byOperator == null ? newestOfEachOperator() : byOperator;
-      int[] numbers =
-          name.equals(CROWD)
-              ? crowdAt(nowNanos).stream().toArray()
-              : new int[] {operators.numberOf(name)};
-      long nanos = nowNanos - Holdup.LONGEST.toNanos();
-      for (int number : numbers) {
-        nanos = later(nanos, byOperator.getOrDefault(number, nanos));
-      }
-      newest.put(name, nanos);
     }
     return newest;
   }
 
-  /// One pass serves all operators. A pass for each would keep a shard that is late from catching
-  /// up.
-  private Int2LongMap newestOfEachOperator() {
-    Int2LongMap newest = new Int2LongOpenHashMap(newestByOperator);
+  private long newestOfAny(BitSet some, long leastNanos) {
+    long nanos = leastNanos;
+    for (Sender gateway : gateways) {
+      nanos = gateway.carried.intersects(some) ? later(nanos, gateway.newestSentNanos) : nanos;
+    }
+    for (Int2LongMap.Entry own : Int2LongMaps.fastIterable(newestByOperator)) {
+      nanos = some.get(own.getIntKey()) ? later(nanos, own.getLongValue()) : nanos;
+    }
+    return nanos;
+  }
+
+  /// One pass over the gateways serves all these operators. A pass for each would keep a shard that
+  /// is late from catching up.
+  private Int2LongMap newestCarriedOf(BitSet some) {
+    Int2LongMap newest = new Int2LongOpenHashMap();
     List<Sender> newestFirst = new ArrayList<>(gateways);
     newestFirst.sort(Comparator.comparingLong(gateway -> newestNanos - gateway.newestSentNanos));
-    BitSet unmet = new BitSet();
-    unmet.set(0, operators.size());
+    BitSet unmet = (BitSet) some.clone();
     for (Sender gateway : newestFirst) {
       if (gateway.carried.intersects(unmet)) {
         BitSet met = (BitSet) gateway.carried.clone();
         met.and(unmet);
         unmet.andNot(met);
-        met.stream()
-            .forEach(
-                number ->
-                    newest.mergeLong(
-                        number, gateway.newestSentNanos, (LongBinaryOperator) Senders::later));
+        met.stream().forEach(number -> newest.put(number, gateway.newestSentNanos));
       }
     }
     return newest;

@@ -103,12 +103,14 @@ public final class JobMemory {
       int at = row.offset();
       if (!engine.knows(rows, at)) {
         byte[] key = Arrays.copyOfRange(rows, at, at + DeviceKey.length(rows, at));
-        Need need = needs.computeIfAbsent(row.operator(), _ -> new Need());
-        need.rows.set(
-            at, need.namesByDevice.computeIfAbsent(ByteBuffer.wrap(key), _ -> jobs.names(key)) > 0);
+        int names = jobs.names(key);
+        if (names > 0) {
+          Need need = needs.computeIfAbsent(row.operator(), _ -> new Need());
+          need.rows.set(at);
+          need.namesByDevice.put(ByteBuffer.wrap(key), names);
+        }
       }
     }
-    needs.values().removeIf(need -> need.rows.isEmpty());
     return needs;
   }
 }

@@ -6,6 +6,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +28,7 @@ final class CatalogSpread {
     questions.serve(QUESTION, Shards.Freshness.COMMITTED, CatalogSpread::answer);
   }
 
-  /// Fails with a `TimeoutException`.
+  /// Fails with a `TimeoutException`. What is chained to it must not block.
   synchronized CompletableFuture<Void> await(long version, Duration timeout) {
     if (version <= everywhere) {
       return CompletableFuture.completedFuture(null);
@@ -68,16 +69,19 @@ final class CatalogSpread {
   }
 
   /// Takes in what a round found, and gives the version to ask for next, or 0 to stop.
-  private synchronized long next(long reached) {
-    everywhere = Math.max(everywhere, reached);
-    waiting
-        .headMap(everywhere, true)
-        .values()
-        .forEach(waiter -> Thread.startVirtualThread(() -> waiter.complete(null)));
-    waiting.headMap(everywhere, true).clear();
-    waiting.values().removeIf(CompletableFuture::isDone);
-    asking = !waiting.isEmpty();
-    return asking ? waiting.firstKey() : 0;
+  private long next(long reached) {
+    List<CompletableFuture<Void>> due;
+    long wanted;
+    synchronized (this) {
+      everywhere = Math.max(everywhere, reached);
+      due = List.copyOf(waiting.headMap(everywhere, true).values());
+      waiting.headMap(everywhere, true).clear();
+      waiting.values().removeIf(CompletableFuture::isDone);
+      asking = !waiting.isEmpty();
+      wanted = asking ? waiting.firstKey() : 0;
+    }
+    due.forEach(waiter -> waiter.complete(null));
+    return wanted;
   }
 
   private static byte[] answer(Shard shard, byte[] request) throws InterruptedException {

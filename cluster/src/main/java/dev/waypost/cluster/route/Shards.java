@@ -310,6 +310,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     return node.cores().hasSurplus();
   }
 
+  /// Whether some shard here keeps live positions waiting, since it has more than it can do.
+  public boolean isLiveLate() {
+    return node.cores().isLiveLate();
+  }
+
   /// The replicas that run here, in slot order.
   public List<Shard> local() {
     return machines.values().stream()

@@ -104,7 +104,7 @@ public final class Cores {
   }
 
   /// A shard that is being taken over keeps its live positions waiting too.
-  boolean isLiveLate() {
+  public boolean isLiveLate() {
     return someoneTakesOver() || System.nanoTime() - liveLateNanos < SURPLUS_LASTS.toNanos();
   }
 

@@ -44,6 +44,10 @@ public final class ZoneUploads implements AutoCloseable {
   private static final int READER_BYTES = 24 << 20;
 
   private static final int READER_BYTES_PER_BYTE = 100;
+
+  /// A Feature this short is read sooner than another thread is woken.
+  private static final int SHORT_BYTES = 512;
+
   private static final int MAX_WARNINGS = 1_000;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
@@ -231,7 +235,7 @@ public final class ZoneUploads implements AutoCloseable {
                 upload.read(call.body(), spelled);
                 return upload;
               },
-              readers)
+              isShortFeature(call) ? Runnable::run : readers)
           .join();
     } catch (RuntimeException e) {
       upload.close();
@@ -239,6 +243,10 @@ public final class ZoneUploads implements AutoCloseable {
     } finally {
       turn.release();
     }
+  }
+
+  private static boolean isShortFeature(Call call) {
+    return call.unpacksWithin(SHORT_BYTES) && call.body().length > 0 && call.body()[0] == '{';
   }
 
   @Override

@@ -291,7 +291,8 @@ public final class Call implements Request {
             parsers.light(operator));
   }
 
-  private boolean unpacksWithin(int bytes) {
+  /// Whether the body is no longer than this, also when it is unpacked.
+  public boolean unpacksWithin(int bytes) {
     return !upload.isStaged()
         && body.length <= bytes
         && Compression.unpack(body, contentEncoding(), bytes).length <= bytes;

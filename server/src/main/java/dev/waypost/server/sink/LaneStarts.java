@@ -7,6 +7,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /// Gives a node's busy lanes their threads in turn, no faster than they get to read their pages.
 /// Safe for any thread.
@@ -30,16 +31,19 @@ final class LaneStarts implements AutoCloseable {
   }
 
   private final BlockingQueue<Lane> waiting = new LinkedBlockingQueue<>();
+  private final LongSupplier nanosToWait;
   private final Duration patience;
 
   /// Not a virtual one, whose children would go ahead of the lanes that have had their answers.
   private final Thread starter;
 
-  LaneStarts() {
-    this(PATIENCE);
+  /// @param nanosToWait is asked before each few lanes: see [GivingWay]
+  LaneStarts(LongSupplier nanosToWait) {
+    this(nanosToWait, PATIENCE);
   }
 
-  LaneStarts(Duration patience) {
+  LaneStarts(LongSupplier nanosToWait, Duration patience) {
+    this.nanosToWait = nanosToWait;
     this.patience = patience;
     starter = Thread.ofPlatform().daemon().name("start sinks").start(this::run);
   }
@@ -53,6 +57,7 @@ final class LaneStarts implements AutoCloseable {
     try {
       while (true) {
         some.add(waiting.take());
+        TimeUnit.NANOSECONDS.sleep(nanosToWait.getAsLong());
         waiting.drainTo(some, AT_ONCE - 1);
         var unread = new CountDownLatch(some.size());
         some.forEach(lane -> lane.start(unread::countDown));

@@ -42,7 +42,6 @@ final class PostLine extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  final Endpoint endpoint;
   private final Channel channel;
   private final Consumer<PostLine> onFree;
   private @Nullable CompletableFuture<Answer> awaited;
@@ -54,8 +53,7 @@ final class PostLine extends SimpleChannelInboundHandler<HttpObject> {
   private volatile long dueNanos;
 
   /// @param onFree is told when it can take another request
-  PostLine(Endpoint endpoint, Channel channel, Consumer<PostLine> onFree) {
-    this.endpoint = endpoint;
+  PostLine(Channel channel, Consumer<PostLine> onFree) {
     this.channel = channel;
     this.onFree = onFree;
   }
@@ -98,6 +96,10 @@ final class PostLine extends SimpleChannelInboundHandler<HttpObject> {
                 }
               });
     }
+  }
+
+  void whenClosed(Runnable action) {
+    var _ = channel.closeFuture().addListener(_ -> action.run());
   }
 
   boolean isOpen() {

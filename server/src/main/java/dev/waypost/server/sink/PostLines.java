@@ -18,9 +18,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +29,6 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
-import org.jspecify.annotations.Nullable;
 
 /// A node's connections to receivers. They have event loops of their own, so that a burst of alerts
 /// holds up no position. Safe for any thread.
@@ -47,20 +43,20 @@ final class PostLines implements AutoCloseable {
   private final Supplier<SSLContext> tls;
   private final Set<PostLine> open = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean sweeping = new AtomicBoolean();
-
-  /// The last to be freed is the first to be taken, so those that a burst has left over expire.
-  private final Map<Endpoint, Deque<PostLine>> free = new HashMap<>();
+  private final Map<Endpoint, LinePool> pools = new ConcurrentHashMap<>();
+  private final LinePool.Limits limits;
 
   /// It trusts what Java does.
   PostLines() {
-    this(PostLines::defaultTls);
+    this(PostLines::defaultTls, LinePool.Limits.USUAL);
   }
 
-  PostLines(Supplier<SSLContext> tls) {
+  PostLines(Supplier<SSLContext> tls, LinePool.Limits limits) {
+    this.limits = limits;
     this.tls = tls;
   }
 
-  private static SSLContext defaultTls() {
+  static SSLContext defaultTls() {
     try {
       return SSLContext.getDefault();
     } catch (NoSuchAlgorithmException e) {
@@ -75,26 +71,23 @@ final class PostLines implements AutoCloseable {
   /// A free line, or else a new one. The caller must send on it or close it.
   PostLine take(Endpoint endpoint, long timeoutNanos)
       throws ExecutionException, InterruptedException, TimeoutException {
-    for (PostLine line = takeFree(endpoint); line != null; line = takeFree(endpoint)) {
-      if (line.isOpen()) {
-        return line;
-      }
-    }
-    return connect(endpoint, timeoutNanos);
+    LinePool pool = pools.computeIfAbsent(endpoint, _ -> new LinePool(limits));
+    PostLine line = pool.take();
+    return line != null ? line : connect(endpoint, pool, timeoutNanos);
   }
 
-  private synchronized @Nullable PostLine takeFree(Endpoint endpoint) {
-    Deque<PostLine> lines = free.get(endpoint);
-    return lines == null ? null : lines.pollLast();
-  }
-
-  private synchronized void onFree(PostLine line) {
-    free.computeIfAbsent(line.endpoint, _ -> new ArrayDeque<>()).addLast(line);
-  }
-
-  private PostLine connect(Endpoint endpoint, long timeoutNanos)
+  private PostLine connect(Endpoint endpoint, LinePool pool, long timeoutNanos)
       throws ExecutionException, InterruptedException, TimeoutException {
     var ready = new CompletableFuture<PostLine>();
+    var _ =
+        ready.whenComplete(
+            (line, failure) -> {
+              if (failure == null) {
+                line.whenClosed(pool::onClosed);
+              } else {
+                pool.onClosed();
+              }
+            });
     ChannelFuture connecting =
         new Bootstrap()
             .group(loops)
@@ -105,7 +98,7 @@ final class PostLines implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    equip(channel, endpoint);
+                    equip(channel, endpoint, pool);
                   }
                 })
             .connect(endpoint.address());
@@ -129,7 +122,7 @@ final class PostLines implements AutoCloseable {
     }
   }
 
-  private void equip(Channel channel, Endpoint endpoint) {
+  private void equip(Channel channel, Endpoint endpoint, LinePool pool) {
     if (endpoint.tlsName() != null) {
       SSLEngine engine =
           tls.get().createSSLEngine(endpoint.tlsName(), endpoint.address().getPort());
@@ -139,7 +132,7 @@ final class PostLines implements AutoCloseable {
       engine.setSSLParameters(parameters);
       channel.pipeline().addLast(new SslHandler(engine));
     }
-    var line = new PostLine(endpoint, channel, this::onFree);
+    var line = new PostLine(channel, pool::onFree);
     channel
         .pipeline()
         .addLast(
@@ -167,20 +160,11 @@ final class PostLines implements AutoCloseable {
   private void sweep() {
     sweeping.set(false);
     long nowNanos = System.nanoTime();
-    closeIdle(nowNanos);
+    pools.values().removeIf(pool -> pool.tidy(nowNanos));
     open.forEach(line -> line.expireIfDue(nowNanos));
-    if (!open.isEmpty()) {
+    if (!open.isEmpty() || !pools.isEmpty()) {
       sweepSoon();
     }
-  }
-
-  private synchronized void closeIdle(long nowNanos) {
-    for (Deque<PostLine> lines : free.values()) {
-      while (!lines.isEmpty() && (lines.getFirst().isDue(nowNanos) || !lines.getFirst().isOpen())) {
-        lines.removeFirst().close();
-      }
-    }
-    free.values().removeIf(Deque::isEmpty);
   }
 
   @Override

@@ -49,7 +49,7 @@ public final class Sinks implements AutoCloseable {
 
   private final Node node;
   private final WebhookClients clients = new WebhookClients();
-  private final LaneStarts starts = new LaneStarts();
+  private final LaneStarts starts;
   private final SinkNetworks networks;
   private final PageRoom room = PageRoom.forHeap(Runtime.getRuntime().maxMemory());
   private final Semaphore spareBatches = KafkaWindow.spareFor(Runtime.getRuntime().maxMemory());
@@ -65,6 +65,10 @@ public final class Sinks implements AutoCloseable {
     this.details = details;
     this.hours = hours;
     this.node = node;
+    int cores = Runtime.getRuntime().availableProcessors();
+    starts =
+        new LaneStarts(
+            new GivingWay(node.shards()::isLiveLate, clients::requests, cores)::nanosToWait);
     this.networks = networks;
     tags = new ZoneTags(ZoneHistories.in(node));
     node.peers().register(STATUS, this::answer);

@@ -1,6 +1,7 @@
 package dev.waypost.server.sink;
 
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 
 /// The connections and the limits that all of a node's webhooks share. Safe for any thread.
 ///
@@ -22,6 +23,7 @@ final class WebhookClients implements AutoCloseable {
   private final int mostKeptOpen;
   private final OpenRequests seats = new OpenRequests(MOST_REQUESTS);
   private final Semaphore turnsToHang = new Semaphore(MOST_REQUESTS / 2, true);
+  private final LongAdder requests = new LongAdder();
   private final SpareSenders spareSenders = new SpareSenders();
 
   WebhookClients() {
@@ -42,6 +44,11 @@ final class WebhookClients implements AutoCloseable {
     return lines.count() < mostKeptOpen;
   }
 
+  /// How many have begun so far.
+  long requests() {
+    return requests.sum();
+  }
+
   SpareSenders spareSenders() {
     return spareSenders;
   }
@@ -55,6 +62,7 @@ final class WebhookClients implements AutoCloseable {
   /// @param name the receiver's host and port, in lower case
   Seat seatFor(String name) throws InterruptedException {
     seats.begin(name);
+    requests.increment();
     return () -> seats.end(name);
   }
 

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,7 +26,7 @@ class LaneStartsTest {
     BlockingQueue<Started> started = new LinkedBlockingQueue<>();
     var unread = new AtomicInteger();
     List<Integer> order = new ArrayList<>();
-    try (var starts = new LaneStarts(Duration.ofDays(1))) {
+    try (var starts = new LaneStarts(() -> 0, Duration.ofDays(1))) {
       for (int i = 0; i < LANES; i++) {
         int lane = i;
         starts.add(onRead -> started.add(new Started(lane, unread.incrementAndGet(), onRead)));
@@ -41,9 +43,24 @@ class LaneStartsTest {
   }
 
   @Test
+  void webhooksPayForTheirRequestsOnlyWhileLivePositionsAreLate() {
+    var late = new AtomicBoolean();
+    var requests = new AtomicLong(1_000_000);
+    var way = new GivingWay(late::get, requests::get, 4);
+    assertThat(way.nanosToWait()).isZero();
+
+    late.set(true);
+    requests.addAndGet(GivingWay.REQUESTS_A_SECOND);
+    assertThat(Duration.ofNanos(way.nanosToWait())).hasMillis(250);
+    assertThat(way.nanosToWait()).isZero();
+    requests.addAndGet(1_000_000);
+    assertThat(Duration.ofNanos(way.nanosToWait())).hasSeconds(1);
+  }
+
+  @Test
   void lanesWhoseReadsHangStopNoOthers() throws InterruptedException {
     var waiting = new CountDownLatch(LANES);
-    try (var starts = new LaneStarts(Duration.ofMillis(1))) {
+    try (var starts = new LaneStarts(() -> 0, Duration.ofMillis(1))) {
       for (int i = 0; i < LANES; i++) {
         starts.add(_ -> waiting.countDown());
       }

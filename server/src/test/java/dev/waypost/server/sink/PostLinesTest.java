@@ -15,11 +15,18 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -80,7 +87,7 @@ class PostLinesTest {
             .await()
             .actualPort();
 
-    try (var ours = new PostLines(() -> trusting)) {
+    try (var ours = new PostLines(() -> trusting, LinePool.Limits.USUAL)) {
       assertThat(post(ours, "https://hooks.test:" + port).isTaken()).isTrue();
       assertThatThrownBy(() -> post(ours, "https://other.test:" + port))
           .hasMessageContaining("other.test");
@@ -151,13 +158,52 @@ class PostLinesTest {
     assertThat(take(endpoint)).isNotSameAs(first);
   }
 
+  @Test
+  void aBusyReceiverGetsNoMoreConnectionsWhileThoseThatItHasComeFree() throws Exception {
+    Endpoint endpoint = answering(TAKEN + "\r\n");
+    Duration never = Duration.ofDays(1);
+    Set<PostLine> used = ConcurrentHashMap.newKeySet();
+    try (var few = new PostLines(PostLines::defaultTls, new LinePool.Limits(3, never, never));
+        var lanes = Executors.newVirtualThreadPerTaskExecutor()) {
+      var held = List.of(take(few, endpoint), take(few, endpoint), take(few, endpoint));
+      Callable<Boolean> request =
+          () -> {
+            PostLine line = take(few, endpoint);
+            used.add(line);
+            return send(line).isTaken();
+          };
+      List<Future<Boolean>> all = Stream.generate(() -> lanes.submit(request)).limit(200).toList();
+      for (PostLine line : held) {
+        send(line);
+      }
+      for (Future<Boolean> each : all) {
+        assertThat(each.get()).isTrue();
+      }
+      assertThat(used).isSubsetOf(held);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT0.01S,P1D", "P1D,PT0.01S"})
+  void butOneWhoseConnectionsHangDoes(Duration silence, Duration longestWait) throws Exception {
+    Endpoint endpoint = answering(TAKEN + "\r\n");
+    try (var one =
+        new PostLines(PostLines::defaultTls, new LinePool.Limits(1, silence, longestWait))) {
+      assertThat(take(one, endpoint)).isNotSameAs(take(one, endpoint));
+    }
+  }
+
+  private static PostLine take(PostLines lines, Endpoint endpoint) throws Exception {
+    return lines.take(endpoint, MINUTES.toNanos(1));
+  }
+
   private static PostLine.Answer post(PostLines lines, String url) throws Exception {
     return new WebhookConnections(URI.create(url), ALL_NAMES_ARE_OURS, new WebhookClients(lines, 9))
         .post(Map::of, REQUEST);
   }
 
   private PostLine take(Endpoint endpoint) throws Exception {
-    return lines.take(endpoint, MINUTES.toNanos(1));
+    return take(lines, endpoint);
   }
 
   private static PostLine.Answer send(PostLine line) throws Exception {
