@@ -14,3 +14,4 @@ That shows what a webhook and an edit cost, but only more machines can tell thes
 Twelve nodes are what the target names. Six generators of 8 cores are the fewest that have carried this load, since each also receives a sixth of the webhooks.
 
 Run 1 showed sinks that never caught up, full collections and slow splits. Run 2 asks the same of the build with their cures.
+In run 2 three generators ran out of files, so run 3 asks again.
