@@ -285,7 +285,7 @@ class ErasureIT {
   }
 
   private static void assertLeaverIsGone(HttpApi http) throws IOException {
-    assertThat(get(http, "operators").findValuesAsText("name")).containsExactly("vans");
+    assertThat(get(http, "operators").findValuesAsText("name")).containsExactly("busy", "vans");
     for (String list : List.of("alerts", "visits", "devices", "keys")) {
       assertThat(all(http, list + "?operator=leaver", list)).isEmpty();
     }
