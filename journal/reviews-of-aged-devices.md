@@ -1,4 +1,4 @@
-# Watched devices are reviewed every ten minutes on a busy node
+# A node with many reviews lets the engine mend first, and repeats fewer
 
 Subject: Visits and recomputing. Status: current.
 
@@ -7,27 +7,31 @@ Subject: Visits and recomputing. Status: current.
 Reviews took 110 ns a position in the main number, which ends at second 150. [ReviewCost](experiments/ReviewCost.java) on 8,000 devices of `day`, from minute 50 to 69, shows **1,600 ns a position**.
 At scale 1 that is 43% of each node's reviewing thread, just under the half at which reviews were [shelved](no-review-left-out.md). So a cluster that had run for an hour cost nearly half as much again as the benchmark showed.
 
-The engine [mends](mending-stragglers.md) all but 21 of 1,798 stragglers. Each of those is reviewed, and its device is then watched for 512 positions, which is 43 minutes. Every alert in that time brought another review of all of it.
-The earlier figure of 31 reviews for 4,722 stragglers can only be reached by shelving, so it was probably measured that way.
+Of 1,798 stragglers, 21 were reviewed in full. Each of their devices is then watched for 512 positions, which is 43 minutes, and every alert in that time brought another review of all of it.
 
-| Full reviews in those 19 minutes, of 4 to 7 ms each | Before | Corrections | Watches paced | Follow-ups too |
-|---|---|---|---|---|
-| With a new late position | 48 | 7 | 49 | 49 |
-| At each of the next few positions, after any review | 109 | 0 | 108 | 40 |
-| At an alert of a watched device, or after ten minutes | 448 | 2 | 109 | 115 |
-| **All** | **605** | | **266** | **204** |
+**Nearly all of those 21 would have been [mended](mending-stragglers.md) a position or two later.** The engine tries again at each position, but the review came after 2 s, and a mending that follows a review clears nothing.
+The earlier figure of 31 reviews for 4,722 stragglers fits only a node that shelves, and so waits by accident.
+
+| Full reviews in those 19 minutes, of 4 to 7 ms each | Before | Their corrections | Watches paced | Follow-ups too | Mending first too |
+|---|---|---|---|---|---|
+| With a new late position | 48 | 7 | 49 | 49 | 5 |
+| At each of the next few positions, after any review | 109 | 0 | 108 | 40 | 8 |
+| At an alert of a watched device, or after ten minutes | 448 | 2 | 109 | 115 | 31 |
+| **All** | **605** | | **266** | **204** | **44** |
+| Look-ups for what the engine has mended, of 0.5 ms each | 101 | 82 | 101 | 101 | 113 |
 
 ## The rule
 
-While reviews take over 1% of their thread, after a burst of 5 s, those with no new late position wait.
+While reviews take over 1% of their thread, after a burst of 5 s, three kinds wait.
 
+- A straggler that the engine is still trying to mend is left to it. That ends 40 s after its gap, or after a minute if the device has fallen silent.
 - A watched device is reviewed ten minutes after its last review. A device with no alerts always waited that long, though its timely run may have a visit that the engine lacks.
 - After a review that corrected nothing, the next waits up to a minute for the eight positions that end the doubt.
 
-Nothing is left out, and `GET /v1/settled` ends both waits. The price is that one correction in 45 comes up to ten minutes later. A node with fewer than two reviews a second waits for nothing, as before.
+Nothing is left out, and `GET /v1/settled` ends all three waits. The price is that one correction in 15 comes some seconds later, and one in 45 up to ten minutes later. A node with fewer than two reviews a second waits for nothing, as before.
 
-In a new fleet, of 80,000 devices and 150 s, full reviews fall from 587 to 329. Most come of a device's first position being late, which no mending can help.
-**Part of that gain is only put off beyond so short a run:** 39 of the 258 are alerts of watched devices, of which a quarter come after ten minutes.
+In a new fleet, of 80,000 devices and 150 s, full reviews fall from 587 to 271. Most come of a device's first position being late, which no mending can help.
+**A little of that gain is only put off beyond so short a run:** about 40 are alerts of watched devices, of which a quarter come after ten minutes.
 
 ## Each review
 
@@ -42,15 +46,16 @@ An aged review now spends 35% on its runs, 23% on reading 60 segments of positio
 
 | Option | Why not |
 |---|---|
-| Keep a review's engine for the next | A window's start moves with each review, a run is ended by letting its silence pass, and a later row can change how earlier ones are timed. With repeats down to a third, it could save about half of what is left |
+| Keep a review's engine for the next | A window's start moves with each review, a run is ended by letting its silence pass, and a later row can change how earlier ones are timed. It could save about half of what is left |
 | Keep the rows that a review has read | 4 kB for each watched device, for the reading of repeats alone, which is a third of what is left |
 | Have the live filter take over the run's state, as after a mending | No watch would be needed. But live alerts would then depend on when a review came, and `replay` could not give them |
 | Keep segments open | An erasure must know that no deleted file is held, and a repair replaces files |
 
-**Aged reviews still take about 550 ns a position, against a budget of 100.** The root is the one straggler in 85 that is not mended. Halving those halves all of this.
+**By these counts, aged reviews now take about 160 ns a position, against a budget of 100.** That is from one engine with no cluster round it, whose times varied twofold with the machine's load. No cluster was run for an hour.
 A single late position with no `seq` still takes 4 to 7 ms, so the limit of about 50 a second for a node stands.
 
 ## Wrong guesses
 
 - That the reviews of a new fleet came of presumed alerts. Those were the end of my recording, when every device falls silent.
+- That the stragglers which were left could not be mended, so that only their reviews could be made cheaper. I built two rules before I printed why each had failed.
 - That follow-ups were no use to put off. I counted from second 60, and the change had moved the first minute's reviews into the count.

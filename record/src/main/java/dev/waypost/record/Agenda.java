@@ -263,6 +263,11 @@ final class Agenda {
     return item != null && !item.wasShelved && !item.isHurried;
   }
 
+  boolean isHurried(Dossier dossier) {
+    Item item = itemOf(dossier);
+    return item != null && item.isHurried;
+  }
+
   boolean isOnlyWatched(Dossier dossier) {
     Item item = itemOf(dossier);
     return item != null && item.isOnlyWatched;

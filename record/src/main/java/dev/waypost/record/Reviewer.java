@@ -69,7 +69,8 @@ public final class Reviewer {
   public enum Thrift {
     NONE,
     /// A device that is only watched is reviewed every ten minutes, and not at each of its alerts.
-    /// After a review that corrected nothing, its next few positions are awaited together.
+    /// After a review that corrected nothing, its next few positions are awaited together. A
+    /// straggler that the engine may yet mend is left to it.
     SOME,
     /// What is unlikely to move a visit waits until one review will do.
     MOST
@@ -155,7 +156,8 @@ public final class Reviewer {
     }
     boolean isBetterLater =
         present.awaitsBacklog() && (sparing || present.doubt() != null || present.holdsPositions());
-    if (agenda.holds(dossier, isBetterLater, nowMillis)) {
+    if (agenda.holds(
+        dossier, isBetterLater || (thrift != Thrift.NONE && awaitsMending(dossier)), nowMillis)) {
       return Optional.empty();
     }
     if (sparing
@@ -202,6 +204,13 @@ public final class Reviewer {
         ReviewVerdict.of(left, findings.corrections())
             .leaving(dossier.fromMillis(), dossier.toMillis(), cause);
     return Optional.of(new Result(Outcome.GIVEN_UP, naming(verdict, present)));
+  }
+
+  /// A mending that comes after a review is of no use, and the device is then watched for long.
+  private boolean awaitsMending(Dossier dossier) {
+    return dossier.stragglers().size() == 1
+        && !agenda.isHurried(dossier)
+        && host.betweenEntries(now -> now.engine.isMending(dossier.operator(), dossier.device()));
   }
 
   /// Nine reviews in ten have no new late position, and one in 300 of those corrects anything. See

@@ -471,6 +471,21 @@ class CorrectionTest {
     assertThat(shard.visits().getFirst().unobservedMillis()).isEqualTo(20_000);
   }
 
+  /// With the straggler and without it, the van is judged alike only some positions later.
+  @ParameterizedTest
+  @CsvSource({"NONE, WATCH", "SOME, NOTHING"})
+  void aNodeWithManyReviewsLetsTheEngineMendAStragglerFirst(Thrift thrift, Dossier.Need left)
+      throws IOException {
+    at(IN, 600).at(OUT, 700).at(MARGIN, 760).at(IN, 830).at(OUT, 1000);
+    List<Delivery> deliveries = new ArrayList<>(Delivery.timely(track));
+    deliveries.set(75, new Delivery(track.get(75), START_MILLIS + 775_000));
+    shard.thrift = thrift;
+    shard.deliver(deliveries);
+
+    assertThat(visits()).containsExactly("0-600", "760-830");
+    assertThat(shard.record.dossiers().get(OPERATOR, "van").need()).isEqualTo(left);
+  }
+
   @Test
   void norDoesItMissOneThatWasMendedOnlyAtALaterPosition() throws IOException {
     zones.edit(

@@ -8,7 +8,7 @@ final class ReviewSlack {
   /// While reviews take no more than this share of the thread, after a burst, none is made to wait.
   private static final double EAGER_SHARE = 0.01;
 
-  /// Up to this share, only those with no new late position are. The rest is kept for those that
+  /// Up to this share, a few wait briefly, and watches longer. The rest is kept for those that
   /// cannot.
   private static final double THOROUGH_SHARE = 0.5;
 

@@ -12,7 +12,6 @@ import dev.waypost.engine.sequence.Retrace;
 import dev.waypost.engine.sequence.Retrace.Step;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
-import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.Handles;
 import dev.waypost.engine.state.LoneDevice;
 import dev.waypost.engine.state.Retraces;
@@ -147,12 +146,10 @@ public final class Mender {
 
   /// Tries again with a straggler whose twin had not come to agree with the device.
   public void afterPosition(Device device) {
-    Retrace retrace =
-        device.has(Device.WATCHED) && !GapNotes.has(device) ? Retraces.of(device) : null;
-    Fix straggler = retrace == null ? null : retrace.straggler;
-    if (retrace != null && straggler != null) {
+    Retrace retrace = Retraces.withStraggler(device);
+    if (retrace != null) {
       timely().start(device, retrace.outset);
-      mend(device, retrace, retrace.steps(), straggler);
+      mend(device, retrace, retrace.steps(), requireNonNull(retrace.straggler));
     }
   }
 

@@ -55,6 +55,11 @@ public interface EngineQuestions {
     return Optional.empty();
   }
 
+  /// Whether a device has a straggler that its next positions may let the engine mend.
+  default boolean isMending(String operator, String name) {
+    return false;
+  }
+
   /// Where a device was last believed to be.
   Optional<DevicePlace> place(String operator, String name);
 

@@ -13,6 +13,7 @@ import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.LonePositions;
 import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Operator;
+import dev.waypost.engine.state.Retraces;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
@@ -186,6 +187,11 @@ public final class Queries implements EngineQuestions {
             FilterState.of(
                 device.believedTimeMillis(), device.row(), device.filterAt(), TrackFilter.LONGS))
         : Optional.empty();
+  }
+
+  @Override
+  public boolean isMending(String operator, String name) {
+    return find(operator, name) && Retraces.withStraggler(device) != null;
   }
 
   private boolean find(String operator, String name) {

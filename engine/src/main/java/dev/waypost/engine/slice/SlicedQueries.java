@@ -71,6 +71,11 @@ final class SlicedQueries implements EngineQuestions {
   }
 
   @Override
+  public boolean isMending(String operator, String name) {
+    return of(operator, name).isMending(operator, name);
+  }
+
+  @Override
   public Optional<DevicePlace> place(String operator, String name) {
     return of(operator, name).place(operator, name);
   }

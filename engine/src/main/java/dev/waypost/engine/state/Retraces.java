@@ -21,6 +21,12 @@ public final class Retraces {
     return device.hasLiveOutages() ? device.outages().retrace : null;
   }
 
+  /// The same, if it has a straggler that may yet be mended.
+  public static @Nullable Retrace withStraggler(Device device) {
+    Retrace retrace = device.has(Device.WATCHED) && !GapNotes.has(device) ? of(device) : null;
+    return retrace == null || retrace.straggler == null ? null : retrace;
+  }
+
   /// Whether its counter says which positions are missing, and its extras bear on none.
   public static boolean isPlain(Device device) {
     return (device.flags() & (UNUSUAL | Device.PLACED)) == Device.PLACED
