@@ -318,6 +318,11 @@ public final class RaftGroup {
     }
   }
 
+  /// Whether it has stopped, and is to start again.
+  public boolean isRestarting() {
+    return running == null && !closed;
+  }
+
   @Nullable Replica running() {
     return running;
   }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,13 @@ public final class MissedSplits {
   private static final String PASSING = "passing-";
   private static final int TRIES = 3;
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
+
+  /// A replica that no longer votes stops again and again, for up to half so many.
+  private static final int MOST_PAUSES = 32;
+
+  interface Copying {
+    void run() throws IOException, InterruptedException;
+  }
 
   private final Surroundings node;
   private final Path root;
@@ -35,19 +43,39 @@ public final class MissedSplits {
   /// all, or be busy. A failure is only logged, as the replica must be able to go on.
   public void keep(Shard replica, int slot) {
     RaftGroup group = node.raft().group(replica.group());
-    for (int tries = 1; group != null && slot < replica.slots().to(); tries++) {
+    if (group == null) {
+      return;
+    }
+    try {
+      persist(
+          () -> {
+            if (slot < replica.slots().to()) {
+              keep(group, new SlotRange(slot, replica.slots().to()));
+            }
+          },
+          group::isRestarting,
+          () -> LockSupport.parkNanos(BETWEEN_TRIES.toNanos()));
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("No copy is kept of what was split from {}: {}", replica.group(), e.toString());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /// Makes a few tries, and wastes none on a replica that is about to start again.
+  static void persist(Copying copying, BooleanSupplier isRestarting, Runnable pause)
+      throws IOException, InterruptedException {
+    for (int tries = 1, pauses = 0; ; tries++) {
       try {
-        keep(group, new SlotRange(slot, replica.slots().to()));
+        copying.run();
         return;
       } catch (IOException | RuntimeException e) {
         if (tries == TRIES) {
-          LOG.warn("No copy is kept of what was split from {}: {}", replica.group(), e.toString());
-          return;
+          throw e;
         }
-        LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        return;
+        do {
+          pause.run();
+        } while (++pauses < MOST_PAUSES && isRestarting.getAsBoolean());
       }
     }
   }
