@@ -1,7 +1,7 @@
 # A cold cluster misses promise 5 in the long audit
 - **Found by:** CI.
 - **How it showed:** The calm p99 was 3.39 s on commit 928d59fb. On the code of 20061cec it was 5.16 s, and 5.18 s with the machine to itself. Every other check held.
-- **Cause:** Most likely the cold start. The slowest alerts are new devices' first ones, which wait 3.2 s by rule, and the cluster's first saves and stalls add about three times their length. Saves of 0.5 to 0.8 s gave 5.16 s. On six cores of a host that took half their time, saves of 2.4 s gave 10.5 s. Eight cores at idle priority gave 4.11 s on code that has b44e0446, the change that was first suspected. Why an idle machine of 32 cores is slower is not known. [An earlier trace](../calm-p99-of-the-audit.md) shows where the time usually goes.
-- **Wrong guess:** That other stages' use of the disk explained it.
-- **Fix:** None. It needs a faster start, since 4.11 s leaves no room for a busy host.
-- **Test:** The audit's check of latency, with its limit unchanged. It passes in some runs, so the job accepts either outcome of that check alone.
+- **Cause:** The launcher began a node's heap at a fifth of the machine's memory, which was 25 GB in CI. Loading classes started a marking, after which the collector shrank the heap to 224 MB. When the first positions made it work harder, it grew the heap by half its first size, and cleared its tables for 13 GB in one pause of 0.6 s. Owners took that for a freeze. The slowest alerts are new devices' first ones, which wait 3.2 s by rule, and such a stall adds about three times its length. So a larger machine was slower, and no trial with a small heap showed it.
+- **Wrong guesses:** That other stages' use of the disk explained it. That loading classes did: with an archive of all 14,000 the p99 was 5.04 s, against 4.99. That the engine's cold code did: after a rehearsal it was 4.75 and 5.36 s, against 3.80 and 5.21.
+- **Fix:** The first heap is about 3 GiB at most, and loading classes starts no marking. On four cores, which the three nodes and the audit fill for 6 s, the p99 was 6.3 and 6.7 s before, and 3.8 and 5.2 s after. Those runs were ended after their calm seconds. [An earlier trace](../calm-p99-of-the-audit.md) shows where the rest goes.
+- **Test:** The audit's check of latency, with its limit unchanged. The job accepts either outcome of that check alone, until it has been seen to hold with a margin on its eight cores.

@@ -22,7 +22,7 @@ launcher, folder, out, listen, join, zero, *steps = sys.argv[1:]
 out, zero = Path(out), float(zero)
 out.mkdir(parents=True, exist_ok=True)
 GROUPS = [(name, re.compile(pattern)) for name, pattern in (
-    ("judging", r"shard-\d+-a|slice|crew"), ("clients", "vert"), ("store", r"shard-\d+-(st|ch|in|sa)"), ("owner", r"shard-\d+-o"),
+    ("judging", r"shard-\d+-a|shard-helper"), ("clients", "vert"), ("store", r"shard-\d+-(st|ch|in|sa)"), ("owner", r"shard-\d+-o"),
     ("raft", "^[0-9a-f]{8}|peers"), ("virtual", "ForkJoin"), ("collector", "GC Thr|G1 |VM Thr|^Z"), ("c1", "C1 Comp"), ("c2", "C2 Comp"), ("other", ""))]
 node, options = None, ""
 

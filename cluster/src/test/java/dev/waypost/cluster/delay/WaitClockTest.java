@@ -79,6 +79,24 @@ class WaitClockTest {
     assertThat(counted("a", run(1_000, both))).isEqualTo(1_000);
   }
 
+  /// All nodes were down for 16 s. The gateway then sends two seconds of its rows in each, so what
+  /// it had within a wait's 3 s is saved after 1.5.
+  @Test
+  @KnownBug("outage-is-stood-for-twice")
+  void aWaitThatAnOutageInterruptedEndsThreeSecondsAfterIt() {
+    run(1_000, () -> send(GATEWAY, "a", 0));
+    nowMillis += 16_000;
+    failOver();
+    long backAt = nowMillis;
+    Runnable catchUp = () -> send(GATEWAY, "a", Math.max(0, 16_000 - (nowMillis - backAt)));
+
+    for (long waited = 0; waited < 3_000; ) {
+      waited += counted("a", run(100, catchUp));
+    }
+
+    assertThat(nowMillis - backAt).isLessThanOrEqualTo(3_500);
+  }
+
   /// A node that is cut off, and not dead, is reported as an outage for 15 s.
   @ParameterizedTest
   @ValueSource(ints = {3_000, 10_000, 30_000})
