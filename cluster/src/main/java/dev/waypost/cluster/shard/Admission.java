@@ -2,9 +2,11 @@ package dev.waypost.cluster.shard;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The cores go to owners and heirs first, then to the standbys that are warm, then to backlog, and
 /// last to new standbys. So a standby begins only in calm, one at a time, and a warm one stops only
-/// when live positions are late. If one was begun in vain, the next waits twice as long.
+/// when live positions are late or an heir cannot catch up. If one was begun in vain, the next
+/// waits twice as long.
 ///
 /// It has no threads and does no I/O. For one thread. Times are by [System#nanoTime].
 final class Admission {
@@ -35,6 +38,13 @@ final class Admission {
 
   /// About what a takeover without a standby would cost the alerts.
   private static final Duration STARVATION = Duration.ofSeconds(10);
+
+  /// In calm an heir has caught up by then.
+  private static final Duration HEIRS_PATIENCE = Duration.ofSeconds(5);
+
+  /// An heir gains on its shard only with much more of a core than the owner spends. So the shards
+  /// of those that catch up together may take only this part of the cores.
+  private static final double HEIRS_PART = 0.25;
 
   private static final Duration CALM = Duration.ofSeconds(2);
 
@@ -126,6 +136,7 @@ final class Admission {
   // These rise while the node is short of cores, and fall as fast while it is not.
   private long shortNanos;
   private long starvedNanos;
+  private long heirsShortNanos;
 
   private long behindAtNanos;
   private long shortAtNanos;
@@ -163,6 +174,10 @@ final class Admission {
     }
     List<Replica> warming = judging.stream().filter(r -> !judgeOf(r).caughtUp).toList();
     warmingAtNanos += warming.isEmpty() ? 0 : Math.max(0, nowNanos - warmingAtNanos);
+    List<Replica> heirs =
+        warming.stream().filter(r -> r.isAskedTo(Role.HEIR)).collect(toCollection(ArrayList::new));
+    long heirsStep = !heirs.isEmpty() && pressure.load() >= BUSY ? stepNanos : -stepNanos;
+    heirsShortNanos = Math.clamp(heirsShortNanos + heirsStep, 0, HEIRS_PATIENCE.toNanos());
 
     // The newest checkpoint leaves the least to judge again.
     List<Replica> asked =
@@ -173,14 +188,15 @@ final class Admission {
     Map<String, Boolean> changes = new HashMap<>();
     shed(judging, pressure, nowNanos).forEach(r -> changes.put(r.group(), false));
     boolean paused = nowNanos - resumesAtNanos < 0;
-    long places = placesForHeirs(warming, pressure);
     for (Replica replica : asked) {
       if (replica.coreShare() < LIGHT_CORE_SHARE && shortNanos == 0 && !paused) {
         changes.put(replica.group(), true);
         triedSinceShedding = true;
-      } else if (replica.isAskedTo(Role.WITNESS)
-          || (replica.isAskedTo(Role.HEIR) && places-- > 0)) {
+      } else if (replica.isAskedTo(Role.WITNESS)) {
         changes.put(replica.group(), true);
+      } else if (replica.isAskedTo(Role.HEIR) && hasPlace(replica, heirs, pressure)) {
+        changes.put(replica.group(), true);
+        heirs.add(replica);
       }
     }
     if (calm && !paused && changes.isEmpty()) {
@@ -205,11 +221,13 @@ final class Admission {
   /// A former owner counts as a new standby, or giving a shard away would free no core.
   private List<Replica> shed(List<Replica> judging, Pressure pressure, long nowNanos) {
     boolean starved = starvedNanos >= (pressure.cold() ? SHORTAGE : STARVATION).toNanos();
+    boolean heirsStarved = heirsShortNanos == HEIRS_PATIENCE.toNanos();
     List<Replica> shed =
         judging.stream()
             .filter(r -> !r.isAskedTo(Role.HEIR) && !r.isAskedTo(Role.WITNESS))
             .filter(r -> judgeOf(r).coreShare >= LIGHT_CORE_SHARE)
-            .filter(r -> shortAtNanos == nowNanos && (starved || !judgeOf(r).warm))
+            .filter(
+                r -> heirsStarved || (shortAtNanos == nowNanos && (starved || !judgeOf(r).warm)))
             .toList();
     if (!shed.isEmpty()) {
       if (triedSinceShedding) {
@@ -224,9 +242,10 @@ final class Admission {
 
   /// Heirs leave half the cores to the compiler and the rest. A cold node that cannot keep up with
   /// the shards that it has takes no more until it is warm.
-  private long placesForHeirs(List<Replica> warming, Pressure pressure) {
-    long taken = warming.stream().filter(r -> r.isAskedTo(Role.HEIR)).count();
-    return pressure.cold() && pressure.liveLate() ? 0 : Math.max(0, Math.max(1, cores / 2) - taken);
+  private boolean hasPlace(Replica heir, List<Replica> others, Pressure pressure) {
+    double share = heir.coreShare() + others.stream().mapToDouble(Replica::coreShare).sum();
+    return !(pressure.cold() && pressure.liveLate())
+        && (others.isEmpty() || (others.size() < cores / 2 && share <= HEIRS_PART * cores));
   }
 
   private Optional<Replica> nextStandby(List<Replica> asked, List<Replica> all, long nowNanos) {

@@ -214,11 +214,12 @@ public final class DroppedRows {
     public void apply(ByteBuffer bytes) throws IOException {
       byte[] array = new byte[bytes.remaining()];
       bytes.get(array);
-      ByteReader in = new ByteReader(array);
-      Entry entry = Entry.readFrom(in);
-      if (others.holds(entry.session(), entry.number(), entry.wallMicros())) {
+      Entry head = Entry.readHead(new ByteReader(array));
+      if (others.holds(head.session(), head.number(), head.wallMicros())) {
         return;
       }
+      ByteReader in = new ByteReader(array);
+      Entry entry = Entry.readFrom(in);
       if (rows.size() == 0) {
         sinceMicros = entry.wallMicros();
         name = nameOf(entry.wallMicros(), entry.session(), entry.number()) + SUFFIX;

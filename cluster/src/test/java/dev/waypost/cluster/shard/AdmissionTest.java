@@ -2,14 +2,23 @@ package dev.waypost.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.shard.Admission.Order;
+import dev.waypost.cluster.shard.Admission.Pressure;
+import dev.waypost.cluster.shard.Admission.Replica;
 import dev.waypost.cluster.shard.RolesSimulation.Node;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
   /// In seconds. The compiler takes 15, and until then a replay hardly gains on the load.
   private static final double COLD_CATCH_UP = 20;
+
+  private static final long TENTH = 100_000_000;
 
   private static RolesSimulation calm(boolean admits) {
     var cluster = new RolesSimulation(admits);
@@ -128,6 +137,46 @@ class AdmissionTest {
 
     cluster.run(200);
     assertWhole(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.2, 2", "0.8, 1", "3, 1"})
+  void heirsOfBusyShardsCatchUpOneAtATime(double coreShare, int atOnce) {
+    var order = new Order(Role.HEIR, coreShare);
+    List<Replica> heirs =
+        Stream.of("a", "b", "c")
+            .map(group -> new Replica(group, true, false, false, order, 0, -1, 100, 0))
+            .toList();
+
+    assertThat(new Admission(4, 0).look(heirs, new Pressure(false, false, 0.5, false), TENTH))
+        .hasSize(atOnce);
+  }
+
+  @Test
+  void aWarmStandbyGivesWayToAnHeirThatLacksCores() {
+    assertThat(secondsUntilTheStandbyStops(0.95)).isBetween(4.0, 6.0);
+    assertThat(secondsUntilTheStandbyStops(0.7)).isInfinite();
+  }
+
+  /// On a node that owns nothing, from the start of an heir that never gains on its log.
+  private static double secondsUntilTheStandbyStops(double load) {
+    var admission = new Admission(4, 0);
+    var order = new Order(Role.HEIR, 0.8);
+    for (int tenths = 1; tenths < 700; tenths++) {
+      boolean begun = tenths > 100;
+      var standby =
+          new Replica("a", false, false, true, null, 0, tenths, tenths, tenths * TENTH / 2);
+      var heir = new Replica("b", true, false, true, order, 0, tenths, tenths + 300, 0);
+      Map<String, Boolean> changes =
+          admission.look(
+              begun ? List.of(standby, heir) : List.of(standby),
+              new Pressure(false, false, load, false),
+              tenths * TENTH);
+      if (changes.equals(Map.of("a", false))) {
+        return (tenths - 100) / 10.0;
+      }
+    }
+    return Double.POSITIVE_INFINITY;
   }
 
   @Test
