@@ -51,7 +51,6 @@ public final class RowCodec {
 
   // For each word of a block of rows, and a spare one. They are made by the first to write.
   private long[] block = {};
-  private long[] work = {};
   private long[] forms = {};
 
   private final byte[] packed = new byte[1 + MOST_BYTES + Long.BYTES];
@@ -74,16 +73,16 @@ public final class RowCodec {
     int words = count * DeviceRow.WORDS;
     if (block.length <= words) {
       block = new long[words + 1];
-      work = new long[words + 1];
       forms = new long[words + 1];
     }
     System.arraycopy(rows, at, block, 0, words);
-    System.arraycopy(last, 0, work, FIRST, WORDS);
-    System.arraycopy(block, 0, work, DeviceRow.WORDS, words - DeviceRow.WORDS);
+    // Until the changes are known, this has what each word is likeliest to be.
+    System.arraycopy(last, 0, forms, FIRST, WORDS);
+    System.arraycopy(block, 0, forms, DeviceRow.WORDS, words - DeviceRow.WORDS);
     System.arraycopy(block, words - DeviceRow.WORDS + FIRST, last, 0, WORDS);
-    echo(block, work, words);
-    findChanges(block, work, words);
-    findForms(block, work, forms, words);
+    echo(block, forms, words);
+    findChanges(block, forms, words);
+    findForms(block, forms, words);
   }
 
   private static void echo(long[] rows, long[] likeliest, int words) {
@@ -104,27 +103,22 @@ public final class RowCodec {
 
   private static void findChanges(long[] rows, long[] likeliest, int words) {
     for (int i = 0; i < words; i++) {
-      rows[i] = subtract(rows[i], likeliest[i]);
-    }
-    for (int i = 0; i < words; i++) {
-      rows[i] = zigzag(rows[i]);
+      rows[i] = zigzag(subtract(rows[i], likeliest[i]));
     }
   }
 
   /// A form has the bits of the low half, the word's tags from bit 8, and its bytes from bit 32.
-  private static void findForms(long[] changes, long[] wide, long[] forms, int words) {
+  private static void findForms(long[] changes, long[] forms, int words) {
     for (int i = 0; i < words; i++) {
-      wide[i] = exceeds(changes[i], Short.SIZE);
-    }
-    for (int i = 0; i < words; i++) {
-      forms[i] = exceeds(changes[i], Byte.SIZE) + wide[i];
-    }
-    for (int i = 0; i < words; i++) {
-      forms[i] += exceeds(changes[i] | (changes[i] & ONES) << 1, 1);
+      long change = changes[i];
+      forms[i] =
+          exceeds(change | (change & ONES) << 1, 1)
+              + exceeds(change, Byte.SIZE)
+              + exceeds(change, Short.SIZE);
     }
     for (int i = 0; i < words; i++) {
       long tags = forms[i];
-      long bytes = tags + wide[i];
+      long bytes = tags + (tags & tags >>> 1 & ONES);
       forms[i] =
           (bytes << 3 & 0xff) | ((tags | tags >>> 30) & 15) << 8 | (((bytes << 32) + bytes) & HIGH);
     }
