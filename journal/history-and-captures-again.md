@@ -28,7 +28,7 @@ An index by batch took coding from 288 ns a row to 207 in that case, and costs n
 ## Captures
 
 `RowCodec` now works on 26 rows at a time, in flat loops that the compiler makes vectors of. `Part.writeAll` is spelled out, since a `switch` with `case null` is a call through a method handle. An audit writes the operators once, where it wrote them twice.
-Together they take an audit from 219 ns a device to 172, in [CaptureCost](experiments/CaptureCost.java). I had expected half. Of the rest, reading the rows from memory takes 25, packing them 80, and the parts 70.
+Together they take an audit from 219 ns a device to 172, in [CaptureCost](experiments/CaptureCost.java). Three loops in place of six then took 0.965 of that. Reading ahead only the parts that a row's flags show gained nothing that I could measure. I had expected half in all. Of the rest, reading the rows from memory takes 25, packing them 80, and the parts 70.
 
 The writer of alert segments no longer hashes ids for filters that hold none, and reads a chunk's records ahead. It takes 0.85 of the time.
 
