@@ -32,7 +32,7 @@ The gain in CPU is a fifth, where I had hoped for over a half. The skeleton take
 Of the 99 ns, columns take 36, reading rows 22, parting bins 15 and handing tracks to operators' blocks 16.
 
 **A standby keeps the same head.** It could keep the packed entries, and deal them when it is elected. That would save 20 ns and 25 bytes a row, and cost the first read after a failover about 160 ms for each shard.
-It would also be a second form of the head, fed from before erasure has sifted the rows. It was not built.
+It would also be a second form of the head, fed from before erasure has sifted the rows. It was built [later](history-and-captures-again.md).
 
 **A look-up now reads a whole bin.** Ranks are public, so one operator can fill a bin, and slow the look-ups of one device in 512 to about 20 ms each. The chains of before were salted against that.
 

@@ -39,6 +39,7 @@ The writer of alert segments no longer hashes ids for filters that hold none, an
 | [Reading each row's place in its bin ahead](experiments/touch-bins-ahead.patch) | Appending took 1.25 times as long |
 | The same with 1,024 bins, for rounds of twice the length | Appending took 1.56 times as long, and coding 0.97. With 2,048 bins and no reading ahead, appending took 1.51 |
 | Reading the next track's rows ahead of coding, in the same patch | No change, so coding is bound by its instructions |
+| [Testing a row's form against the last row's](experiments/codec-keeps-its-form.patch), to spare most of `startRow` | No change |
 
 | Not built | Why |
 |---|---|
@@ -46,3 +47,18 @@ The writer of alert segments no longer hashes ids for filters that hold none, an
 | Checking a fetched segment as it arrives, and not by reading it back | About 8 ns a position. The read also shows that the disk has it |
 | Having a standby fetch alert segments | It saves 18 ns, and costs 1.7 bytes between racks |
 | Longer rounds, for longer tracks and fewer audits | A replica with no save would replay more |
+
+## Against the budgets
+
+No profile of scale 1 has been taken since, so the last column is the first one times the ratios above, in ns a position on three nodes.
+
+| Part | Profile of 17d50a04 | Budget | Estimate | What is left |
+|---|---|---|---|---|
+| History | 376 | 200 | 280 | Coding takes 170. Its columns are too short for vectors, and a cheaper code is a third larger |
+| Checkpoints, saves and shipping | 281 | 150 | 245 | Five captures a round. Fewer would lengthen a restart |
+| [Reviews](reviews-of-aged-devices.md) and look-ups | 153 | 100 | 80 | `Dossiers` looks at every alert |
+| [Chores](chores-on-one-tick.md) and the feed | 288 | 100 | 150 | The feed's 60 is from scale 0.1. It fell with the number of entries, and its code is unchanged |
+| **All** | **1,098** | **550** | **About 750** | |
+
+The next gain in history needs a format. A row's time of arrival, version and hindrance all follow from its entry's number. A table of entries in each segment would replace three or four of its nine columns by one steady one, and save about a byte a row.
+But every copy, purge and pack of a track would have to take the table along.

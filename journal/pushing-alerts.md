@@ -33,7 +33,7 @@ The threads for elections, which carry the confirmations, took 1.5 ms a second a
 Those two runs do not compare well: the build before fell seconds behind on those cores, made fewer entries, and asked only 120 questions. The gain at scale 1 has not been measured apart.
 
 **Chores were not made cheaper.** They took 155 ns at scale 1, or 40 ms a second on each node. Scrubbing the zones' journal is 22 of those, and no other takes over 13. A third is the waking itself.
-Nearly every period is how soon some fault is noticed, so none was lengthened. One thread with one tick for the brief chores might save that third.
+Nearly every period is how soon some fault is noticed, so none was lengthened. One thread with one tick for the brief chores might save that third, and [later did](chores-on-one-tick.md).
 
 ## 3,000 slow readers
 
