@@ -19,15 +19,16 @@ import java.util.*;
 import java.util.zip.CRC32C;
 import javax.management.ObjectName;
 
-/// One shard of scale 1 in slices, with the caches emptied before each entry of 100 ms. Builds of
+/// One shard in six, in slices, with the caches emptied before each entry of 200 ms. Builds of
 /// `model`, `geo` and `engine` take turns over one index, which stays loaded.
 ///
-/// Each line of input is one duel: folders of classes. The first lasts from duel to duel, compiled.
+/// Each line of input is one duel: folders of classes. A build stays compiled from duel to duel, and
+/// only its second duel counts. One whose folder has a file `vectors` uses them.
 ///
 ///     java -Xmx6g NODE-OPTIONS -cp duel:waypost.jar ColdDuel WORKLOAD SCALE [PROFILER-LIBRARY]
 public class ColdDuel {
   static final long START = 1_800_000_000_000L;
-  static final int SECONDS = 130, WARM = 70, STEP = 100;
+  static final int SECONDS = 100, WARM = 70, STEP = 200;
   static long sink;
 
   public interface Build {
@@ -49,8 +50,18 @@ public class ColdDuel {
     final ShardEngine engine;
     final ZoneCatalog catalog;
     long sum, count;
+    static boolean usesVectors;
 
-    public Loaded(MemorySegment records, byte[] fields, List<MemorySegment> index, int from, int to, List<String> late) {
+    static void useVectors() throws Exception {
+      var type = Class.forName("dev.waypost.engine.pipeline.Vectors");
+      Object vectors = ((Optional<?>) type.getMethod("make").invoke(null)).orElseThrow();
+      var practise = type.getMethod("practise");
+      for (long end = System.nanoTime() + 2_500_000_000L; System.nanoTime() < end; ) practise.invoke(vectors);
+      type.getMethod("use", boolean.class).invoke(vectors, usesVectors = true);
+    }
+
+    public Loaded(MemorySegment records, byte[] fields, List<MemorySegment> index, int from, int to, List<String> late) throws Exception {
+      if (!usesVectors && ((URLClassLoader) getClass().getClassLoader()).findResource("vectors") != null) useVectors();
       var writer = new CatalogWriter(new Region((_, _) -> records), this, IndexOptions.DEFAULT, Horizon.NONE);
       blocks.addAll(index);
       writer.load(new Image.In(new ByteReader(fields), into -> {
@@ -118,7 +129,7 @@ public class ColdDuel {
 
   public static void main(String[] args) throws Exception {
     var territory = new Territory(Scenario.of(Workload.valueOf(args[0]), 7001, Double.parseDouble(args[1]), SECONDS * 1000L));
-    var shard = new FleetSlice(0, 12, true);
+    var shard = new FleetSlice(0, 6, true);
     var plain = UnsavedZones.class.getDeclaredConstructor();
     plain.setAccessible(true);
     Memory huge = plain.newInstance();
@@ -158,7 +169,7 @@ public class ColdDuel {
     }
     gateways = null;
     var clock = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long[] flush = new long[4 << 20];
+    long[] flush = new long[8 << 20];
     Map<String, ClassLoader> loaders = new HashMap<>();
     var in = new BufferedReader(new InputStreamReader(System.in));
     System.out.printf("ready: %,d bytes of records, %,d of index, %d edits%n", records.usedBytes(), zones.catalog().indexBytes(), territory.edits().size());
