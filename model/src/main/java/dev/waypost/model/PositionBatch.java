@@ -16,6 +16,9 @@ public final class PositionBatch {
   /// The varint fields of a row that is sent. They are numbered in the order of its flags.
   public static final int FIELDS = 7;
 
+  /// See [#heads].
+  public static final int HEAD_BYTES = 24;
+
   private static final int SEQ = 0;
   private static final int TIME = 1;
   private static final int ACCURACY = 2;
@@ -39,13 +42,16 @@ public final class PositionBatch {
   /// Each row's length, above its eight flags.
   private int[] shapes = new int[0];
 
+  /// For a part of another batch, the first bytes of each row.
+  private byte[] heads = new byte[0];
+
   private long[] keyHashes = new long[0];
   private long[] tableHashes = new long[0];
 
   /// The other fields, row by row, so that reading all of one takes one check of bounds.
   private long[] fields = new long[0];
 
-  /// The batch that has every row in [#bytes]: this one, unless it is a selection.
+  /// The batch that has every row in [#bytes]: this one, unless it is a part of that.
   private PositionBatch whole = this;
 
   /// Whether [#bytes] has only the rows' keys so far.
@@ -118,25 +124,43 @@ public final class PositionBatch {
     }
   }
 
-  /// Replaces the contents by the rows of `other` whose numbers are in a part of `rows`. They keep
-  /// their offsets and its [#end], and are valid for as long as it is.
-  public PositionBatch select(PositionBatch other, int[] rows, int from, int to) {
+  /// Replaces the contents of some other batches by these rows, each of which goes to the one that
+  /// `partsOfRows` numbers. They keep their offsets and this [#end], and are valid for as long as
+  /// this is.
+  ///
+  /// It reads and writes all memory in order, which costs a quarter of what picking rows would.
+  ///
+  /// @param sizes how many rows each gets
+  public void deal(byte[] partsOfRows, int[] sizes, PositionBatch[] parts) {
+    for (int number = 0; number < parts.length; number++) {
+      parts[number].becomePartOf(this, sizes[number]);
+    }
+    for (int row = 0; row < size; row++) {
+      PositionBatch part = parts[partsOfRows[row]];
+      int to = part.size++;
+      part.offsets[to] = offsets[row];
+      part.shapes[to] = shapes[row];
+      part.keyHashes[to] = keyHashes[row];
+      part.tableHashes[to] = tableHashes[row];
+      System.arraycopy(fields, row * WORDS, part.fields, to * WORDS, WORDS);
+      if (offsets[row] + HEAD_BYTES <= bytes.length) {
+        System.arraycopy(bytes, offsets[row], part.heads, to * HEAD_BYTES, HEAD_BYTES);
+      } else {
+        System.arraycopy(bytes, offsets[row], part.heads, to * HEAD_BYTES, bytes.length - offsets[row]);
+      }
+    }
+  }
+
+  private void becomePartOf(PositionBatch other, int rows) {
     clear();
-    reserveRows(to - from);
+    reserveRows(rows);
+    if (heads.length < rows * HEAD_BYTES) {
+      heads = new byte[offsets.length * HEAD_BYTES];
+    }
     bytes = other.bytes;
     whole = other.whole;
     hasKeyHashes = other.hasKeyHashes;
     end = other.end;
-    size = to - from;
-    for (int i = 0; i < size; i++) {
-      int row = rows[from + i];
-      offsets[i] = other.offsets[row];
-      shapes[i] = other.shapes[row];
-      keyHashes[i] = other.keyHashes[row];
-      tableHashes[i] = other.tableHashes[row];
-      System.arraycopy(other.fields, row * WORDS, fields, i * WORDS, WORDS);
-    }
-    return this;
   }
 
   private void reserveRows(int rows) {
@@ -159,7 +183,7 @@ public final class PositionBatch {
 
   /// The memory that it keeps from batch to batch.
   public long heldBytes() {
-    return own.length + (long) offsets.length * (2 * Integer.BYTES + (2 + WORDS) * Long.BYTES);
+    return own.length + heads.length + (long) offsets.length * (2 * Integer.BYTES + (2 + WORDS) * Long.BYTES);
   }
 
   /// Ruins all that it holds, so that a test notices whoever goes on reading it.
@@ -183,6 +207,16 @@ public final class PositionBatch {
   /// Has the [DeviceKey] of each row at its [#offset], but perhaps nothing else.
   public byte[] keys() {
     return bytes;
+  }
+
+  /// Has up to [#HEAD_BYTES] of each row's key at its [#headOffset]. In a part of another batch,
+  /// they lie closer together than in [#keys].
+  public byte[] heads() {
+    return whole.equals(this) ? bytes : heads;
+  }
+
+  public int headOffset(int row) {
+    return whole.equals(this) ? offsets[row] : row * HEAD_BYTES;
   }
 
   /// Has the whole of each row at its [#offset]. Those of an unpacked batch are first written out,

@@ -3,26 +3,17 @@ package dev.waypost.engine.slice;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.PositionBatch;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.stream.Stream;
 
 /// Deals one tick to the slices: its rows, each slice's in their order, and its room for held
 /// positions. It is used again for each tick.
 final class Deal {
-  /// Threads take turns with these, so that a thread which does all slices keeps one in its cache.
-  private final ArrayDeque<PositionBatch> spare = new ArrayDeque<>();
+  /// A part that a rare large entry has made larger than this is not kept.
+  private static final long MOST_KEPT_BYTES = 2 << 20;
 
-  private byte[] slicesOfRows = new byte[0];
-  private int[] rows = new int[0];
-
-  /// Where each slice's part of [#rows] ends.
-  private int[] ends = new int[0];
-
+  private PositionBatch[] parts = {};
+  private byte[] slicesOfRows = {};
   private long held;
-
-  /// Keeps early reads from being optimised away.
-  long readSum;
 
   void prepare(Slices slices, PositionBatch batch) {
     held = 0;
@@ -35,37 +26,19 @@ final class Deal {
   }
 
   private void sort(Slices slices, PositionBatch batch) {
-    if (rows.length < batch.size()) {
-      rows = new int[batch.size() + batch.size() / 2];
-      slicesOfRows = new byte[rows.length];
+    if (slicesOfRows.length < batch.size()) {
+      slicesOfRows = new byte[batch.size() + batch.size() / 2];
     }
-    ends = ends.length == slices.size() ? ends : new int[slices.size()];
-    Arrays.fill(ends, 0);
+    if (parts.length != slices.size()) {
+      parts = Stream.generate(PositionBatch::new).limit(slices.size()).toArray(PositionBatch[]::new);
+    }
+    int[] sizes = new int[parts.length];
     for (int row = 0; row < batch.size(); row++) {
       int slice = slices.numberAt(batch.slot(row));
       slicesOfRows[row] = (byte) slice;
-      ends[slice]++;
+      sizes[slice]++;
     }
-    readSum += touch(batch);
-    for (int slice = 0, start = 0; slice < ends.length; slice++) {
-      int count = ends[slice];
-      ends[slice] = start;
-      start += count;
-    }
-    for (int row = 0; row < batch.size(); row++) {
-      rows[ends[slicesOfRows[row]]++] = row;
-    }
-  }
-
-  /// Reads the batch from end to end, as another core may have made it. Each slice would wait for
-  /// its own rows one by one.
-  private static long touch(PositionBatch batch) {
-    byte[] keys = batch.keys();
-    long read = 0;
-    for (int row = 0; row < batch.size(); row++) {
-      read += keys[batch.offset(row)] + batch.flags(row) + batch.tableHash(row) + batch.seq(row);
-    }
-    return read;
+    batch.deal(slicesOfRows, sizes, parts);
   }
 
   /// Has one slice apply its part. Different slices may do so at once.
@@ -75,10 +48,10 @@ final class Deal {
       slice.apply(tick, batch);
       return;
     }
-    PositionBatch own = take();
-    own.select(batch, rows, number == 0 ? 0 : ends[number - 1], ends[number]);
-    slice.apply(shareOf(tick, slice, slices.size()), own);
-    giveBack(own);
+    slice.apply(shareOf(tick, slice, slices.size()), parts[number]);
+    if (parts[number].heldBytes() > MOST_KEPT_BYTES) {
+      parts[number] = new PositionBatch();
+    }
   }
 
   /// The room for held positions goes where they are.
@@ -89,13 +62,5 @@ final class Deal {
     }
     double share = (slice.engine.count(Counter.HELD) + 1.0) / (held + slices);
     return tick.with(new Tick.Portion(tick.backlog().rowBytes(), (long) Math.ceil(room * share)));
-  }
-
-  private synchronized PositionBatch take() {
-    return Objects.requireNonNullElseGet(spare.pollLast(), PositionBatch::new);
-  }
-
-  private synchronized void giveBack(PositionBatch batch) {
-    spare.addLast(batch);
   }
 }

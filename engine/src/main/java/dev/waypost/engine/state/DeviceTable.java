@@ -82,14 +82,16 @@ public final class DeviceTable {
       read += rows.touchRow(Math.max(devices[i], 0));
     }
     byte[] keys = batch.keys();
+    byte[] heads = batch.heads();
     for (int i = 0; i < count && rows.hasLongKeys; i++) {
       read += rows.touchLongKey(Math.max(devices[i], 0));
     }
     readSum += read;
     for (int i = 0; i < count; i++) {
-      int offset = batch.offset(first + i);
-      if (devices[i] == NONE || !found.moveTo(devices[i]).hasKey(keys, offset)) {
-        devices[i] = findOrAdd(keys, offset, batch.tableHash(first + i));
+      int head = batch.headOffset(first + i);
+      boolean isShort = DeviceKey.length(heads, head) <= PositionBatch.HEAD_BYTES;
+      if (devices[i] == NONE || !found.moveTo(devices[i]).hasKey(isShort ? heads : keys, isShort ? head : batch.offset(first + i))) {
+        devices[i] = findOrAdd(keys, batch.offset(first + i), batch.tableHash(first + i));
       }
     }
   }
