@@ -146,7 +146,8 @@ public final class PositionBatch {
       if (offsets[row] + HEAD_BYTES <= bytes.length) {
         System.arraycopy(bytes, offsets[row], part.heads, to * HEAD_BYTES, HEAD_BYTES);
       } else {
-        System.arraycopy(bytes, offsets[row], part.heads, to * HEAD_BYTES, bytes.length - offsets[row]);
+        System.arraycopy(
+            bytes, offsets[row], part.heads, to * HEAD_BYTES, bytes.length - offsets[row]);
       }
     }
   }
@@ -183,7 +184,9 @@ public final class PositionBatch {
 
   /// The memory that it keeps from batch to batch.
   public long heldBytes() {
-    return own.length + heads.length + (long) offsets.length * (2 * Integer.BYTES + (2 + WORDS) * Long.BYTES);
+    return own.length
+        + heads.length
+        + (long) offsets.length * (2 * Integer.BYTES + (2 + WORDS) * Long.BYTES);
   }
 
   /// Ruins all that it holds, so that a test notices whoever goes on reading it.

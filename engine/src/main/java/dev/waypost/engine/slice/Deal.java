@@ -30,7 +30,8 @@ final class Deal {
       slicesOfRows = new byte[batch.size() + batch.size() / 2];
     }
     if (parts.length != slices.size()) {
-      parts = Stream.generate(PositionBatch::new).limit(slices.size()).toArray(PositionBatch[]::new);
+      parts =
+          Stream.generate(PositionBatch::new).limit(slices.size()).toArray(PositionBatch[]::new);
     }
     int[] sizes = new int[parts.length];
     for (int row = 0; row < batch.size(); row++) {

@@ -90,7 +90,10 @@ public final class DeviceTable {
     for (int i = 0; i < count; i++) {
       int head = batch.headOffset(first + i);
       boolean isShort = DeviceKey.length(heads, head) <= PositionBatch.HEAD_BYTES;
-      if (devices[i] == NONE || !found.moveTo(devices[i]).hasKey(isShort ? heads : keys, isShort ? head : batch.offset(first + i))) {
+      if (devices[i] == NONE
+          || !found
+              .moveTo(devices[i])
+              .hasKey(isShort ? heads : keys, isShort ? head : batch.offset(first + i))) {
         devices[i] = findOrAdd(keys, batch.offset(first + i), batch.tableHash(first + i));
       }
     }
