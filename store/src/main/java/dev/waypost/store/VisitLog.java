@@ -196,10 +196,13 @@ public final class VisitLog {
   private boolean scanInOnePass(
       Selection selection, AlertPlace from, long throughStamp, VisitScan.Taker taker)
       throws IOException {
-    if (selection.device() == null || selection.toMillis() != Long.MAX_VALUE) {
+    Selection own = Selection.of(selection.operator()).withDevice(selection.device());
+    // A period's start spares fetching the objects before it.
+    if (selection.device() == null
+        || !selection.equals(own.between(selection.fromMillis(), Long.MAX_VALUE))
+        || !log.timesOfObjects(from.stamp(), Long.MAX_VALUE).isEmpty()) {
       return false;
     }
-    Selection own = Selection.of(selection.operator()).withDevice(selection.device());
     List<AlertRecords.Stored> kept = new ArrayList<>();
     long[] bytes = {0};
     AlertRecords.Visitor keeper =
