@@ -8,7 +8,6 @@ import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Roles.Need;
 import dev.waypost.cluster.shard.Roles.Seen;
 import dev.waypost.cluster.shard.ShardMachine.Progress;
-import dev.waypost.store.ShardHistory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -144,7 +143,7 @@ public final class Followers {
       shipCheckpoint(group, present, seen, now);
       // The witness has just been told that it is one, and so writes the segment too.
       if (runUp != null && runUp.wantsCut() && ordering.isDone()) {
-        runUp.onCutOrdered();
+        runUp.onCutOrdered(now);
         ordering = shard.log(new Command.Cut());
       }
     }
@@ -207,12 +206,12 @@ public final class Followers {
 
   /// See [SplitRunUp#look].
   private boolean isSettled(Crew crew) {
-    ShardHistory history = shard.history();
-    return ordering.isDone()
+    long written = ordering.isDone() ? SplitRunUp.writtenStamp(shard.history()) : 0;
+    return written > 0
         && crew.allKeepUp(machine.group().appliedIndex())
-        && history.segments().stream()
-            .filter(segment -> segment.afterStamp() >= history.savedStamp())
-            .allMatch(segment -> history.sizeBytes(segment) > 0);
+        && (crew.answering().isEmpty()
+            || crew.answering().stream()
+                .anyMatch(each -> Report.of(each).writtenStamp() >= written));
   }
 
   /// An heir that has not begun gets none while either node keeps positions waiting.

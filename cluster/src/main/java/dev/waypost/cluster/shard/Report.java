@@ -13,6 +13,7 @@ import dev.waypost.model.ByteWriter;
 /// @param savedStamp that of its checkpoint
 /// @param digest of its state and alerts at `stamp`, which is -1 if it holds no engine
 /// @param saveStamp that of its [Save], or 0
+/// @param writtenStamp a witness's [SplitRunUp#writtenStamp], or 0
 public record Report(
     long catalogVersion,
     long wallMillis,
@@ -24,7 +25,8 @@ public record Report(
     long savedStamp,
     long stamp,
     long digest,
-    long saveStamp) {
+    long saveStamp,
+    long writtenStamp) {
 
   /// Where it would go on from, with its engine, its save or its checkpoint.
   long reachedStamp() {
@@ -50,6 +52,7 @@ public record Report(
         .signed(stamp)
         .i64(digest)
         .varint(saveStamp)
+        .varint(writtenStamp)
         .toByteArray();
   }
 
@@ -66,6 +69,7 @@ public record Report(
         in.varint(),
         in.signed(),
         in.i64(),
-        in.hasMore() ? in.varint() : 0); // Release 0.5.0 has no saves.
+        in.hasMore() ? in.varint() : 0, // Release 0.5.0 has neither of these.
+        in.hasMore() ? in.varint() : 0);
   }
 }

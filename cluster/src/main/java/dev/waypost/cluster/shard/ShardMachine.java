@@ -72,6 +72,7 @@ public final class ShardMachine implements Machine {
   private volatile @Nullable Shard shard;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
   private volatile boolean judges;
+  private volatile long writtenStamp;
   private volatile @Nullable Awaited awaited;
 
   /// Until the first engine is wanted.
@@ -136,6 +137,7 @@ public final class ShardMachine implements Machine {
     Shard current = shard;
     if (current != null) {
       current.history().setCodesPositions(isWitness || current.isOwner());
+      writtenStamp = isWitness ? SplitRunUp.writtenStamp(current.history()) : 0;
     }
   }
 
@@ -447,7 +449,8 @@ public final class ShardMachine implements Machine {
         checkpoints.savedStamp(),
         now.stamp(),
         now.digest(),
-        saves.stamp());
+        saves.stamp(),
+        writtenStamp);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.shard.Roles.Seen;
+import dev.waypost.store.SegmentId;
+import dev.waypost.store.ShardHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,9 @@ final class SplitRunUp {
   /// A split that fails is tried again and again, and must not call for a checkpoint each time.
   static final Duration LASTS = Duration.ofSeconds(10);
 
+  /// By then the split has about as much to write again as that segment has spared it.
+  static final Duration WRITING = Duration.ofSeconds(4);
+
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final long startStamp;
   private final long startNanos;
@@ -27,6 +32,7 @@ final class SplitRunUp {
   private boolean isShipped;
   private boolean hasJudge;
   private boolean isCut;
+  private long cutNanos;
 
   /// @param startStamp that of the last entry so far
   SplitRunUp(long startStamp, long startNanos) {
@@ -39,12 +45,12 @@ final class SplitRunUp {
   }
 
   /// @param savedStamp that of the owner's checkpoint
-  /// @param isSettled whether the owner has written all that it has ordered, and followers keep up
+  /// @param isSettled whether owner and witness have written all that has ended, and all keep up
   void look(long savedStamp, List<Seen> followers, boolean isSettled, long now) {
     isShipped |= savedStamp > startStamp && followers.stream().allMatch(Seen::hasCheckpoint);
     hasJudge = followers.isEmpty() || followers.stream().anyMatch(Seen::warm);
-    if (!ready.isDone()
-        && ((isCut && hasJudge && isSettled) || now - startNanos > PATIENCE.toNanos())) {
+    boolean isWritten = isCut && (isSettled || now - cutNanos > WRITING.toNanos());
+    if (!ready.isDone() && ((isWritten && hasJudge) || now - startNanos > PATIENCE.toNanos())) {
       readyNanos = now;
       ready.complete(null);
     }
@@ -67,7 +73,18 @@ final class SplitRunUp {
     return !ready.isDone() && isShipped && hasJudge && !isCut;
   }
 
-  void onCutOrdered() {
+  void onCutOrdered(long now) {
     isCut = true;
+    cutNanos = now;
+  }
+
+  /// Up to which a replica's history is in files, or 0 while it has a segment yet to write.
+  static long writtenStamp(ShardHistory history) {
+    long savedStamp = history.savedStamp();
+    List<SegmentId> later =
+        history.segments().stream().filter(each -> each.lastStamp() > savedStamp).toList();
+    return later.stream().allMatch(each -> history.sizeBytes(each) > 0)
+        ? later.stream().mapToLong(SegmentId::lastStamp).max().orElse(savedStamp)
+        : 0;
   }
 }

@@ -33,7 +33,7 @@ class SplitRunUpTest {
     runUp.look(110, oneJudges, true, 4);
     assertThat(runUp.wantsCut()).isTrue();
 
-    runUp.onCutOrdered();
+    runUp.onCutOrdered(4);
     runUp.look(110, oneJudges, false, 5);
     assertThat(runUp.wantsCut()).isFalse();
     assertThat(runUp.ready()).isNotDone();
@@ -42,6 +42,18 @@ class SplitRunUpTest {
     assertThat(runUp.ready()).isDone();
     assertThat(runUp.wantsJudge(7)).as("until the split is logged").isTrue();
     assertThat(runUp.wantsJudge(7 + SplitRunUp.LASTS.toNanos())).isFalse();
+  }
+
+  @Test
+  void aWitnessThatDoesNotWriteItHoldsTheSplitUpOnlyBriefly() {
+    List<Seen> judging = List.of(follower(true, true));
+    runUp.look(110, judging, false, 1);
+    runUp.onCutOrdered(1);
+
+    runUp.look(110, judging, false, 1 + SplitRunUp.WRITING.toNanos());
+    assertThat(runUp.ready()).isNotDone();
+    runUp.look(110, judging, false, 2 + SplitRunUp.WRITING.toNanos());
+    assertThat(runUp.ready()).isDone();
   }
 
   @Test
