@@ -5,7 +5,6 @@ import dev.waypost.cluster.owner.RefusedException.Reason;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -79,11 +78,14 @@ public final class BatchQueue {
     long nextBatch;
     int waiting;
     @Nullable Flow flow;
+
+    /// That of its last batch in its [Line], or -1 if that was not put ahead.
+    long rank = -1;
   }
 
   private static final class Flow {
     final FlowKey key;
-    final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    final Line batches = new Line();
     long waitingBytes;
     long servedBytes;
 
@@ -101,12 +103,21 @@ public final class BatchQueue {
   private @Nullable RefusedException closed;
   private long liveBytes;
   private long backlogBytes;
+  private long outageFromNanos;
+  private long outageNanos;
 
   /// `queueBytes` is the room for live batches, and there is as much again for backlog.
   public BatchQueue(SlotRange slots, Senders senders, long queueBytes) {
     this.slots = slots;
     this.senders = senders;
     this.queueBytes = queueBytes;
+  }
+
+  /// The shard had no owner between these times. Each flow's live batches of that time leave oldest
+  /// first, or the sender with the most would fall further behind while the others caught up.
+  synchronized void onOutage(long fromNanos, long toNanos) {
+    outageFromNanos = fromNanos;
+    outageNanos = toNanos - fromNanos;
   }
 
   /// Throws [RefusedException] unless the shard has these slots.
@@ -152,11 +163,19 @@ public final class BatchQueue {
       sender.carries(rows);
     }
     Batch batch = new Batch(rows, stream, sender, closedNanos, nowNanos);
+    long rank = closedNanos - outageFromNanos;
+    boolean goesAhead =
+        !backlog && rank >= 0 && rank < outageNanos && (stream.waiting == 0 || stream.rank >= 0);
+    stream.rank = goesAhead ? Math.max(rank, stream.rank) : -1;
     stream.nextBatch++;
     stream.waiting++;
     stream.flow = flow;
     flows.putIfAbsent(flow.key, flow);
-    flow.batches.add(batch);
+    if (goesAhead) {
+      flow.batches.putAhead(batch, stream.rank);
+    } else {
+      flow.batches.add(batch);
+    }
     count(flow, weight(rows));
     return batch;
   }
@@ -203,8 +222,9 @@ public final class BatchQueue {
   synchronized List<Batch> reset(SlotRange newSlots, long nowNanos) {
     List<Batch> dropped = new ArrayList<>();
     for (Flow flow : flows.values()) {
-      flow.batches.forEach(batch -> batch.sender.onDropped(flow.key.backlog(), nowNanos));
-      dropped.addAll(flow.batches);
+      List<Batch> waiting = flow.batches.all();
+      waiting.forEach(batch -> batch.sender.onDropped(flow.key.backlog(), nowNanos));
+      dropped.addAll(waiting);
     }
     slots = newSlots;
     streams.clear();

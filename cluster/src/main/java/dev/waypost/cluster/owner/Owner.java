@@ -69,6 +69,9 @@ public final class Owner implements Ownership {
   /// An owner logs nothing while it is unsure of the time, and looks this often.
   private static final Duration CLOCK_POLL = Duration.ofMillis(5);
 
+  /// A shard whose last entry is older may only have been idle.
+  private static final Duration LONGEST_OUTAGE = Duration.ofMinutes(1);
+
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private record Order(Command command, int bytes, CompletableFuture<Void> done) {}
@@ -122,6 +125,13 @@ public final class Owner implements Ownership {
     scheduler =
         new Scheduler(slots, loggedRoster, owners.gossip()::at, QUEUE_BYTES, System.nanoTime());
     queue = scheduler.queue();
+    long outMillis = System.currentTimeMillis() - ledger.stamp() / 1000;
+    if (!ledger.isEmpty() && outMillis > Holdup.GRACE.toMillis()) {
+      // The last entries may have left some rows behind.
+      Duration out =
+          Duration.ofMillis(Math.min(outMillis, LONGEST_OUTAGE.toMillis())).plusSeconds(1);
+      queue.onOutage(System.nanoTime() - out.toNanos(), System.nanoTime());
+    }
     allowances = new Allowances(node.catalog().zones(), owners.verdicts(), System.nanoTime());
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
   }

@@ -34,6 +34,29 @@ class BatchQueueTest {
   }
 
   @Test
+  void whatAnOutageHeldUpLeavesOldestFirstAndEachStreamInOrder() {
+    queue.onOutage(0, 16 * SECOND);
+    Batch small = closedAt(1, 0, 5);
+    Batch smallLater = closedAt(1, 1, 10);
+    Batch smallLive = closedAt(1, 2, 17);
+    Batch behindLive = closedAt(1, 3, 1);
+    Batch lateBefore = closedAt(2, 0, -5);
+    Batch large = closedAt(3, 0, 2);
+    Batch datedEarlier = closedAt(3, 1, 1);
+    Batch largeLater = closedAt(3, 2, 7);
+
+    assertThat(queue.take(1 << 30, 0, 20 * SECOND).live())
+        .containsExactly(
+            large, datedEarlier, small, largeLater, smallLater, smallLive, behindLive, lateBefore);
+  }
+
+  private Batch closedAt(long stream, long number, int second) {
+    var origin = new Origin(stream, (20 - second) * 1_000);
+    return queue.offer(
+        ALL, stream, number, origin, new FlowKey("a", false), live("a"), 20 * SECOND);
+  }
+
+  @Test
   void aFloodDelaysOnlyItsOwnOperator() {
     for (int batch = 0; batch < 50; batch++) {
       offer(ALL, 1, batch, live("flood"), 0);
