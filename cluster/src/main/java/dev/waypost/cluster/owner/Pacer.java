@@ -96,7 +96,8 @@ final class Pacer {
       return new Pause(restUntilNanos - nowNanos, Long.MAX_VALUE, Long.MAX_VALUE);
     }
     long portion = Math.clamp(shareBytes / 3, MIN_ENTRY_BYTES, MAX_ENTRY_BYTES);
-    long full = now.yields() ? portion : Math.clamp(shareBytes / 2, portion, MAX_ENTRY_BYTES);
+    long fullWork = readyBacklog == 0 && goesAlone(now) ? shareBytes : shareBytes / 2;
+    long full = now.yields() ? portion : Math.clamp(fullWork, portion, MAX_ENTRY_BYTES);
     boolean backlogRests =
         (now.liveWaits() || now.othersFillCores()) && backlogRestUntilNanos - nowNanos > 0;
     // The last place in flight is kept for live positions.
@@ -120,6 +121,15 @@ final class Pacer {
       return new Allowance(full, allowed, held);
     }
     return new Pause(untilTurn > 0 ? untilTurn : Long.MAX_VALUE, liveWanted, backlogWanted);
+  }
+
+  /// Whether an entry may hold all the work in flight, as no second will follow before it lands.
+  private boolean goesAlone(Scheduler.Conditions now) {
+    return interval.equals(STEADY_INTERVAL)
+        && flights.isEmpty()
+        && now.cores() == 1
+        && !now.liveWaits()
+        && !now.othersFillCores();
   }
 
   /// What may be in flight. Smaller entries would cost a busy node more for each row, and so make

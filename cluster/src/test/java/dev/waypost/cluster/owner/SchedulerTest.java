@@ -189,6 +189,20 @@ class SchedulerTest {
         .isCloseTo(10_000 / Pacer.STEADY_INTERVAL.toMillis(), within(10L));
   }
 
+  /// On a slow machine, a turn of a full shard's stream is this much work.
+  @Test
+  void aSteadyStreamOfSixtyMillisecondsATurnStaysOneEntry() {
+    for (int i = 0; i < 1_200; i++) {
+      if (i == 200) {
+        drafts.clear();
+      }
+      offer(false, new byte[34_000]);
+      run(10, false, false);
+    }
+    assertThat((long) drafts.size()).isCloseTo(10_000 / Cadence.PERIOD.toMillis(), within(1L));
+    assertThat(scheduler.isSteady()).isTrue();
+  }
+
   @Test
   void noBatchWaitsLongerForItsTurnThanEveryWaitIsLengthened() {
     assertThat(Pacer.STEADY_INTERVAL.toMillis()).isLessThan(Delay.LEAST.leadMillis());
