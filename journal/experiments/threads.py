@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `day` on three nodes that share the caller's cores, and prints each kind of thread's CPU time and wake-ups.
 
-    threads.py LAUNCHER OUT [--scale 0.05] [--rate N] [--shards N] [--warm 50] [--window 30] [--profiler LIB] [-- BENCH OPTIONS]
+    threads.py LAUNCHER OUT [--scale 0.05] [--rate N] [--shards N] [--warm 50] [--window 30] [--profiler LIB] [BENCH OPTIONS]
 
 Any scale has the frames and entries of scale 1, so times are given as ns a position at 803,000 a second.
 It also counts the bytes that pass between the nodes' sockets. No alert is checked.
@@ -24,8 +24,7 @@ for name in ("launcher", "out"):
 for name, default in (("scale", "0.05"), ("rate", 0), ("shards", 0), ("warm", 50), ("window", 30), ("heap", "1500m"),
                       ("bench-heap", "4g"), ("port", int(os.environ.get("PORT", 14000))), ("profiler", ""), ("event", "cpu")):
     parser.add_argument("--" + name, default=default, type=type(default))
-parser.add_argument("bench", nargs="*")
-args = parser.parse_args()
+args, for_bench = parser.parse_known_args()
 
 KINDS = [(name, re.compile(pattern)) for name, pattern in (
     ("apply", r"shard-\d+-a|shard-help"), ("clients", "vert|ingest"), ("owners", r"shard-\d+-o"), ("Ratis", "^[0-9a-f]{8}"),
@@ -100,7 +99,7 @@ try:
         time.sleep(0.2)
     start("bench.log", {"WAYPOST_KEY": key(), "WAYPOST_JAVA_OPTS": f"-Xmx{args.bench_heap}"}, "bench", "day", "--scale", args.scale,
           "--seed", 1, "--url", ",".join(f"http://{each}" for each in addresses), "--warm-up", "10s", "--duration",
-          f"{args.warm + args.window + 40}s", *(("--rate", args.rate) if args.rate else ()), *args.bench)
+          f"{args.warm + args.window + 40}s", *(("--rate", args.rate) if args.rate else ()), *for_bench)
     while not re.search(r"0- *10 s:", (args.out / "bench.log").read_text()) and started[3].poll() is None:
         time.sleep(0.2)
     time.sleep(args.warm - 10)
