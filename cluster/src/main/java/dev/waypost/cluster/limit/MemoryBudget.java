@@ -2,7 +2,9 @@ package dev.waypost.cluster.limit;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Locale;
 import java.util.Map;
 
@@ -53,6 +55,7 @@ public final class MemoryBudget {
   }
 
   private static final Use[] USES = Use.values();
+  private static final long[] NOTHING = new long[USES.length];
 
   private final long passingBytes;
   private final long stayingBytes;
@@ -104,7 +107,14 @@ public final class MemoryBudget {
 
   /// Replaces all that is held for a use, for memory that is measured rather than reserved.
   public synchronized void measure(Use use, Map<String, Long> bytesByOperator) {
-    Map.copyOf(byOperator).forEach((name, own) -> release(name, use, own[use.ordinal()]));
+    total[use.ordinal()] = 0;
+    for (Iterator<long[]> rows = byOperator.values().iterator(); rows.hasNext(); ) {
+      long[] own = rows.next();
+      own[use.ordinal()] = 0;
+      if (Arrays.equals(own, NOTHING)) {
+        rows.remove();
+      }
+    }
     bytesByOperator.forEach((name, bytes) -> charge(name, use, bytes));
   }
 

@@ -1,5 +1,6 @@
 package dev.waypost.server.sink;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
 /// Gives a node's busy lanes their threads in turn, no faster than they get to read their pages.
 /// Safe for any thread.
@@ -19,7 +21,15 @@ final class LaneStarts implements AutoCloseable {
   static final int AT_ONCE = 32;
 
   /// A read that takes longer is waiting for a disk or an archive, which other lanes may not need.
+  /// Nor may other work keep the carriers from sinks for longer.
   private static final Duration PATIENCE = Duration.ofMillis(20);
+
+  /// With more virtual threads than this waiting for a carrier, no lane is added to them. A lock
+  /// that such threads wait for passes on only once for each round of that queue, and event loops
+  /// need some of those locks.
+  static final int MOST_QUEUED = 2 * AT_ONCE;
+
+  private static final Duration QUEUE_POLL = Duration.ofMillis(1);
 
   /// A lane that wants a thread.
   @FunctionalInterface
@@ -32,6 +42,7 @@ final class LaneStarts implements AutoCloseable {
 
   private final BlockingQueue<Lane> waiting = new LinkedBlockingQueue<>();
   private final LongSupplier nanosToWait;
+  private final LongSupplier queuedThreads;
   private final Duration patience;
 
   /// Not a virtual one, whose children would go ahead of the lanes that have had their answers.
@@ -39,10 +50,11 @@ final class LaneStarts implements AutoCloseable {
 
   /// @param nanosToWait is asked before each few lanes: see [GivingWay]
   LaneStarts(LongSupplier nanosToWait) {
-    this(nanosToWait, PATIENCE);
+    this(nanosToWait, Carriers::queued, PATIENCE);
   }
 
-  LaneStarts(LongSupplier nanosToWait, Duration patience) {
+  LaneStarts(LongSupplier nanosToWait, LongSupplier queuedThreads, Duration patience) {
+    this.queuedThreads = queuedThreads;
     this.nanosToWait = nanosToWait;
     this.patience = patience;
     starter = Thread.ofPlatform().daemon().name("start sinks").start(this::run);
@@ -58,6 +70,7 @@ final class LaneStarts implements AutoCloseable {
       while (true) {
         some.add(waiting.take());
         TimeUnit.NANOSECONDS.sleep(nanosToWait.getAsLong());
+        awaitCarriers();
         waiting.drainTo(some, AT_ONCE - 1);
         var unread = new CountDownLatch(some.size());
         some.forEach(lane -> lane.start(unread::countDown));
@@ -66,6 +79,23 @@ final class LaneStarts implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       // It was closed.
+    }
+  }
+
+  private void awaitCarriers() throws InterruptedException {
+    long endNanos = System.nanoTime() + patience.toNanos();
+    while (queuedThreads.getAsLong() > MOST_QUEUED && endNanos - System.nanoTime() > 0) {
+      Thread.sleep(QUEUE_POLL);
+    }
+  }
+
+  /// Loaded only once a sink has something to send.
+  private static final class Carriers {
+    private static final VirtualThreadSchedulerMXBean SCHEDULER =
+        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+
+    static long queued() {
+      return SCHEDULER.getQueuedVirtualThreadCount();
     }
   }
 

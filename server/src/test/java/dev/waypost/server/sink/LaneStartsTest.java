@@ -26,7 +26,7 @@ class LaneStartsTest {
     BlockingQueue<Started> started = new LinkedBlockingQueue<>();
     var unread = new AtomicInteger();
     List<Integer> order = new ArrayList<>();
-    try (var starts = new LaneStarts(() -> 0, Duration.ofDays(1))) {
+    try (var starts = new LaneStarts(() -> 0, () -> 0, Duration.ofDays(1))) {
       for (int i = 0; i < LANES; i++) {
         int lane = i;
         starts.add(onRead -> started.add(new Started(lane, unread.incrementAndGet(), onRead)));
@@ -40,6 +40,16 @@ class LaneStartsTest {
       }
     }
     assertThat(order).isEqualTo(IntStream.range(0, LANES).boxed().toList());
+  }
+
+  @Test
+  void noLaneStartsUntilTheCarriersHaveWorkedOffTheirQueue() throws InterruptedException {
+    var queued = new AtomicLong(LaneStarts.MOST_QUEUED + 10);
+    BlockingQueue<Long> queuedAtStart = new LinkedBlockingQueue<>();
+    try (var starts = new LaneStarts(() -> 0, queued::decrementAndGet, Duration.ofDays(1))) {
+      starts.add(_ -> queuedAtStart.add(queued.get()));
+      assertThat(queuedAtStart.take()).isEqualTo(LaneStarts.MOST_QUEUED);
+    }
   }
 
   @Test
@@ -58,9 +68,9 @@ class LaneStartsTest {
   }
 
   @Test
-  void lanesWhoseReadsHangStopNoOthers() throws InterruptedException {
+  void neitherLanesWhoseReadsHangNorBusyCarriersStopThem() throws InterruptedException {
     var waiting = new CountDownLatch(LANES);
-    try (var starts = new LaneStarts(() -> 0, Duration.ofMillis(1))) {
+    try (var starts = new LaneStarts(() -> 0, () -> Long.MAX_VALUE, Duration.ofMillis(1))) {
       for (int i = 0; i < LANES; i++) {
         starts.add(_ -> waiting.countDown());
       }
