@@ -73,17 +73,30 @@ The whole was not measured at scale 1 here.
 
 ## Bytes between nodes
 
-From second 52 to 149 of the profiled run at scale 1, with twelve shards, requests of Raft came to 44.7 bytes a position. Segments were 9.9 calls a second, or 13 bytes at most. **So that is about 58, against a target of 60.**
+These are from second 52 to 149 of the profiled run at scale 1, on three nodes with heaps of 6.5 GB and twelve shards. **They come to 72 bytes a position, so the target of 60 is missed.**
 
-| Part | Bytes | How we know |
+| Part | Bytes | How we know | With the rounds below, by calculation |
+|---|---|---|---|
+| The log, to two followers | 36 | Counted at the sockets in a run with no checkpoint | 36 |
+| Checkpoints, to the keeper | 9 | The rest of Raft's 44.7 | 6.5 |
+| Segments of positions, to two followers | 21 | Each replica's grew by 10.9, and 9.9 chunks of 2 MiB were fetched a second | 19 |
+| Segments of alerts | 5 | Each replica's grew by 2.7 | 5 |
+| The feed and all else | 1 | At the sockets | 1 |
+| **All** | **72** | | **About 67** |
+
+I first took a chunk for 1 MiB, and the target for met. That run's ids end in four more letters, and without them the log has 31.
+
+Its rounds had 7 positions a device where 12 are wanted, since a fifth of the heap was divided among all of a node's groups. But keepers, the catalog and the control group hold no positions, and with six shards they would have left 6 a device.
+It is now divided among the replicas that judge, and one more. Those nodes then reach the limit of 6.4M, or 9.6 a device. That was not measured.
+
+| What would reach 60 | Bytes saved, by calculation | Why not |
 |---|---|---|
-| The log, to two followers | 36 | Counted at the sockets in a run with no checkpoint. Ids with a suffix of four letters |
-| Checkpoints | 9 | The rest of Raft's |
-| Segments | Up to 13 | Calls, at 1 MiB each |
-| The feed and all else | 1 | At the sockets |
+| Rounds twice as long again | 6 | Another 700 MB of heap on each node, and twice the log for a keeper that is elected |
+| The standby codes its own segments | 12 | 160 ns a position or more. It is the first thing to build for clusters that name their racks |
+| [Device numbers](one-batch.md#device-numbers-do-not-pay) in the log | 6 | No entry could be read by itself, and a standby now keeps its rows as packed entries |
 
-The older 90 to 190 were of releases that sent checkpoints to both followers. The figure holds only while standbys judge: a run on starved cores, which dropped them, had 66 at the sockets.
-Positions that come by HTTP are relayed, which adds 22. A sender's own 34 bytes come on top, of which two thirds cross racks. Nothing here was changed, and [device numbers](one-batch.md#device-numbers-do-not-pay) would save 6.
+The older 90 to 190 were of releases that sent checkpoints to both followers, as this one still does while a shard has no standby. Positions that come by HTTP are relayed, which added 22 at the sockets.
+A sender's own 34 bytes come on top, of which two thirds cross racks.
 
 ## Other ways in
 

@@ -66,9 +66,10 @@ public final class Checkpoints {
   private double stretch = ThreadLocalRandom.current().nextDouble(0.4, 1.1);
 
   /// How many positions a shard may have on the heap before they go into a segment.
-  static long roomForPositions(long heapBytes, int groupsHere) {
-    return Math.max(
-        FEWEST_POSITIONS, heapBytes / HEAP_PARTS / Math.max(1, groupsHere) / POSITION_BYTES);
+  ///
+  /// @param judges the node's replicas that hold any. A keeper holds none, but one may begin to
+  static long roomForPositions(long heapBytes, int judges) {
+    return Math.max(FEWEST_POSITIONS, heapBytes / HEAP_PARTS / (judges + 1) / POSITION_BYTES);
   }
 
   /// @param room see [#roomForPositions]

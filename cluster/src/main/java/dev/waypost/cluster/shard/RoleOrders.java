@@ -112,6 +112,11 @@ public final class RoleOrders {
             });
   }
 
+  /// How many replicas here hold their engines, as owners or as followers. It takes no lock.
+  int judges() {
+    return (int) machines.values().stream().filter(each -> each.progress().stamp() >= 0).count();
+  }
+
   /// How many followers here judge, and hold their engines.
   public long standbys() {
     return machines.values().stream()

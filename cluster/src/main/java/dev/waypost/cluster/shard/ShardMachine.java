@@ -371,8 +371,8 @@ public final class ShardMachine implements Machine {
       node.cores().speed().onApplied(workNanos, length);
       long heapBytes = Runtime.getRuntime().maxMemory();
       int groups = node.raft().groups().size();
-      checkpoints.onApplied(
-          state, needsCheckpoint, workNanos, Checkpoints.roomForPositions(heapBytes, groups));
+      long room = Checkpoints.roomForPositions(heapBytes, node.roles().judges());
+      checkpoints.onApplied(state, needsCheckpoint, workNanos, room);
       state.findings().trim(checkpoints.savedStamp(), heapBytes, groups);
       checkpoints.onOrdered(entry, state.ledger().stamp());
       saves.onApplied(rows.size(), workNanos);
