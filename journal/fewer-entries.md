@@ -63,6 +63,7 @@ The whole was not measured at scale 1 here.
 | Option | Result |
 |---|---|
 | Hashing within the parse, and unpacking each column in one pass ([patch](experiments/fused-unpacking.patch)) | We took those loops to be bound by latency, so that more work would hide in them. Decoding stayed at 38.7 ns, and unpacking went from 76.7 to 74.4, on one busy core with both builds at once. They are bound by instructions |
+| Encrypting a whole entry ahead of the socket, in place of 64 KiB | We expected each write to wake the other node. An entry of 360 KB took 3.1 wake-ups and 1.2 ms either way ([WriteAheadCost](experiments/WriteAheadCost.java)), so it was taken out again |
 | Splitting six shards when a fourth node joins | Not built. Replacing a node passes through four, and would double the entries for good |
 | Three shards | Not built. They would pass the limit of 1M devices, and a dead node's share would fall to one other |
 | A log that is written ahead, or recycled | 175 µs an entry becomes 132 or 118 ([sync-cost.c](experiments/sync-cost.c)), which is now under 8 ns |

@@ -14,7 +14,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
@@ -49,10 +48,6 @@ final class PeerLink {
   private static final long MIN_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long MAX_PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
-
-  /// TLS encrypts only this far ahead of the socket, and each write wakes the other node.
-  private static final WriteBufferWaterMark WHOLE_ENTRY =
-      new WriteBufferWaterMark(512 << 10, 1 << 20);
 
   private record Call<T>(
       CompletableFuture<T> reply, Function<ByteBuf, T> reader, Future<?> deadline) {
@@ -135,7 +130,6 @@ final class PeerLink {
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
               .option(ChannelOption.ALLOCATOR, Peers.BUFFERS)
               .option(ChannelOption.RECVBUF_ALLOCATOR, Peers.READS)
-              .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WHOLE_ENTRY)
               .handler(
                   new ChannelInitializer<Channel>() {
                     @Override
