@@ -51,3 +51,26 @@ I expected the catalog's own round trips to be nearly all of the cost. What rema
 - `CatalogSpread` asks each shard by itself, 55 to 126 calls a second a node, and each answer polls every 4 ms. One question for each node would do.
 
 Groups are by node, so their fixed cost grows with the number of nodes that take edits.
+
+## A second pass
+
+The figures above had missed one thing: each edit later came to ask three nodes by itself whether they had saved it. Three nodes, 6 shards and a client of 2,000 connections shared four cores, with no positions.
+Each row is one run, and gives its stages of 12 s from the fifth on. Cores are those of all three nodes, without the compiler.
+
+| Build | Calls a second on a node | Cores | p99, ms |
+|---|---|---|---|
+| Before | 2,400 | 2.3, 1.8, 2.0 | 345, 280, 275 |
+| A group asks once. An owner asks its followers only just before its turn, and a shard's answer waits for an entry in place of polling | 460 | 1.5, 1.3 | 235, 188 |
+| Also, a short Feature is parsed where it arrives, and waiters are woken without a thread each | 455 | 1.4, 1.3 | 313, 187 |
+
+The first row had a heap of 600 MB and the others 1.5 GB. With 600 MB the second gave 1.5, 1.9 and 1.8 cores, so **the gain in CPU is about 15%, and the last step's cannot be told from noise**. The target of one core is missed.
+
+What is left is flat. Of 2.3 cores under the profiler, 0.5 go on putting threads to sleep and waking them, 0.45 on HTTP and 0.25 on the handlers. Most of the rest is the fixed cost of 60 groups and 60 shards' entries a second, with their syncs.
+An edit still changes threads five times. Answering from the group's own thread, with no virtual thread for each request, would be the next step.
+
+Beside positions an edit also waits for every shard's next turn, which is 175 ms apart, and for the slowest of them to apply. In [`platform`](platform-at-full-size.md) its p99 was about 0.9 s.
+
+## Uploads
+
+A client keeps to one node, so that node parsed every request of an upload. `zones import` and `bench` now deal their requests among up to three of the nodes that they are given.
+On twelve machines 48M zones took 234 s with six nodes parsing, and 176 s with all. Parsing was not the limit there: every node indexes every zone on one thread, and half of that thread's time was the host's work on fresh pages.

@@ -11,9 +11,9 @@ So where the cost of real code is the whole fault, a simulation would only give 
 | With 1,000 senders and too little CPU or heap, p99 is 21 to 139 s | [Many small senders](../many-small-senders.md) | It is partly the compiler and the collector. The rest was not traced, and did not recur on a calmer machine |
 | A node with narrow links keeps its shards while the others are behind | [Slow nodes](../slow-nodes.md) | The cause is inferred from one run. No simulation has both links and changes of owner, and a test of the rule alone could not say that moving the shards would be better |
 | Devices that several gateways number in their own way are judged slowly | [Look-ups](../look-ups-that-filled-the-heap.md) | It is the time that real look-ups in the stored track take |
-| Twelve cold nodes stay behind 40M new devices | [Twelve machines](../platform-on-twelve-machines.md) | It is the speed of cold code, and needs twelve machines |
-| A few alerts come 17 s after a rack is lost | The same | Waits stood for a sender that was missed, but which one and why was not found, so there is no story to simulate |
+| Twelve cold nodes are late with 40M new devices | [Twelve machines](../platform-at-full-size.md) | It is the speed of cold code, and needs twelve machines |
 | A shard of 1M devices stops for 10 s as it splits | [Splits](large-shards-split-at-once.md) | It is the time that copying the state takes. That they take turns has a test |
+| The largest operator's webhook stays behind | [A new fleet's webhooks](../webhooks-of-a-new-fleet.md#what-is-left) | It is the time that a request waits for cores on busy machines |
 | A small heap goes on growing under look-ups | [Look-ups](../look-ups-that-filled-the-heap.md#what-else-grew) | It is mostly open segments, and takes ten minutes to show |
 | Devices still waited five minutes after an overload | [Settling](starved-cluster-does-not-settle.md) | It happened once. Its likeliest cause is fixed and has a test, and nothing else is known |
 | 1,600 dead webhooks slow another operator on one core | [Each load at its limit](../everything-at-its-limit.md#nearer-the-limits) | It was seen only on one core, and has not been profiled |
