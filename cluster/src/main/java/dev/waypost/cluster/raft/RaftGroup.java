@@ -222,10 +222,20 @@ public final class RaftGroup {
   /// Reads this replica's checkpoint and log, with or without a leader, and changes neither.
   public void replay(LogViewer replay) throws IOException, InterruptedException {
     Replica replica = running;
-    if (replica == null) {
-      throw new IOException(name + " is not running on " + node);
+    if (replica != null) {
+      replica.loop().replay(replay);
+    } else {
+      replayFiles(replay);
     }
-    replica.loop().replay(replay);
+  }
+
+  /// For a replica that is between two runs, as one that no longer votes mostly is.
+  private synchronized void replayFiles(LogViewer replay) throws IOException {
+    if (running != null || closed || folder.isSuspect()) {
+      throw new IOException(name + " cannot be read on " + node + " just now");
+    }
+    folder.emptyIfOverruled();
+    folder.replay(replay);
   }
 
   /// Completes once a checkpoint of at least the present state is on disk.
@@ -316,11 +326,6 @@ public final class RaftGroup {
     if (replica != null) {
       replica.setAside(other, reason);
     }
-  }
-
-  /// Whether it has stopped, and is to start again.
-  public boolean isRestarting() {
-    return running == null && !closed;
   }
 
   @Nullable Replica running() {

@@ -8,6 +8,7 @@ import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.UnknownFormatException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -201,6 +202,18 @@ final class ReplicaFolder {
       DurableFiles.deleteTree(checkpoint());
       DurableFiles.deleteTree(overruled());
     }
+  }
+
+  /// As [RaftGroup#replay], while nothing runs these files.
+  void replay(LogViewer viewer) throws IOException {
+    long index = -1;
+    if (Files.exists(checkpoint())) {
+      index = CheckpointFile.verify(checkpoint()).last().getIndex();
+      try (InputStream state = CheckpointFile.openState(checkpoint())) {
+        viewer.restore(state);
+      }
+    }
+    LogInspector.forEachAfter(log(), index, viewer::apply);
   }
 
   /// See [RaftHost#bringBack].

@@ -2,7 +2,6 @@ package dev.waypost.cluster.raft;
 
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,15 +33,7 @@ public record SoundCopy(Path folder) {
 
   /// As [RaftGroup#replay].
   public void replay(LogViewer viewer) throws IOException {
-    var files = new ReplicaFolder(group(), folder, folder);
-    long index = -1;
-    if (Files.exists(files.checkpoint())) {
-      index = CheckpointFile.verify(files.checkpoint()).last().getIndex();
-      try (InputStream state = CheckpointFile.openState(files.checkpoint())) {
-        viewer.restore(state);
-      }
-    }
-    LogInspector.forEachAfter(files.log(), index, viewer::apply);
+    new ReplicaFolder(group(), folder, folder).replay(viewer);
   }
 
   public void markSearched() throws IOException {

@@ -50,6 +50,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -487,9 +488,24 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     if (shard != null && replica != null) {
       new DroppedRows(raft).keepBeyond(lineageAt(shard.slots().from()), replica);
       missedSplits.keep(shard, control.view().placement(group).slots().to());
+    } else if (replica != null) {
+      keepFromFiles(replica);
     }
     raft.remove(group);
     machines.remove(group);
+  }
+
+  /// For a replica that is blank or between two runs. One that cannot be read must still go.
+  private void keepFromFiles(RaftGroup replica) {
+    try (InputStream checkpoint = RaftHost.openCheckpointIn(raft.folder(replica.name()))) {
+      SlotRange slots = slotsAt(checkpoint);
+      missedSplits.keep(replica, control.view().placement(replica.name()).slots().to(), slots::to);
+      new DroppedRows(raft).keepBeyond(lineageAt(slots.from()), replica);
+    } catch (NoSuchFileException _) {
+      // It is blank.
+    } catch (IOException e) {
+      LOG.warn("Nothing is kept of this replica of {}: {}", replica.name(), e.toString());
+    }
   }
 
   /// The replicas themselves stop with the [RaftHost].

@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +23,6 @@ public final class MissedSplits {
   private static final String PASSING = "passing-";
   private static final int TRIES = 3;
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
-
-  /// A replica that no longer votes stops again and again, for up to half so many.
-  private static final int MOST_PAUSES = 32;
-
-  interface Copying {
-    void run() throws IOException, InterruptedException;
-  }
 
   private final Surroundings node;
   private final Path root;
@@ -43,39 +36,26 @@ public final class MissedSplits {
   /// all, or be busy. A failure is only logged, as the replica must be able to go on.
   public void keep(Shard replica, int slot) {
     RaftGroup group = node.raft().group(replica.group());
-    if (group == null) {
-      return;
-    }
-    try {
-      persist(
-          () -> {
-            if (slot < replica.slots().to()) {
-              keep(group, new SlotRange(slot, replica.slots().to()));
-            }
-          },
-          group::isRestarting,
-          () -> LockSupport.parkNanos(BETWEEN_TRIES.toNanos()));
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("No copy is kept of what was split from {}: {}", replica.group(), e.toString());
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    if (group != null) {
+      keep(group, slot, () -> replica.slots().to());
     }
   }
 
-  /// Makes a few tries, and wastes none on a replica that is about to start again.
-  static void persist(Copying copying, BooleanSupplier isRestarting, Runnable pause)
-      throws IOException, InterruptedException {
-    for (int tries = 1, pauses = 0; ; tries++) {
+  /// The same for a replica whose slots end where `end` says.
+  public void keep(RaftGroup group, int slot, IntSupplier end) {
+    for (int tries = 1; slot < end.getAsInt(); tries++) {
       try {
-        copying.run();
+        keep(group, new SlotRange(slot, end.getAsInt()));
         return;
       } catch (IOException | RuntimeException e) {
         if (tries == TRIES) {
-          throw e;
+          LOG.warn("No copy is kept of what was split from {}: {}", group.name(), e.toString());
+          return;
         }
-        do {
-          pause.run();
-        } while (++pauses < MOST_PAUSES && isRestarting.getAsBoolean());
+        LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        return;
       }
     }
   }

@@ -14,6 +14,7 @@ import dev.waypost.cluster.limit.Fills;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.DurableFiles;
@@ -429,6 +430,29 @@ class ShardsTest {
 
     assertComplete(away);
     assertThat(shards.missedHalves()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatIsDeletedBetweenTwoRuns() throws Exception {
+    NodeId owner = cluster.owner(FIRST);
+    NodeId leaving = IDS.stream().filter(id -> !id.equals(owner)).findAny().orElseThrow();
+    assertComplete(leaving);
+    Shards shards = cluster.nodes.get(leaving).shards();
+    RaftHost raft = cluster.nodes.get(leaving).raft();
+    // A start fails for as long as it cannot delete that folder.
+    Files.createDirectories(raft.folder(FIRST).resolve("checkpoint.incoming").resolve("obstacle"));
+    group(leaving).restart(new IOException("it no longer votes"));
+    await().until(() -> shards.local(FIRST) == null);
+    SlotRange upper = new SlotRange(MIDDLE, SlotRange.SLOTS);
+    for (SlotRange half : List.of(new SlotRange(0, MIDDLE), upper)) {
+      GroupPlacement placement = GroupPlacement.ofShard(half, IDS);
+      cluster.control.put(GroupPlacement.TABLE, placement.group(), placement);
+    }
+
+    shards.delete(FIRST);
+
+    assertThat(shards.missedHalves()).containsExactly(upper);
+    assertThat(raft.stored()).isEmpty();
   }
 
   @Test
