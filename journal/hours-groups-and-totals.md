@@ -65,11 +65,12 @@ An operator that uploads a month's file once a month, with job zones and a reten
 | Keep descriptions back to the horizon before last | It needs no scan, but the catalog is twice as large, and the first compaction frees nothing |
 | Keep the old generation until no alert needs it | Backups and new nodes lack it, so answers would differ between nodes, and an operator's erasure would wait a whole retention |
 | Copy the dropped descriptions to the control tables | A day's outage of one large gateway with job zones makes a million rows |
-| **The horizon goes by the revisions that late visits name** | Each segment is read once, through its filters. The catalog can hold twice the retention at worst |
+| **The horizon goes by the revisions that late visits name** | Each segment is read once, through its filters. The catalog can hold three times the retention at worst |
 
 `NamedRevisions` goes by when the named revision ended, and not by the visit's time. So an old recording among zones that are still in force holds nothing back.
-A visit holds the horizon only if it was logged within the retention and the backlog of that end. One that is later still is a backlog from before the horizon, which meets whatever is kept.
-That bound also closes the race with visits that are logged while a compaction is under way, since a visit that needs what is being dropped is beyond it.
+A visit holds the horizon only if it was logged within twice the retention and the backlog of that end. One that is later still is a backlog from before the horizon, which meets whatever is kept.
+The bound was first once that time, but a recomputation can add a visit at the very edge of what is kept, and that edge moves with the segments.
+A visit that is logged while a compaction is under way is not waited for. If it needs what is being dropped, it is older than the retention and the backlog together.
 The filters know only exits, so an enter or a linger counts if it shares a chunk of 32 records with an old exit, or is not in a segment yet.
 
 ## Past members are charged

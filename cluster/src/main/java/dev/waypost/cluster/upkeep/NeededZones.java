@@ -112,10 +112,12 @@ public final class NeededZones {
       long sinceMillis = earliest(UNDECIDED, new ByteWriter(), nowMillis);
       millis = Math.min(millis, Math.max(sinceMillis, earliestMillis) - backlogMillis);
     }
+    // A recomputation can add a visit as old as all that was kept, which varies with the segments.
+    long mostMillis = 2 * (nowMillis - fromMillis);
     // Release 0.5.0 does not know the question, and a compaction can wait for an upgrade.
     return Level.rules(control.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)
         ? earliest(
-            NAMED, new ByteWriter().varint(backlogMillis).varint(nowMillis - fromMillis), millis)
+            NAMED, new ByteWriter().varint(backlogMillis).varint(mostMillis), millis)
         : 0;
   }
 
