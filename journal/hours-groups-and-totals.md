@@ -71,6 +71,7 @@ An operator that uploads a month's file once a month, with job zones and a reten
 A visit holds the horizon only if it was logged within twice the retention and the backlog of that end. One that is later still is a backlog from before the horizon, which meets whatever is kept.
 The bound was first once that time, but a recomputation can add a visit at the very edge of what is kept, and that edge moves with the segments.
 A visit that is logged while a compaction is under way is not waited for. If it needs what is being dropped, it is older than the retention and the backlog together.
+`TogetherIT` passed once with every visit required to have its hours.
 The filters know only exits, so an enter or a linger counts if it shares a chunk of 32 records with an old exit, or is not in a segment yet.
 
 ## Past members are charged

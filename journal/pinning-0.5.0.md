@@ -31,4 +31,4 @@ The same test then found [a real bug](bugs/retirement-that-waited-meets-later-re
 
 [upgrade_with_buses.py](experiments/upgrade_with_buses.py) sends 647,149 real bus positions to three nodes of 0.5.0. It kills one, replaces each by a kill, and kills one again.
 
-It ran twice, on an early build of rules 6 and on 4fec0d86. Neither run lost a position, and each gave a strict operator 14,027 alerts, which away from edges are those of GEOS.
+It ran three times: on an early build of rules 6, on 4fec0d86 and on 7a82fd73, which has slices and saves. No run lost a position, and each gave a strict operator 14,027 alerts, which away from edges are those of GEOS.
