@@ -116,8 +116,7 @@ public final class NeededZones {
     long mostMillis = 2 * (nowMillis - fromMillis);
     // Release 0.5.0 does not know the question, and a compaction can wait for an upgrade.
     return Level.rules(control.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)
-        ? earliest(
-            NAMED, new ByteWriter().varint(backlogMillis).varint(mostMillis), millis)
+        ? earliest(NAMED, new ByteWriter().varint(backlogMillis).varint(mostMillis), millis)
         : 0;
   }
 
