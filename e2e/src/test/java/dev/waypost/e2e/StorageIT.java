@@ -40,7 +40,10 @@ class StorageIT {
     List<Alert> log;
     int nextSeq;
     try (var cluster =
-            LocalCluster.onFreePorts(folder.resolve("first"), 3, 3).start().awaitHealthy();
+            LocalCluster.onFreePorts(folder.resolve("first"), 3, 3)
+                .withNodeArguments(_ -> List.of("--initial-shards", "12"))
+                .start()
+                .awaitHealthy();
         var shuttles = new Shuttles(cluster.clientOptions(), 40)) {
       HttpApi http = shuttles.client().http();
       key = JSON.readTree(http.post("/v1/keys?operator=shuttles", "{}")).required("key").asText();
