@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +33,17 @@ final class Settling {
 
   private final UnaryOperator<String> get;
   private final Duration slowInterval;
+  private final BiPredicate<String, String> isSlow;
 
   private record Page(String operator, @Nullable String cursor) {}
 
   /// @param get gives the answer to a path, for the admin key
   /// @param slowInterval that of the load's slow devices, or zero if it has none
-  Settling(UnaryOperator<String> get, Duration slowInterval) {
+  /// @param isSlow by operator and device, since the cluster may not have learned an interval yet
+  Settling(UnaryOperator<String> get, Duration slowInterval, BiPredicate<String, String> isSlow) {
     this.get = get;
     this.slowInterval = slowInterval;
+    this.isSlow = isSlow;
   }
 
   /// Only slow devices get more time than the patience.
@@ -76,7 +80,7 @@ final class Settling {
       for (String path : devicesIfUnsettled(pages.remove(), pages::add)) {
         JsonNode device = ask(path);
         boolean slow =
-            device.required("usual_interval_s").asDouble() * 2_000 > slowInterval.toMillis();
+            isSlow.test(device.required("operator").asText(), device.required("device").asText());
         if (!slow && !device.required("waits").isEmpty()) {
           throw stillWaiting(patience, device.toString());
         }

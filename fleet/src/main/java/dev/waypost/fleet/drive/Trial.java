@@ -117,7 +117,7 @@ public final class Trial implements AutoCloseable {
   /// audited positions back.
   public void finish() throws IOException, InterruptedException {
     driver.finish();
-    new Settling(client.http()::get, Duration.ofMillis(load.slowIntervalMillis()))
+    new Settling(client.http()::get, Duration.ofMillis(load.slowIntervalMillis()), load::isSlow)
         .await(Settling.PATIENCE);
     readBack();
   }

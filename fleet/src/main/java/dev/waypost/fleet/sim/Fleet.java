@@ -75,6 +75,12 @@ public final class Fleet implements Load {
   }
 
   @Override
+  public boolean isSlow(String operator, String device) {
+    Vehicle vehicle = world.device(operator, device);
+    return vehicle != null && vehicle.isSlow();
+  }
+
+  @Override
   public boolean editsSingly() {
     return world.dispatch() != null;
   }

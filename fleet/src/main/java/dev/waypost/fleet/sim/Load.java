@@ -43,6 +43,11 @@ public interface Load {
     return 0;
   }
 
+  /// Whether this device, of any slice, is one of them.
+  default boolean isSlow(String operator, String device) {
+    return false;
+  }
+
   /// Whether each edit is a request of its own.
   default boolean editsSingly() {
     return false;

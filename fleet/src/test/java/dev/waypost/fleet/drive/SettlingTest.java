@@ -11,11 +11,27 @@ class SettlingTest {
   private boolean asked;
   private boolean settles = true;
   private int earlierPages;
+  private int learnedSeconds = -1;
 
   @Test
   void aSlowDeviceGetsMoreTime() throws Exception {
     withADeviceThatReportsEvery(80).await(Duration.ZERO);
     assertThat(asked).isTrue();
+  }
+
+  @Test
+  void soDoesOneWhoseIntervalTheClusterHasNotLearned() throws Exception {
+    learnedSeconds = 0;
+    withADeviceThatReportsEvery(80).await(Duration.ZERO);
+    assertThat(asked).isTrue();
+  }
+
+  @Test
+  void aFastOneThatTheClusterTakesForSlowDoesNot() {
+    learnedSeconds = 80;
+    assertThatIOException()
+        .isThrownBy(() -> withADeviceThatReportsEvery(5).await(Duration.ZERO))
+        .withMessageContaining("glitch");
   }
 
   @Test
@@ -54,11 +70,14 @@ class SettlingTest {
               case "/v1/devices" -> pageAt(path);
               default -> {
                 asked = true;
-                yield "{\"usual_interval_s\": %d, \"waits\": [{\"reason\": \"glitch\"}]}"
-                    .formatted(seconds);
+                yield """
+                {"operator": "acme", "device": "van", "usual_interval_s": %d,
+                 "waits": [{"reason": "glitch"}]}"""
+                    .formatted(learnedSeconds < 0 ? seconds : learnedSeconds);
               }
             },
-        slowInterval);
+        slowInterval,
+        (operator, device) -> (operator + "/" + device).equals("acme/van") && seconds == 80);
   }
 
   private String pageAt(String path) {
