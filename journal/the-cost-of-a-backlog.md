@@ -8,3 +8,61 @@ Subject: Waits and overload. Status: current.
 which threads and methods take the cores while it drains, and what keeps live alerts and the redraw late? One run before the changes chooses the work, and later ones show what it gained.
 
 The second run left two more. Does a node that returns in the storm get its shards sooner, if its heirs catch up one at a time? And does `-XX:G1ReservePercent=20` prevent the full collections? One survivor of each of two clusters has it.
+
+## Runs
+
+[storm.sh](experiments/disasters/storm.sh) makes them, with seed 6602. A node has four of its machine's five cores and 6.5 GB of heap. The disaster comes at second 100, a node is killed at 105 and started at 120.
+Where there are two figures, each is one generator's. Every run held its promises, with under one wrong visit in 10,000.
+
+RUNS
+
+Run B has many other changes besides those below, such as six shards and vectors, so the runs show no single change's gain.
+
+## Where the cores go
+
+These are shares of the survivors' CPU in the midst of the drain.
+
+| | Run A | Run B |
+|---|---|---|
+| Applying entries | 39% | 48% |
+| Writing history | 6% | 12% |
+| Raft and its log | 9% | 10% |
+| Clients, and the owner's packing | 9% | 11% |
+| The compilers | 9% | 4% |
+| The collector | 6% | 3% |
+| Reviews | 4% | Under 1% |
+
+Checkpoints are spread over these rows. In run A they took about a fifth in all. The machines' tunnels took another 0.6 of a core.
+
+The storm is 3.7 GB of rows, beside 28 MB a second of live ones. So a drain in 60 s needs 90 MB a second from the first second. Two saturated nodes log 60 to 85, and about 45 in the first 20 s, which have the redraw and the takeover.
+No part is large enough to close that gap alone. A backlog's row costs the engine about 0.9 µs on this machine, and the profile under that is flat.
+
+The last 25 s log only about 45 MB a second. By then the backlogs have gone, and I think that what is left are the storm's later positions, which queued behind them. Those come one for each device, so they miss the caches. That phase was not profiled.
+
+## Changes
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| The compiler leaves out branches that were never taken, so the first redraw threw the engine's code away. The compilers then took 0.8 of a core | The `Rehearsal` has a redraw and a storm | In [DisasterCost](experiments/DisasterCost.java), a row of the redraw costs 2.7 µs in place of 4.3, and the compilers take 2.8 s in place of 7.5. Warm code needs 2.5 µs |
+| Entries were sized by the clock. On a busy node an entry had the processor for 40% of that time, so entries shrank, and Raft's share grew from 0.12 to 0.45 of a core | `Crowding` sizes them by CPU time | Not measured alone |
+| Owners that shared a core each kept backlog in flight, so live positions waited, and then all backlog rested | Backlog also rests while other owners fill the cores | The two failing seeds of `OverloadSimulationTest` pass |
+| Reviews ran during the drain | They give way for up to 90 s | 4% of the CPU, which is spent later |
+| A returning node began two heirs and a standby. Each got about as much CPU as its owner used, so none gained on its log | Heirs of busy shards catch up one at a time, and a standby gives way to them | HEIRS |
+| A former owner unpacked its whole log, to look for entries that the others lack | It reads their heads first | That had been 6 s of CPU before its first checkpoint was installed |
+
+## What did not work
+
+- **Rehearsing on the node's own catalog, at an older version.** The redraw fell only from 3.7 to 3.2 µs a row, and the rehearsal took 36 s in place of 21. Real zones' past has no large edit, so the hot methods were still thrown away.
+- **Longer rounds between checkpoints in a storm** were not tried, since a takeover without a standby replays the round.
+
+## Targets that the contract rules out
+
+[SlowRedraws](experiments/SlowRedraws.java) plays the redraw with no lateness at all. A silent device's alert still takes up to 26 s, when its last position was delayed and the 10 s of grace run from that.
+The storm's last alert comes about 70 s after its drain, since a gap at an outage is awaited for a minute.
+
+## Left to do
+
+- A keeper is sent every checkpoint while its shard has no standby. Sending each to one follower would save about 3%.
+- A returning node's first checkpoint can fail after 15 s, because the owner has meanwhile merged a segment that it lists. The next try succeeds.
+- An edit costs about 2.7 µs and 500 bytes for each device that it reaches. That is why live alerts are seconds late just after the redraw.
+- A past that has been put away takes 350 bytes (K45), and an edit waits for an operator's backlog to reach a parked device (K58). Neither was changed. The overload of six nodes that [did not drain](many-nodes.md#unexplained) was not repeated (K77).

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One machine's part in a run of `all` on three nodes, with two generators. Each step returns at once.
+# One machine's part in a run of `all` on three nodes, with two generators. Each step but `stop` returns at once.
 #
 #   storm.sh found LISTEN              a node, for the zones to be loaded into
 #   storm.sh zones SLICE               a generator loads its half of them
@@ -20,7 +20,7 @@ found)
   echo $! >"$WORK/pid"
   ;;
 zones) "$LAUNCHER" simulate "${fleet[@]}" --slice "$2/2" --zones-only >"$RESULTS/zones.log" 2>&1 & ;;
-stop) kill "$(<"$WORK/pid")" ;;
+stop) kill "$(<"$WORK/pid")" && tail --pid "$(<"$WORK/pid")" -s 0.2 -f /dev/null ;;
 node)
   (WAYPOST_JAVA_OPTS="$heap -XX:+UnlockDiagnosticVMOptions -XX:+DebugNonSafepoints" \
       "${pinned[@]}" python3 "$here/node.py" "$LAUNCHER" "$WORK/data" "$RESULTS/$2" "$3" "$JOIN" "${@:4}") >"$RESULTS/$2.log" 2>&1 &
