@@ -161,6 +161,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Metering the judging](metered-judging.md) | Current |
 | [One rule for our delay](our-delay.md) | Current |
 | [Overload: refusing is not free](overload.md) | Current |
+| [What a backlog costs a whole node](the-cost-of-a-backlog.md) | Current |
 
 ## History and backups
 
@@ -224,6 +225,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | A record of runs |
 | [What the new order stage and corrected visits cost](cost-of-the-new-order-stage.md) | A record of runs |
 | [Kills, returns, restarts and the storm on three machines](disasters-on-three-machines.md) | A record of runs |
+| [A kill, a freeze and the storm: 0.6.0 beside 0.5.0](disasters-of-0.6.0.md) | A record of runs |
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | A record of runs |
 | [The figures of 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md) | A record of runs |
 | [The runs behind the figures of 0.4.0](figures-of-0.4.0.md) | A record of runs |

@@ -87,7 +87,7 @@ Every target is missed. While it drained, judging had under a quarter of the cor
 In Storm 1 the live load ended before the drain. The last backlog then cost about 7 µs a position, and each node had a full collection.
 
 The full collection of Storm 2 came after the drain, as a node loaded its fourth standby. In it and in the one of Storm 1 that I read, a young generation of about 1.7 GB suddenly survived almost whole, with 0.6 GB in reserve.
-`-XX:G1ReservePercent=20` should prevent that, and has not been tried.
+`-XX:G1ReservePercent=20` should prevent that, and [was tried later](the-cost-of-a-backlog.md#the-collectors-reserve).
 
 ## The collector's settings
 

@@ -12,11 +12,23 @@ The second run left two more. Does a node that returns in the storm get its shar
 ## Runs
 
 [storm.sh](experiments/disasters/storm.sh) makes them, with seed 6602. A node has four of its machine's five cores and 6.5 GB of heap. The disaster comes at second 100, a node is killed at 105 and started at 120.
-Where there are two figures, each is one generator's. Every run held its promises, with under one wrong visit in 10,000.
+Where a row of one measure has two figures, each is one generator's. Every run held its promises, with under one wrong visit in 10,000.
 
-RUNS
+| | Target | A | B | C | D |
+|---|---|---|---|---|---|
+| Build | | 29f77ae1 | 50c7ffd9 | About 26ff950e | The same |
+| Live alerts' p99, s | 1 | 3.9; 4.0 | 1.2; 2.7 | 1.4; 1.0 | 1.8; 2.2 |
+| Their worst 10 s; the slowest | 3; 10 | 6.5; 9.7 | 5.4; 10.6 | 3.3; 5.1 | 3.9; 5.5 |
+| Drained, s | 60 | 131 | 129 | 120 | 124 |
+| The storm's last alert | 75 | 197 | 203 | 184 | 192 |
+| The redraw: reporting devices at p99 | 10 | 13.4 | 11.4 | 10.4 | 10.0 |
+| Silent ones, the slowest | 20 | 39; 68 | 32; 66 | 66; 28 | 35; 70 |
+| The returned node owns a shard; all of its own, s after its start | | 40; 73 | 99; 113 | 44; 67 | 69; 116 |
+| Full collections | None | None | Four | None | One |
 
-Run B has many other changes besides those below, such as six shards and vectors, so the runs show no single change's gain.
+A Python loop of 20M additions took 0.7 to 1.3 s on the machines of C and D. A's took 0.7 to 0.9, and B's were timed by another loop. One more run is left out, since my script started a node before the old one had stopped.
+
+Runs B to D have many other changes besides those below, such as six shards and vectors, so the runs show no single change's gain.
 
 ## Where the cores go
 
@@ -37,7 +49,14 @@ Checkpoints are spread over these rows. In run A they took about a fifth in all.
 The storm is 3.7 GB of rows, beside 28 MB a second of live ones. So a drain in 60 s needs 90 MB a second from the first second. Two saturated nodes log 60 to 85, and about 45 in the first 20 s, which have the redraw and the takeover.
 No part is large enough to close that gap alone. A backlog's row costs the engine about 0.9 µs on this machine, and the profile under that is flat.
 
-The last 25 s log only about 45 MB a second. By then the backlogs have gone, and I think that what is left are the storm's later positions, which queued behind them. Those come one for each device, so they miss the caches. That phase was not profiled.
+The third node adds little once it is back. Every node receives every entry and checkpoint, and the busiest shard sets each sender's pace.
+The end of the drain is slower, since held positions are then judged as well. Releasing them took 11% of the CPU in seconds 185 to 210 of run C.
+
+## The collector's reserve
+
+Every full collection came after the drain, as a survivor loaded standbys again with over 4 GB of its heap in use. One of 0.7 s caused elections.
+In runs B to D, three of the four survivors with the default reserve had one. Neither of the two with `-XX:G1ReservePercent=20` did, nor a failed evacuation. Their pauses added up to 6.3 and 6.6 s, against their neighbours' 5.7 and 7.3.
+That is little evidence, but it fits the logs, so the launcher now sets it.
 
 ## Changes
 
@@ -47,7 +66,7 @@ The last 25 s log only about 45 MB a second. By then the backlogs have gone, and
 | Entries were sized by the clock. On a busy node an entry had the processor for 40% of that time, so entries shrank, and Raft's share grew from 0.12 to 0.45 of a core | `Crowding` sizes them by CPU time | Not measured alone |
 | Owners that shared a core each kept backlog in flight, so live positions waited, and then all backlog rested | Backlog also rests while other owners fill the cores | The two failing seeds of `OverloadSimulationTest` pass |
 | Reviews ran during the drain | They give way for up to 90 s | 4% of the CPU, which is spent later |
-| A returning node began two heirs and a standby. Each got about as much CPU as its owner used, so none gained on its log | Heirs of busy shards catch up one at a time, and a standby gives way to them | HEIRS |
+| A returning node began two heirs and a standby. Each got about as much CPU as its owner used, so none gained on its log | Heirs of busy shards catch up one at a time, and a standby gives way to them | Its first shard came after 44 and 69 s, in place of 99 |
 | A former owner unpacked its whole log, to look for entries that the others lack | It reads their heads first | That had been 6 s of CPU before its first checkpoint was installed |
 
 ## What did not work
@@ -63,6 +82,7 @@ The storm's last alert comes about 70 s after its drain, since a gap at an outag
 ## Left to do
 
 - A keeper is sent every checkpoint while its shard has no standby. Sending each to one follower would save about 3%.
-- A returning node's first checkpoint can fail after 15 s, because the owner has meanwhile merged a segment that it lists. The next try succeeds.
+- In runs B and D a returning node's first checkpoints failed after 11 to 15 s, for want of a segment of alerts. The owner had probably merged it meanwhile. The next try succeeded.
+- Live alerts were 2 to 4 s late for some seconds while an heir caught up, or just after a hand-over. I did not trace that.
 - An edit costs about 2.7 µs and 500 bytes for each device that it reaches. That is why live alerts are seconds late just after the redraw.
-- A past that has been put away takes 350 bytes (K45), and an edit waits for an operator's backlog to reach a parked device (K58). Neither was changed. The overload of six nodes that [did not drain](many-nodes.md#unexplained) was not repeated (K77).
+- A remembered outage still takes 350 bytes, and an edit still waits for its operator's backlog before it reaches some parked devices. The overload of six nodes that [did not drain](many-nodes.md#unexplained) was not repeated.
