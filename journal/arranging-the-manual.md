@@ -18,7 +18,7 @@ The README showed no webhook. Words that decide behaviour, such as "live" and "r
 So the whole is not halved. The five sections have 23,000 words, and `internals` has as many, of which about 13,000 came from users' pages with few changes. Only about 7,000 words are gone, mostly repeats and old figures.
 A user's page gives the usual case with its numbers, and links to the full rule. The price is that a change to such a number must be made in two places.
 
-A speed that was last measured on an earlier release now counts as not measured. The rules of thumb for sizing still rest on those runs, and say so.
+A speed that was last measured on an earlier release now counts as not measured.
 
 ## The examples
 
