@@ -24,3 +24,7 @@ The look-ahead rose from 73 to 106 thousandths of the engine, and the judge fell
 
 - That the second scan costs as much as the first. It finds its cell in the cache and its branches learnt, and takes 10 ns where the first takes 20.
 - That the prototype's gain came from its single pass. It must come from the vectors, which test sixteen edges with no branch.
+
+## Since then
+
+Keeping only the look-ahead's list of near entries, and testing shapes in the second pass as before, [saves about 14 ns](memory-of-the-first-pass.md). That is less than these duels could tell from noise.

@@ -60,6 +60,9 @@ public final class PositionBatch {
   /// False for the rows of a file, whose readers mostly have no use for them.
   private boolean hasKeyHashes = true;
 
+  /// Keeps early reads from being optimised away.
+  long readSum;
+
   private @Nullable ByteBuffer packed;
 
   public PositionBatch clear() {
@@ -128,7 +131,7 @@ public final class PositionBatch {
   /// `partsOfRows` numbers. They keep their offsets and this [#end], and are valid for as long as
   /// this is.
   ///
-  /// It reads and writes all memory in order, which costs a quarter of what picking rows would.
+  /// It reads and writes all memory in order.
   ///
   /// @param sizes how many rows each gets
   public void deal(byte[] partsOfRows, int[] sizes, PositionBatch[] parts) {
@@ -142,9 +145,14 @@ public final class PositionBatch {
       part.shapes[to] = shapes[row];
       part.keyHashes[to] = keyHashes[row];
       part.tableHashes[to] = tableHashes[row];
-      System.arraycopy(fields, row * WORDS, part.fields, to * WORDS, WORDS);
+      for (int word = 0; word < WORDS; word++) {
+        part.fields[to * WORDS + word] = fields[row * WORDS + word];
+      }
       if (offsets[row] + HEAD_BYTES <= bytes.length) {
-        System.arraycopy(bytes, offsets[row], part.heads, to * HEAD_BYTES, HEAD_BYTES);
+        for (int at = 0; at < HEAD_BYTES; at += Long.BYTES) {
+          LittleEndian.putLong(
+              part.heads, to * HEAD_BYTES + at, LittleEndian.getLong(bytes, offsets[row] + at));
+        }
       } else {
         System.arraycopy(
             bytes, offsets[row], part.heads, to * HEAD_BYTES, bytes.length - offsets[row]);
@@ -162,6 +170,18 @@ public final class PositionBatch {
     whole = other.whole;
     hasKeyHashes = other.hasKeyHashes;
     end = other.end;
+    // Dealing writes to more places at once than the processor fetches ahead for.
+    long read = 0;
+    for (int row = 0; row < rows; row++) {
+      read += fields[row * WORDS];
+    }
+    for (int row = 0; row < rows; row += 2) {
+      read += heads[row * HEAD_BYTES];
+    }
+    for (int row = 0; row < rows; row += Long.BYTES) {
+      read += keyHashes[row] + tableHashes[row] + offsets[row] + shapes[row];
+    }
+    readSum += read;
   }
 
   private void reserveRows(int rows) {

@@ -93,15 +93,16 @@ public final class VectorPractice implements Chore.Task {
 
   private void practise(Pupil own) {
     boolean isCompiled = own.practise();
+    for (int run = 1; run < RUNS_IN_ROUND && !isCompiled; run++) {
+      own.use(false);
+      isCompiled = own.practise();
+    }
     own.use(isCompiled);
     if (isCompiled && slowRounds > 0) {
       LOG.info("Ordinary positions are now judged with vector instructions");
     }
     slowRounds = isCompiled ? 0 : slowRounds + 1;
     hasGivenUp = slowRounds > MOST_SLOW_ROUNDS;
-    for (int run = 1; run < RUNS_IN_ROUND && !isCompiled; run++) {
-      isCompiled = own.practise();
-    }
   }
 
   /// Vectors are objects until the compiler has put them in registers.

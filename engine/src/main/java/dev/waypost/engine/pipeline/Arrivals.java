@@ -317,7 +317,7 @@ public final class Arrivals {
       Passage passage = passages[i];
       device.moveTo(passage.device);
       if (passage.stage == PLACED) {
-        passage.step = readAhead.step(device, passage.place.latE7, passage.place.lonE7);
+        passage.step = readAhead.place(device, passage.place);
       } else if (passage.stage == STAMPED) {
         // The later positions of a backlog start from places that are not known yet, but nearby.
         passage.step = readAhead.position(device, passage.fix);

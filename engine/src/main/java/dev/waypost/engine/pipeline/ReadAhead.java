@@ -1,6 +1,7 @@
 package dev.waypost.engine.pipeline;
 
 import dev.waypost.engine.judge.Judge;
+import dev.waypost.engine.judge.Place;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.DeviceTable;
@@ -29,7 +30,9 @@ final class ReadAhead {
   private final int[] stepping = new int[GROUP];
   private final int[] revisions = new int[GROUP];
   private final Fix suspect = new Fix();
+  private final int[] staying = new int[GROUP];
   private int leftCount;
+  private int stayingCount;
   private int steps;
 
   /// Keeps the reads from being optimised away.
@@ -94,10 +97,7 @@ final class ReadAhead {
       revisions[i] = world.rows.tentatives.revision(world.rows.tentatives.first(flagged[i]));
     }
     read += world.revisions.touchShapes(revisions, tentative);
-    sum +=
-        read
-            + world.rows.episodes.touch(
-                flagged, select(left, leftCount, Device.TENTATIVE | Device.IN_MARGIN));
+    sum += read + world.rows.episodes.touch(flagged, tentative);
     leftCount = 0;
   }
 
@@ -123,9 +123,24 @@ final class ReadAhead {
     return device.has(Device.STEADY) && (fix.seq == device.seq() || fix.seq > device.seq() + 1);
   }
 
-  /// Announces that a device will be judged at a place, and returns the number that
-  /// [ZoneProbe#prefetch] gave the step.
-  int step(Device device, int latE7, int lonE7) {
+  /// Announces that a device will be judged at a place. Returns the number of its step, or
+  /// [ZoneProbe#NO_STEP] if only its own episodes are likely to be in question.
+  int place(Device device, Place place) {
+    boolean stays =
+        place.latE7 == device.placeLatE7()
+            && place.lonE7 == device.placeLonE7()
+            && place.noiseMeters >= device.marginMeters();
+    if (device.has(Device.PLACED)
+        && !place.looksAround
+        && (stays || device.isClear(place.latE7, place.lonE7))
+        && !device.operator().isAheadOf(device)) {
+      staying[stayingCount++] = device.index();
+      return ZoneProbe.NO_STEP;
+    }
+    return step(device, place.latE7, place.lonE7);
+  }
+
+  private int step(Device device, int latE7, int lonE7) {
     stepping[steps++] = device.index();
     boolean placed = device.has(Device.PLACED);
     return world.probe.prefetch(
@@ -145,7 +160,9 @@ final class ReadAhead {
       stepping[eventful] = stepping[step];
       eventful += world.probe.clearanceAfter(step) == Clearance.NONE ? 1 : 0;
     }
-    sum += world.rows.episodes.touch(stepping, eventful);
+    System.arraycopy(staying, 0, stepping, eventful, stayingCount);
+    sum += world.rows.episodes.touch(stepping, eventful + stayingCount);
+    stayingCount = 0;
     steps = 0;
   }
 

@@ -81,7 +81,7 @@ public final class ZoneProbe {
   /// After [#loadAnnounced]: unless this is [Clearance#NONE], the step enters, leaves and crosses
   /// nothing in any view so far. This is then its end's [#clearance], and the coarse one stands.
   public long clearanceAfter(int step) {
-    return lookahead().clearanceAfter(step);
+    return step == NO_STEP ? Clearance.NONE : lookahead().clearanceAfter(step);
   }
 
   /// After [#loadAnnounced]: a [#move] that turns out to be this step need not read its cells
