@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.waypost.engine.pipeline.Vectors;
 import dev.waypost.engine.slice.SlicedEngine;
 import dev.waypost.engine.slice.Workers;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Delay;
 import dev.waypost.engine.tick.Tick;
@@ -100,7 +102,7 @@ class ShortWayTest {
     zones.edit(START_MILLIS - 1, IntStream.range(0, ZONES).mapToObj(this::zone).toList());
     List<Vehicle> fleet = IntStream.range(0, DEVICES).mapToObj(Vehicle::new).toList();
     ShardEngine plain = SlicedEngine.of(new Engine(zones.catalog()), SlotRange.ALL, Workers.ALONE);
-    ShardEngine quick = SlicedEngine.of(new Engine(zones.catalog()), SlotRange.ALL, Workers.ALONE);
+    SlicedEngine quick = SlicedEngine.of(new Engine(zones.catalog()), SlotRange.ALL, Workers.ALONE);
     long finished = Vectors.finished();
 
     for (int i = 1; i <= TICKS; i++) {
@@ -117,6 +119,7 @@ class ShortWayTest {
           .isEqualTo(apply(plain, false, tick, rows));
       if (i % 20 == 0) {
         assertThat(stateOf(quick)).as("seed %d, tick %d", seed, i).isEqualTo(stateOf(plain));
+        quick.slices().forEach(ShortWayTest::checkClocks);
       }
     }
 
@@ -124,6 +127,17 @@ class ShortWayTest {
     assertThat(Vectors.finished() - finished)
         .as("seed %d", seed)
         .isGreaterThan(plain.count(Counter.POSITIONS) / 10);
+  }
+
+  /// Both ways read an operator's clock by its summary, so comparing them would not show a stale
+  /// one.
+  private static void checkClocks(Engine slice) {
+    World world = slice.pipeline().world;
+    var device = new Device(world);
+    for (int index = 0; index < slice.pipeline().table.size(); index++) {
+      assertThat(device.moveTo(index).now()).isEqualTo(world.now(device.operator()));
+      assertThat(device.arrivalAt()).isEqualTo(world.arrivalAt(device.operator()));
+    }
   }
 
   /// Makes an edit or two on the way.
