@@ -51,7 +51,7 @@ Its stories are too small for a rehearsal, and run with the quick compiler alone
 So neither a cache nor warming would cure it there.
 
 On eight cores of its own, beside the rest of CI, it was 5.6 s, so its check is still not binding. There the first second's saves took 0.76 s at the median, and later seconds' 0.1 to 0.5 s.
-A wait grows by up to three times such a save. So the next thing to try is to take a few requests through HTTP, an owner and the feed before a node says that it is healthy.
+A wait grows by up to three times such a save. The cause was [later found](bugs/cold-cluster-misses-promise-5.md) in the sizing of the heap.
 
 ## Not kept
 

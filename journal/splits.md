@@ -8,7 +8,7 @@ In release 0.5.0 a shard of 1M devices stood for 10 s while it split. Capturing 
 
 ## What it does now
 
-1. **The run-up** (`SplitRunUp`). The owner of a shard of 10,000 devices or more orders a checkpoint that ends a segment, and waits until every follower has it and one of them judges. It gives up after 30 s.
+1. **The run-up** (`SplitRunUp`). The owner of a shard of 10,000 devices or more orders a checkpoint that ends a segment, and waits until every follower has it and one of them judges. It gives up after 30 s. That one and the owner then write the positions since as a segment.
 2. **The split entry** (`Splitting`). Each replica cuts its history, links the segments, and writes the upper [slices](slices.md) once, as the new shard's first checkpoint. Only then does it give up those slots.
 3. **The hand-over** (`Inheritance`). The new replica on the same node takes the live slices, if the old one was judging. It loads nothing.
 4. **The election** (`FirstCandidacy`). The old owner stands as soon as a majority of the new replicas run.
@@ -24,7 +24,7 @@ The steps were not measured one by one.
 | 500,000 | 0.25, 0.40 and 0.46 s | 45 to 99 ms | 4.6 and 8.8 s |
 | 250,000 | 0.28 and 0.33 s | 22 to 59 ms | |
 
-A fourth node that joins at scale 0.5 or 1 has not been measured yet.
+[Under the full load](restarts-and-splits-at-full-load.md) a split takes far longer.
 
 ## Options that lost
 
