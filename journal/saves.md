@@ -62,7 +62,7 @@ At scale 1, on three nodes of four cores, two profiles of 40 s gave these ns a p
 Without saves the budget of 150 is met, and with them it is missed. Over half of a capture is `RowCodec`. Merging and fetching segments comes on top. Raft's messages fell from 12.0 to 9.8 GB over the whole run, which is
 too short for a keeper to be passed over more than twice.
 
-A cold or starved node saves seldom, since its first capture and write are slow and set the pace. In one young cluster, six shards wrote a single save between seconds 30 and 44.
+A starved node saves seldom, since its captures and writes are slow and set the pace. That goes by the cheaper of the last two: while it went by the last, six shards of a young cluster wrote a single save between seconds 30 and 44.
 
 ## Wrong guesses
 

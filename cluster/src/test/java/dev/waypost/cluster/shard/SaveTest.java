@@ -24,6 +24,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -114,6 +115,27 @@ class SaveTest {
     play(state, 5, new Random(1)); // The first makes the engine.
 
     assertThat(saves.capture(state, 0)).isEmpty();
+  }
+
+  @Test
+  void oneSlowSaveDoesNotPutOffTheNextButTwoDo() throws IOException {
+    ShardState state = open("judging", bytesOf(empty()::writeTo));
+    play(state, 1, new Random(1));
+    long checkpointStamp = state.ledger().stamp();
+    play(state, 1, new Random(2));
+    List<Boolean> isDueAfterTenSeconds = new ArrayList<>();
+
+    for (int seconds : new int[] {3, 3, 0}) {
+      var save = saves.capture(state, checkpointStamp).orElseThrow();
+      nowNanos += Duration.ofSeconds(seconds).toNanos();
+      save.writeTo(OutputStream.nullOutputStream());
+      save.saved();
+      saves.onApplied(10_000, 1);
+      nowNanos += Duration.ofSeconds(10).toNanos();
+      isDueAfterTenSeconds.add(saves.isDue(VANS));
+    }
+
+    assertThat(isDueAfterTenSeconds).containsExactly(true, false, true);
   }
 
   @Test
