@@ -98,6 +98,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [One way of judging a saved track again](one-timetable.md) | Current |
 | [Recomputing a period, and importing history](recomputing.md) | Current |
 | [Recorded runs of visits, corrections and erasures](recorded-runs-of-visits.md) | A record of runs |
+| [A node with many reviews lets the engine mend first, and repeats fewer](reviews-of-aged-devices.md) | Current |
 | [Reviews that lack the device's past](reviews-without-the-past.md) | Current |
 | [One test of the saved track says whether its clock is sound](sound-clocks.md) | Current |
 | [What an export must tell `replay`](what-an-export-tells-replay.md) | Current |
@@ -125,6 +126,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Undoing the loss after a disk went back](overruled-entries.md) | Current |
 | [Owners get the cores](owners-first.md) | Current |
 | [The replicated log: Ratis, with our own transport and checkpoints](replicated-log.md) | Current |
+| [Restarts, returns and splits at the full load](restarts-and-splits-at-full-load.md) | Current |
 | [Saves between checkpoints, and fewer checkpoints for keepers](saves.md) | Current |
 | [A split hands its slices over](splits.md) | Current |
 | [A stale owner cannot alert, because it cannot commit](stale-owners.md) | Current |
@@ -194,6 +196,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The tags of an alert whose revision is gone](tags-of-alerts.md) | Current |
 | [Visits and sinks are both readers of the alert log](visits-and-sinks.md) | Current |
 | [A webhook's addresses, headers and secrets](webhook-secrets.md) | Current |
+| [The webhooks of a new fleet](webhooks-of-a-new-fleet.md) | Current |
 | [A zone's properties on alerts and visits](zone-properties-on-alerts.md) | Current |
 
 ## The data path's speed
@@ -201,9 +204,12 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | Entry | Status |
 |---|---|
 | [What a byte costs between the socket and the engine](byte-cost.md) | Current |
+| [Brief chores run in turn on one tick](chores-on-one-tick.md) | Current |
 | [What a row costs outside the engine](decode-once.md) | Current |
 | [What an entry costs: batch interval, shard count and the collector](entry-cost.md) | Current |
+| [Fewer entries, and a cheaper mark](fewer-entries.md) | Current |
 | [The newest positions lie in bins of words, whose memory is used again](head-in-bins.md) | Current |
+| [A standby keeps its rows packed, and a capture works on blocks](history-and-captures-again.md) | Current |
 | [Many small senders](many-small-senders.md) | Current |
 | [One batch for the log, the engine and the history](one-batch.md) | Current |
 | [One position a message](one-position-a-message.md) | Current |
@@ -234,6 +240,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The main number: where 0.2.0 stands, and why](main-number.md) | A record of runs |
 | [From 6 to 100 machines: what held, and what did not](many-nodes.md) | A record of runs |
 | [How the benchmark measures](measuring.md) | Current |
+| [The platform at full size](platform-at-full-size.md) | A record of runs |
 | [The platform on twelve machines, and 6 nodes against 24](platform-on-twelve-machines.md) | A record of runs |
 | [The platform workload](platform-workload.md) | Current |
 | [Where a position's time goes at scale 1](profile-of-the-whole-fleet.md) | A record of runs |
@@ -247,6 +254,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | Entry | Status |
 |---|---|
 | [A second reading of the tests that changed](a-second-reading-of-changed-tests.md) | Current |
+| [The manual is arranged by the reader's job](arranging-the-manual.md) | Current |
 | [A second checker, written from the documentation](black-box-audit.md) | Current |
 | [How long CI takes](ci-time.md) | Current |
 | [A fault test that uses every feature at once](every-feature-at-once.md) | Current |
@@ -277,7 +285,6 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [Receivers that hang take all of a node's requests](bugs/hanging-receivers-take-all-requests.md)
 - [cold nodes miss 5 s at p99, and saves resume slowly after all lose power](bugs/k11-cold-nodes-are-slow.md)
 - [in a storm, an edit reaches some parked silent devices only when the storm has drained](bugs/k18-edit-waits-for-storm.md)
-- [Overload costs some of the full rate, and slows a quiet operator (open in part)](bugs/k19-overload-costs-goodput.md)
 - [Noise near an edge gave wrong visits and lingers](bugs/k7-noise-near-an-edge.md)
 - [Open after a crash: with many refused devices, a new Kafka reader saves rows again](bugs/kafka-many-refused-devices-repeat-rows.md)
 - [A move within a rack makes its shard depend on that rack for a second](bugs/move-within-rack-depends-on-it.md)
@@ -285,10 +292,9 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [Stalled MQTT uploads held up live positions](bugs/mqtt-stalled-uploads-stop-live-positions.md)
 - [history that is already past a new retention of under 8 hours stays too long](bugs/new-retention-keeps-old-history.md)
 - [A revoked key read and sent positions through a node that had just thawed](bugs/ops-revoked-key-reads-through-thawed-node.md)
+- [After all nodes were down, waits stand for the outage a second time](bugs/outage-is-stood-for-twice.md)
 - [A removal's episode tells the erased visit's zone](bugs/removal-tells-erased-zone.md)
 - [A restore stops when its backup is replaced](bugs/restore-stops-when-backup-is-replaced.md)
-- [Two rows that came again were put into an outage, and the track was named](bugs/retried-rows-are-named-as-another-clock.md)
-- [an operator that is held up holds up the others on a shared Java sender](bugs/shared-sender-holds-up-other-operators.md)
 - [Over slow links a large post failed on every try, and was stored again each time](bugs/slow-link-large-post-always-503.md)
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)
 - [with no `seq`, two gaps in a row hide a third](bugs/two-gaps-become-the-usual-interval.md)
