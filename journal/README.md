@@ -76,6 +76,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Laying out four million devices](engine-memory.md) | Current |
 | [Episodes in flat cells](flat-episodes.md) | Current |
 | [Look-ups that filled the heap](look-ups-that-filled-the-heap.md) | Current |
+| [What else an ordinary position costs](memory-of-the-first-pass.md) | Current |
 | [What one judgment of live traffic costs](one-judgment.md) | Current |
 | [The ordinary position: a third off, and no single cause](ordinary-positions.md) | Current |
 | [Devices' pasts on disk](pasts-on-disk.md) | Current |
@@ -84,6 +85,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [A shard is judged in slices](slices.md) | Current |
 | [One form for a shard's state, packed in one pass](state-in-one-form.md) | Current |
 | [A backlog's rows skip the sorting](uploads.md) | Current |
+| [Ordinary positions go through vectors](vector-lanes.md) | Current |
 
 ## Visits and recomputing
 
@@ -230,8 +232,8 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [What the fixes of 0.6.0 cost](cost-of-the-fixes-of-0.6.0.md) | A record of runs |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | A record of runs |
 | [What the new order stage and corrected visits cost](cost-of-the-new-order-stage.md) | A record of runs |
-| [Kills, returns, restarts and the storm on three machines](disasters-on-three-machines.md) | A record of runs |
 | [A kill, a freeze and the storm: 0.6.0 beside 0.5.0](disasters-of-0.6.0.md) | A record of runs |
+| [Kills, returns, restarts and the storm on three machines](disasters-on-three-machines.md) | A record of runs |
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | A record of runs |
 | [The figures of 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md) | A record of runs |
 | [The runs behind the figures of 0.4.0](figures-of-0.4.0.md) | A record of runs |
