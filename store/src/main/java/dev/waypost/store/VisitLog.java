@@ -313,10 +313,26 @@ public final class VisitLog {
       throws IOException {
     var overlay = new Overlay(amendments(selection));
     Selection period = overlay.widen(selection);
-    String list = AlertRecords.correctionsOf(selection.operator());
+    addCorrections(period, fromStamp, throughStamp, segments, overlay);
+    // A visit that has moved into the period may have a void exit outside it.
+    Selection logged = overlay.widen(selection);
+    if (!logged.equals(period)) {
+      addCorrections(logged, fromStamp, throughStamp, segments, overlay);
+    }
+    return overlay;
+  }
+
+  private void addCorrections(
+      Selection period,
+      long fromStamp,
+      long throughStamp,
+      Predicate<SegmentId> segments,
+      Overlay overlay)
+      throws IOException {
+    String list = AlertRecords.correctionsOf(period.operator());
     AlertRecords.Visitor adder =
         record -> {
-          addIfPicked(Correction.in(record), selection, overlay);
+          addIfPicked(Correction.in(record), period, overlay);
           return record.stamp() <= throughStamp;
         };
     log.forEachPart(
@@ -326,7 +342,6 @@ public final class VisitLog {
             records.afterStamp() < throughStamp
                 && records.forEach(
                     records.list(list, period), new AlertPlace(fromStamp, 0, 0), adder));
-    return overlay;
   }
 
   /// By episode, oldest first.
