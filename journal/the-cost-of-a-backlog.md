@@ -56,7 +56,7 @@ The end of the drain is slower, since held positions are then judged as well. Re
 
 Every full collection came after the drain, as a survivor loaded standbys again with over 4 GB of its heap in use. One of 0.7 s caused elections.
 In runs B to D, three of the four survivors with the default reserve had one. Neither of the two with `-XX:G1ReservePercent=20` did, nor a failed evacuation. Their pauses added up to 6.3 and 6.6 s, against their neighbours' 5.7 and 7.3.
-That is little evidence, but it fits the logs, so the launcher now sets it.
+That is little evidence, but it fits the logs, and the launcher now keeps 25% in reserve.
 
 ## Changes
 
