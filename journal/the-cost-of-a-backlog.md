@@ -69,6 +69,11 @@ That is little evidence, but it fits the logs, and the launcher now keeps 25% in
 | A returning node began two heirs and a standby. Each got about as much CPU as its owner used, so none gained on its log | Heirs of busy shards catch up one at a time, and a standby gives way to them | Its first shard came after 44 and 69 s, in place of 99 |
 | A former owner unpacked its whole log, to look for entries that the others lack | It reads their heads first | That had been 6 s of CPU before its first checkpoint was installed |
 
+## Goodput
+
+I ran `bench day --scale 0.1 --overload 1.5,10 --duration 30s` once, at about a23792e7, on three nodes of one core with the generator on a fourth. It saved 1,121,000 positions a second at 1.5 times, and 822,000 at 10 times.
+That is 73%, against a target of 90%. The second operator's p99 was 1.3 and 8.2 s. Its promises held, the benchmark counted no election, and the cluster settled two minutes after the load. The generator's one core may have been the limit.
+
 ## What did not work
 
 - **Rehearsing on the node's own catalog, at an older version.** The redraw fell only from 3.7 to 3.2 µs a row, and the rehearsal took 36 s in place of 21. Real zones' past has no large edit, so the hot methods were still thrown away.
