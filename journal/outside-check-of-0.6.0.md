@@ -43,6 +43,7 @@ A power cut takes back what was not synced, with the project's own `FaultyDisk`.
 | 7107 | b23a8e04 | All killed, storm with a kill, limit with a kill, two killed | 51,031 | 0.8 s | All 104 held |
 | 7108 | f8af9a5d | Split with a power cut, storm with a power cut | 46,595 | 0.7 s | All 105 held |
 | 7109 | 9925bc15, the first with the fix below | Storm with a power cut, split with a power cut of all | 46,232 | 0.6 s | All 107 held |
+| 7110 | dfac15fa | With 24,000 bulk positions a second: two freezes, two cuts, two single links cut, and a kill | 19,698 | 0.6 s | All 103 held |
 
 A run lasts a set time, and a cluster took up to 89 s on those cores to be healthy after a start. So each had only two to seven faults, and the later ones of its plan never came.
 That is too few to find a rare race. The check should be run again on more cores, after the last fix.
@@ -64,4 +65,4 @@ Splits of those small shards took 1 to 5 s. The copies that `FaultyDisk` makes a
 ## Wrong guesses
 
 - In 7105 every read at the end took 0.5 s, which looked like a slow barrier. The load was trying the removed node first, and then sleeping.
-- The vector filter starts only on a busy node, so I expected these runs to miss it. From 7105 on, most nodes logged that they had begun to use it, but mostly after the storm, and each restart ends it. So those runs say little of it.
+- The vector filter starts only on a busy node, so I expected these runs to miss it. From 7105 on, most nodes logged that they had begun to use it, but mostly after the storm, and each restart ends it. So those runs say little of it. 7110 had a higher rate for that reason, and all its nodes used the filter from about the first fault on.
