@@ -27,6 +27,24 @@ So three seeds have held, each on another build, and no seed was run twice. Buil
 Only runs with no retention compare `replay` of the exports with the cluster. In 6301, 6313 and 6316 it agreed for every device.
 The last wrong visit was in 6313. The two failures since then were needless names. The checker's blind spot of 6312 can still fail a run.
 
+## On slices and saves
+
+These had six cores of their own. The checker still passes `--rest`, so a wrapper round the launcher left that out. No seed was run twice.
+
+| Seed | Code | Nodes | Retention | Failed checks |
+|---|---|---|---|---|
+| 7101 | 7a82fd73 | 5 | Yes | **None** |
+| 7102 | 7a82fd73 | 3 | Yes | One removal announced twice, which was [a visit listed twice](bugs/moved-visit-is-listed-twice.md) |
+| 7103 | 7a82fd73 | 3 | No | **None**. `replay` of the exports agreed for all 120 devices that are compared |
+| 7104 | With the fix for 7102 | 3 | Yes | One stay named as going on |
+
+In 7104 a job began at 91.9 s. The device's published exit was at 90.9 s, and applying later moved it to 92.9 s, as the late positions widened its margin. So the stay that would change was indeed going on.
+The checker's model has no exit margins, and had the device outside in both. That looks like a false alarm, which nobody else has confirmed, and the checker is unchanged.
+So no one build has yet held on three seeds. Seeds 7102 and 7104 ended before any compaction, and 7101 had one. Whether the horizon's wait for late visits or the many faults put those off was not looked into.
+
+The preview of 301 changes on 0.5.0 is still unexplained. A second reading of how that release gathers tracks and adds up shards' counts found no way to count a device twice.
+The six scripts of wrong visits and the ten of wrong alerts were right on 7a82fd73.
+
 ## What they found
 
 | Sign | Cause | Fix |
