@@ -247,6 +247,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The platform workload](platform-workload.md) | Current |
 | [Where a position's time goes at scale 1](profile-of-the-whole-fleet.md) | A record of runs |
 | [A fleet that misbehaves](rough-workload.md) | Current |
+| [Settings of the JVM in the main number's own run](settings-of-the-jvm.md) | Current |
 | [A simulator that stores nothing, and a truth that can be argued with](simulator-and-truth.md) | Current |
 | [Two figures that looked like held positions](two-misleading-figures.md) | A record of runs |
 | [Where the time of the main job goes](where-the-time-goes.md) | A record of runs |
@@ -262,6 +263,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [A fault test that uses every feature at once](every-feature-at-once.md) | Current |
 | [The fault test](fault-test.md) | Current |
 | [Guards for the hot path that count, and do not time](guards-in-counts.md) | Current |
+| [The outside check of slices, saves, vectors and the new filters](outside-check-of-0.6.0.md) | A record of runs |
 | [The outside check of corrected visits](outside-check.md) | A record of runs |
 | [Pinning what 0.5.0 decides](pinning-0.5.0.md) | Current |
 | [Running the manual](running-the-manual.md) | Current |
