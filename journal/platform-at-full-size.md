@@ -37,7 +37,8 @@ waypost bench platform --scale 1 --seed 713 --slice I/6 --gateways 11 --no-zones
 | 1 | 711, 320 s | 1.5 to 3.1 | The questions above | Caught up after 90 to 110 s, then a p99 of 1 to 9 s. Sinks never caught up. 12 full collections. The lost rack's slowest alert took 12 s. Unchecked |
 | 2 | 712 | 1.8 to 3.6 | The same, with [cheaper webhooks](webhooks-of-a-new-fleet.md) | Void: 290,000 webhooks a second starved the positions, and three generators ran out of files |
 | 3 | 713, 420 s | 1.7 to 3.9 | The same, with webhooks that give way, and a quarter of the heap in reserve | Below. The build is 641a091f with that flag. No full collection |
-| 4 | 714, 1,200 s | 1.9 to 3.5 | Whether that holds for 20 minutes, while stays, history and shards grow | |
+| 4 | 714, 1,200 s | 1.9 to 3.5 | Whether that holds for 20 minutes, while stays, history and shards grow | Void: a generator ran out of its 20,000 files at 70 s |
+| 5 | 715, 1,200 s | 1.9 to 3.5 | The same, with a receiver that shuts connections beyond 12,800 | |
 
 The machines differ from run to run, and several changes lie between two runs. So the runs show the sum of the changes, and other entries measure each.
 
@@ -95,7 +96,8 @@ Replicas sent each other 144 MB a second, or 72 bytes a position. A node's histo
    One shard in 30 for 3 s in 18 is about half of the 1% that a p99 allows. Founding with 48 shards would avoid them, but is no default.
 2. **Webhooks.** At 80 µs each, they take more CPU than judging on all three replicas. Batches are the user's cure.
 3. **The largest operator's sink** stayed minutes behind, with 32 requests open on each node.
-4. **The first minute** is short of CPU, and the compiler takes 12 cores of it.
+4. **A receiver's pause.** A node opens over 1,024 connections to an address once none has come free for 200 ms, since those may hang. It cannot tell that from a pause, which is the likely end of run 4.
+5. **The first minute** is short of CPU, and the compiler takes 12 cores of it.
 
 ## The device that was still waiting
 

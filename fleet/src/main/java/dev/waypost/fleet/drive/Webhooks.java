@@ -11,6 +11,7 @@ import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
@@ -34,6 +35,9 @@ public final class Webhooks implements AutoCloseable {
   private static final int REQUESTS_AT_ONCE = 64;
   private static final int BACKLOG = 4_096;
   private static final int LARGEST_BATCH = 1_000;
+
+  /// Nodes open more when this process pauses. Those are shut, so that it keeps files of its own.
+  private static final int MOST_CONNECTIONS = 12_800;
 
   /// How long to go on waiting after the last new alert.
   private static final Duration PATIENCE = Duration.ofSeconds(70);
@@ -73,6 +77,7 @@ public final class Webhooks implements AutoCloseable {
   private final Set<String> awaited = ConcurrentHashMap.newKeySet();
   private final AlertSum logged = new AlertSum();
   private final AlertSum delivered = new AlertSum();
+  private final AtomicInteger connections = new AtomicInteger();
   private @Nullable Vertx server;
 
   public Webhooks(HttpApi http, Witness witness) {
@@ -105,6 +110,7 @@ public final class Webhooks implements AutoCloseable {
             _ ->
                 vertx
                     .createHttpServer(options)
+                    .connectionHandler(this::admit)
                     .requestHandler(this::receive)
                     .listen(settings.port() == 0 ? ANY_PORT : settings.port(), settings.host())
                     .onSuccess(started -> port.set(started.actualPort()));
@@ -119,6 +125,13 @@ public final class Webhooks implements AutoCloseable {
           "cannot receive webhooks on %s: %s".formatted(settings.host(), e.getMessage()), e);
     }
     return port.get();
+  }
+
+  private void admit(HttpConnection connection) {
+    connection.closeHandler(_ -> connections.decrementAndGet());
+    if (connections.incrementAndGet() > MOST_CONNECTIONS) {
+      var _ = connection.close();
+    }
   }
 
   /// Takes a page of the log, whose alerts must all come.
