@@ -134,3 +134,16 @@ That again fits waits that stand for senders whom the nodes lack the CPU to serv
 
 One more run had three cores, which had no idle time at all in a sample of 5 s. Of one node's samples in Java, its owners had 38% and applying entries 29%. `WaitClock.look` alone had 15%.
 The worst p99 of any 10 s was 8.8 s. That run was stopped before its alerts were checked.
+
+## The target's run with slices and saves
+
+The same command ran once at each of two scales, on 4cce81b7. Three cold nodes and the generator shared four cores of their own, each with a heap of at most 3 GB and files on a real disk.
+**The target is met at its scale of 0.25.** Promises 1 to 5 held in both runs.
+
+| | Scale 0.1 | Scale 0.25 |
+|---|---|---|
+| Nodes' cores from 60 to 180 s | 1.77 | 1.96 |
+| p99 outside the kill | 863 ms | 707 ms |
+| p99 with it, and the slowest | 995 ms, 3.9 s | 1,159 ms, 2.6 s |
+| Healthy again, after the kill at 75 s | 104 s | 109 s |
+| The slowest alert of the first 60 s | 25 s | 21 s |
