@@ -25,7 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 /// Three real processes are offered all that a sender can make, and one dies and comes back.
 @EnabledIfSystemProperty(named = "waypost.long", matches = ".*")
 class ReturningNodeIT {
-  private static final int SHARDS = 3;
+  /// Three nodes would split fewer, and the count of standbys would then pass this by.
+  private static final int SHARDS = 6;
+
   private static final int FLOOD_DEVICES = 30_000;
 
   /// Without a compiler that optimises, a node is slower than the sender on any machine.
