@@ -22,3 +22,4 @@ The way to trace one is to play only the differing device, print its ledger afte
 
 A gap that is read beside a glitch can still give a `late` visit that the whole track does not, as in seed 809, where both sides agree. It needs a noisy receiver and a slow shuffle.
 Seed 5862 fails before and after these changes, because the engine leaves to a review a straggler that the model finds plain enough to mend. The run stops there, so its alerts were not compared.
+Each of the two has a test that is expected to fail.

@@ -18,6 +18,7 @@ import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Outcome;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -156,6 +158,19 @@ class SimulationTest {
   @Test
   void aMendedStragglerShowsNoVisitThatTheWholeTrackLacks() {
     forEach(LongStream.of(3_027, 4_922), SimulationTest::compareWithModel);
+    forEach(LongStream.of(3_027, 4_922), SimulationTest::compareLateVisitsWithTheWholeTrack);
+  }
+
+  @Test
+  @KnownBug("five-seeds-of-the-simulation")
+  void norDoesAGapThatIsReadBesideAGlitch() {
+    compareLateVisitsWithTheWholeTrack(809);
+  }
+
+  @Test
+  @KnownBug("five-seeds-of-the-simulation")
+  void noPlainStragglerIsLeftToAReview() {
+    compareWithModel(5_862);
   }
 
   @Test
@@ -558,6 +573,33 @@ class SimulationTest {
             Replica.byPair(
                 models.values().stream().flatMap(model -> model.late.alerts.stream()).toList()));
     return models.values().stream().mapToInt(model -> model.plainStragglers.size()).sum();
+  }
+
+  /// A pair that has a late visit has no more visits than if every position had come in time.
+  private static void compareLateVisitsWithTheWholeTrack(long seed) {
+    Story story = new Story(seed, Trouble.LATENESS);
+    var inTime = entersOf(story, each -> Story.secondOf(each.position().timeMillis()));
+    entersOf(story, Arrival::second)
+        .forEach(
+            (pair, enters) -> {
+              if (enters.stream().anyMatch(enter -> enter.has(Alert.LATE))) {
+                assertThat(enters)
+                    .as(pair)
+                    .hasSizeLessThanOrEqualTo(inTime.getOrDefault(pair, List.of()).size());
+              }
+            });
+  }
+
+  private static Map<String, List<Alert>> entersOf(Story story, Function<Arrival, Integer> when) {
+    Replica replica = new Replica(story, IndexOptions.DEFAULT);
+    var bySecond = story.arrivals.stream().collect(groupingBy(when));
+    for (int second : SECONDS) {
+      replica.apply(
+          Tick.of(Story.millis(second), 1_000, replica.versionAt(second)),
+          bySecond.getOrDefault(second, List.of()));
+    }
+    return Replica.byPair(
+        replica.finish().stream().filter(alert -> alert.type() == Alert.Type.ENTER).toList());
   }
 
   private static List<String> deviceOf(byte[] key) {

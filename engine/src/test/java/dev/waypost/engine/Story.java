@@ -144,6 +144,10 @@ final class Story {
     return START_MILLIS + second * 1_000L;
   }
 
+  static int secondOf(long millis) {
+    return (int) ((millis - millis(0)) / 1_000);
+  }
+
   private boolean chance(double probability) {
     return random.nextDouble() < probability;
   }
