@@ -70,3 +70,53 @@ The same reader then tightened two tests that the table above found wanting.
 |---|---|
 | `AdmissionTest` | It has two controls. With followers that obey at once, the first shard takes over 60 s and not under 20. At 1.4 times the load, positions wait over 10 s and not under 1.5 |
 | `RehearsalTest` | Each zone must have over 500 enters and as many exits, and an act that is cut short has no alert from after the cut. That found a fault: vehicles of a zone across the date line were put at longitude 0 |
+
+## The changes for six shards, vectors and the new manual
+
+A model that wrote none of them read every change to a test between a6e754e8 and d52fccf8. It ran no test, so what it says of random failures comes from the code alone.
+
+### What got weaker
+
+| Test | What it no longer catches | What would restore it |
+|---|---|---|
+| `PlannerSimulation` | It still founds twelve shards, so no bound changed, but most cases of `PlannerTest` now test a cluster that is not the default. With six shards, only founding, even growth to 24 nodes and the spread of a dead owner's shards are tested. The bounds on moved slots, moves at once and neighbours are not, nor are slow and full nodes | The cases of growth should run from six shards too, with a stated bound of their own. The cases of a slow machine should do so with the counts that six shards give |
+| `ReferenceModel` | It now passes over the gap of a mended straggler, as the engine does. So it cannot show a real late visit that both leave out there. Its old reading gave a false visit in seed 3027, so the change is right | The late visits of such a device should be compared with those of its track in time |
+| `ArchivingTest` | Its many segments are now written under the current rules, and that is why the page's test passes. Objects of earlier releases are still read as before, and these cases no longer page through them. What is left of that bug has no test | One case should page through segments of the older rules and compare the visits |
+| `WebhookRequestsTest` | Its hanging requests were one more than a pool held. They are now 200, and a pool holds 1,024, so it does not reach that limit. `PostLinesTest` reaches a limit of one, but not through a sink | It should give its clients a pool of 64 lines |
+
+**The default of six shards is worse in two ways.** Growing to 1,000 nodes moves each slot's replicas 4.03 times, which is under 1% over the old bound and harms nobody.
+The other way matters more. By the formula of `OwnerBalance`, one of three nodes must now be 1.38 times as slow as another before it gives up a shard, where 1.19 times was enough. The taker then owns half of all devices, where it owned five twelfths.
+
+### What is as strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `StorageIT` | It is as strict. Its bound only makes sure that over twelve segments were damaged, and it founds the twelve shards that it always had |
+| `ReturningNodeIT` | It is stricter. The planner splits three shards on three nodes into six, so the old count of three standbys could be met in passing. All six must now come back |
+| `CorrectorTest` | It is as strict. Both old loads lie on the same sides of the highest level, and the new level has cases on either side |
+| `SchedulerTest` | It is as strict. One case takes the length of a turn from the product in place of 150 ms, and the old cases run with no crowding |
+| `HiddenGapTest` | It is stricter. The old case of three gaps must now pass, a harder one has its mark, and a recording may hold fewer positions |
+| `ErasureIT`, `NodeFiles` | They are stricter, since saves are searched too. Nothing asserts that an erased device was first seen in a save, as a checkpoint can satisfy that control |
+| `ManualTest`, `Example`, `ManualPage`, `scenes.sh` | Every example of every page must still run, and links are now checked. The scenes that went belong to mentions that left the manual. Most were reads or bare names of commands, and other tests still reclassify and delete a source |
+| `RefusalsTest`, `UnevenArrivalsTest`, `OverloadSimulationTest` | They only lost their marks, so they must now pass with the same bodies |
+| `AdmissionTest`, `RehearsalTest` | They gained controls and assertions. Both have simulated clocks, and the rehearsal has a fixed seed |
+| `Books` | It is stricter. Every closed visit must have its hours again, which ends that objection above |
+| `SettlingTest` | The simulator now says which devices are slow. That excuses a slow device whose interval the cluster has not learned, and no longer a fast one that it takes for slow |
+
+`HeadStartTest`, `SplitRunUpTest`, `GroupsTest`, `HindranceLogTest`, `LongIdsTest`, `ZoneProbeTest` and `WebhookAnswersTest` are as strict as before, or stricter. The other changes add cases or follow renamings.
+
+Six marks of `@KnownBug` were removed and two were added, and the known issues agree with all of them. The marks that have no row there are limits which the manual's page on testing lists.
+[Seeds 809 and 5862](bugs/five-seeds-of-the-simulation.md#what-is-left) of the simulation are still open, and have neither a marked test nor a row. The first gives a false late visit.
+
+### New tests that could fail at random
+
+| Test | Verdict |
+|---|---|
+| `ShortWayTest` | This is the likeliest. It draws a new seed for each run and has a statistical floor, which some seeds once missed. The fleet was then changed and the floor doubled, and no margin over many seeds is recorded. The floor should be asserted for one fixed seed, and the equality for a new one too |
+| `FilterLanesTest` | Its floor is a third where 56% were measured, over 3,840 receivers, so that is safe. Like `ShortWayTest`, it would fail on a rare seed if the lanes really differed from the filter, which is its purpose |
+| Both, on another processor | The kernel uses only operations that are exact or correctly rounded, and its 64 lanes are a multiple of every vector's width. So neither test depends on that width |
+| `LateVisitsKeepTheirZonesTest` | It goes by the wall clock. If its second visit takes over 3 s to be listed, it is skipped and does not fail, so a busy machine can leave that fix untested |
+| `ErasureIT` | It waits up to two minutes for a save of every shard. The first is due after 5,000 positions and 10 s, so the margin is wide |
+| `TestPeers` | It no longer tries another port if one is taken, and relies on its claims. Those keep clear of `FreePorts` only where the ephemeral ports begin at 30,000 or above, as they do by default on Linux |
+
+No race was found in `SharedSenderTest`, `PostLinesTest`, `LaneStartsTest`, `ChoreTest` or `UndealtRowsTest`, which use real threads, nor in the new cases of `RaftGroupTest` and `ShardsTest`.
