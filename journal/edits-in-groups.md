@@ -74,3 +74,4 @@ Beside positions an edit also waits for every shard's next turn, which is 175 ms
 
 A client keeps to one node, so that node parsed every request of an upload. `zones import` and `bench` now deal their requests among up to three of the nodes that they are given.
 On twelve machines 48M zones took 234 s with six nodes parsing, and 176 s with all. Parsing was not the limit there: every node indexes every zone on one thread, and half of that thread's time was the host's work on fresh pages.
+A node counts only its own edits under way against a quota, so a spread file saved 258 zones under a limit of 100. `zones import` now reads its operators' limits first, and keeps to one node unless the whole file surely fits.

@@ -21,11 +21,9 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -68,7 +66,8 @@ final class ZoneUpload implements Closeable {
   /// What a node may need for that request besides.
   private long matchingBytes;
 
-  private final Set<String> operators = new HashSet<>();
+  private final ZoneRoom room = new ZoneRoom();
+  private long fileBytes;
   private long lastEdit;
   private long added;
   private long saved;
@@ -82,7 +81,7 @@ final class ZoneUpload implements Closeable {
   ZoneUpload(HttpApi http, int requestBytes) {
     this.requestBytes = requestBytes;
     this.http = http;
-    parsers = http.throughEachNode().stream().limit(MOST_NODES).toList();
+    parsers = List.of(http);
     lines = new GroupedLines(requestBytes);
   }
 
@@ -95,13 +94,19 @@ final class ZoneUpload implements Closeable {
       lines.add(
           Hashing.xxh3_64().hashStream().putString(zone.operator()).putString(id).getAsLong(),
           features.get(i));
-      operators.add(zone.operator());
+      room.add(zone, features.get(i).length);
+      fileBytes += features.get(i).length;
     }
     added += batch.size();
   }
 
   /// Sends all, and waits for it. A failure says how much was saved.
   void finish() throws IOException {
+    List<HttpApi> nodes = http.throughEachNode().stream().limit(MOST_NODES).toList();
+    // A node counts only its own edits under way against a quota.
+    if (nodes.size() > 1 && fileBytes > requestBytes && room.surelyFits(http)) {
+      parsers = nodes;
+    }
     try {
       lines.forEachGroup(this::pack);
       send();
@@ -199,7 +204,8 @@ final class ZoneUpload implements Closeable {
   void reclassify() throws IOException {
     String path = "/v1/edits/" + lastEdit + "/reclassify";
     try {
-      operators.forEach(operator -> http.post(HttpApi.path(path, "operator", operator), "{}"));
+      room.operators()
+          .forEach(operator -> http.post(HttpApi.path(path, "operator", operator), "{}"));
     } catch (WaypostException e) {
       throw new IOException(
           e.getMessage() + "\nAll zones were saved, but not all devices were reclassified.", e);

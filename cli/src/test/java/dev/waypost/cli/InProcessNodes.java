@@ -58,6 +58,7 @@ final class InProcessNodes implements AutoCloseable {
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
   private final String url;
+  private final String urlsOfAll;
   private final WaypostClient client;
 
   InProcessNodes(Path root, int count) throws Exception {
@@ -86,6 +87,8 @@ final class InProcessNodes implements AutoCloseable {
       }
     }
     url = "http://127.0.0.1:" + port;
+    urlsOfAll =
+        String.join(",", all.stream().map(own -> "http://127.0.0.1:" + own.port()).toList());
     client = WaypostClient.connect(ClientOptions.of(url, secret.adminKey()));
     parts.push(client);
     await().until(() -> owned().size() == shards);
@@ -146,6 +149,11 @@ final class InProcessNodes implements AutoCloseable {
 
   WaypostClient client() {
     return client;
+  }
+
+  /// With the admin key, and every node's address.
+  WaypostClient clientOfAll() {
+    return WaypostClient.connect(ClientOptions.of(urlsOfAll, secret.adminKey()));
   }
 
   /// With the admin key, and little patience.

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ZoneUploadTest {
   @Test
@@ -39,6 +41,32 @@ class ZoneUploadTest {
     assertThat(saved.stream().collect(Collectors.groupingBy(Zone::id)))
         .as("seed %d", seed)
         .isEqualTo(file.stream().collect(Collectors.groupingBy(Zone::id)));
+  }
+
+  @Test
+  void aFileIsSpreadOverNodesOnlyIfItFitsItsQuota(@TempDir Path folder) throws Exception {
+    try (var nodes = new InProcessNodes(folder, 3);
+        var client = nodes.clientOfAll();
+        var upload = new ZoneUpload(client.http(), 12_000)) {
+      nodes.client().http().post("/v1/operators", "{\"name\": \"acme\"}");
+      nodes.call("PATCH", "operators/acme/limits", "{'zones': 100}");
+      var room = new ZoneRoom();
+      List<ZoneReader.Entry> file = new ArrayList<>();
+      for (int i = 0; i < 600; i++) {
+        Zone zone = Zone.of("acme", "z" + i, Shape.circle(1, 2, 50));
+        file.add(new ZoneReader.Entry(zone, 0, null, false, null));
+        room.add(zone, 150);
+        if (i == 99 || i == 100) {
+          assertThat(room.surelyFits(nodes.client().http())).isEqualTo(i < 100);
+        }
+      }
+      upload.add(file);
+
+      assertThatThrownBy(upload::finish).hasMessageContaining("100");
+
+      assertThat(upload.changed()).isLessThanOrEqualTo(100);
+      assertThat(nodes.get("zones?format=geojson").path("features").size()).isBetween(1, 100);
+    }
   }
 
   @Test
