@@ -42,7 +42,7 @@ public final class PositionSender implements AutoCloseable {
               options
                   .withOnRetry(options.onRetry().andThen(this::onRetry))
                   .sendPolicy()
-                  .givingBackTo(refusedRows),
+                  .givingBackTo(refusedRows == null ? null : refusedRows::takeBack),
               pump);
     } catch (WaypostException e) {
       nodes.close();

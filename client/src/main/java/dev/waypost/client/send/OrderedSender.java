@@ -1,6 +1,5 @@
 package dev.waypost.client.send;
 
-import dev.waypost.client.RefusedRows;
 import dev.waypost.client.WaypostException;
 import dev.waypost.model.Columns;
 import dev.waypost.model.Origin;
@@ -19,6 +18,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -274,11 +274,11 @@ public final class OrderedSender implements AutoCloseable {
 
     @Override
     public void givenUp(List<Batch> batches, WaypostException cause) {
-      RefusedRows taker = Objects.requireNonNull(policy.refusedRows());
+      BiConsumer<WaypostException, byte[]> taker = Objects.requireNonNull(policy.refusedRows());
       Batch all = Batch.join(batches);
       reports.add(
           () -> {
-            tell(() -> taker.takeBack(cause, all.rows()));
+            tell(() -> taker.accept(cause, all.rows()));
             all.giveUp(cause);
           });
     }

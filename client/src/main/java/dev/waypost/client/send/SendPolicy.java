@@ -1,8 +1,8 @@
 package dev.waypost.client.send;
 
-import dev.waypost.client.RefusedRows;
 import dev.waypost.client.WaypostException;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ public record SendPolicy(
     Duration patience,
     boolean endsOnFailure,
     Consumer<WaypostException> onRetry,
-    @Nullable RefusedRows refusedRows) {
+    @Nullable BiConsumer<WaypostException, byte[]> refusedRows) {
   public SendPolicy(
       Duration linger,
       Duration patience,
@@ -28,7 +28,7 @@ public record SendPolicy(
     this(linger, patience, endsOnFailure, onRetry, null);
   }
 
-  public SendPolicy givingBackTo(@Nullable RefusedRows taker) {
+  public SendPolicy givingBackTo(@Nullable BiConsumer<WaypostException, byte[]> taker) {
     return new SendPolicy(linger, patience, endsOnFailure, onRetry, taker);
   }
 }
