@@ -120,3 +120,6 @@ Six marks of `@KnownBug` were removed and two were added, and the known issues a
 | `TestPeers` | It no longer tries another port if one is taken, and relies on its claims. Those keep clear of `FreePorts` only where the ephemeral ports begin at 30,000 or above, as they do by default on Linux |
 
 No race was found in `SharedSenderTest`, `PostLinesTest`, `LaneStartsTest`, `ChoreTest` or `UndealtRowsTest`, which use real threads, nor in the new cases of `RaftGroupTest` and `ShardsTest`.
+
+Three of those were then mended. `ShortWayTest` compares the replicas on a fixed seed and on a new one, and holds only the fixed one to its floors. `WebhookRequestsTest` fills a small pool again.
+`PlannerTest` bounds the moves from six shards up to 100 nodes, and has a slow machine shed one of two. With two shards a node, a machine whose cores are full may need a second round of 12 s to do so.

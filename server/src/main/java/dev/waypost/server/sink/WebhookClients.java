@@ -11,7 +11,7 @@ final class WebhookClients implements AutoCloseable {
   /// Each takes a file descriptor, which the node also needs for saving.
   static final int MOST_REQUESTS = 4_096;
 
-  private static final int MOST_KEPT_OPEN = 2 * MOST_REQUESTS;
+  static final int MOST_KEPT_OPEN = 2 * MOST_REQUESTS;
 
   /// Room for one request at a time.
   interface Seat extends AutoCloseable {

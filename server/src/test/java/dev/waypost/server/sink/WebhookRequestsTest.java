@@ -44,8 +44,13 @@ class WebhookRequestsTest {
       new Alert(
           Alert.Type.ENTER, "acme", "van", "depot", 1, "e", 0, 1, 1, 0, 1, 1, 0, 0, 0, 0, 0, 0);
 
+  private static final LinePool.Limits SMALL_POOLS =
+      new LinePool.Limits(64, LinePool.Limits.USUAL.silence(), LinePool.Limits.USUAL.longestWait());
+
   private final Vertx vertx = Vertx.vertx();
-  private final WebhookClients clients = new WebhookClients();
+  private final WebhookClients clients =
+      new WebhookClients(
+          new PostLines(PostLines::defaultTls, SMALL_POOLS), WebhookClients.MOST_KEPT_OPEN);
   private final List<String> called = new CopyOnWriteArrayList<>();
   private final List<MultiMap> heads = new CopyOnWriteArrayList<>();
   private final List<String> failures = new ArrayList<>();
@@ -284,7 +289,7 @@ class WebhookRequestsTest {
   @Test
   void sinksShareConnectionsAndSlowOnesHoldUpNoOtherAtTheirAddress() throws Exception {
     var opened = new AtomicInteger();
-    var hanging = new CountDownLatch(200);
+    var hanging = new CountDownLatch(SMALL_POOLS.lines() + 1);
     vertx
         .createHttpServer()
         .connectionHandler(_ -> opened.incrementAndGet())

@@ -30,10 +30,13 @@ class PlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 6", "4, 6", "5, 12", "9, 24", "24, 48"})
+  @CsvSource({"3, 6", "4, 6", "5, 12", "9, 24", "24, 48", "100, 192"})
   void growsFromTheSixShardsOfANewCluster(int nodes, int shards) {
     PlannerSimulation cluster = new PlannerSimulation(2, 3, _ -> "", 0).growTo(nodes).settle();
     assertThat(cluster.view.shardMap().all()).hasSize(shards);
+    assertThat(cluster.mostAtOnce).isLessThanOrEqualTo(Math.max(8, nodes / 4));
+    assertThat(cluster.slotsMoved)
+        .isLessThanOrEqualTo(4L * GroupPlacement.SHARD_REPLICAS * SlotRange.SLOTS);
     assertEven(cluster);
   }
 
@@ -124,18 +127,20 @@ class PlannerTest {
         .hasSizeLessThan(2);
   }
 
-  @Test
-  void aMachineGetsItsShardsBackInCalmOnceItIsNoLongerSlow() {
-    PlannerSimulation cluster = new PlannerSimulation(7, 3, _ -> "").settle();
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void aMachineGetsItsShardsBackInCalmOnceItIsNoLongerSlow(int share) {
+    PlannerSimulation cluster = new PlannerSimulation(7, 3, _ -> "", 3 * share).settle();
     NodeId slow = cluster.members.getFirst().id();
-    cluster.measure(node -> node.equals(slow) ? 0.3 : 0.1);
-    assertThat(cluster.ownedPerNode().getMin()).isLessThan(4);
+    double perShard = 5.5 / (share + 1.5); // So that the nodes are as busy with either share.
+    cluster.measure(node -> perShard * (node.equals(slow) ? 0.3 : 0.1));
+    assertThat(cluster.ownedPerNode().getMin()).isLessThan(share);
 
     cluster.forgives = true;
-    cluster.measure(node -> node.equals(slow) ? 0.15 : 0.05);
-    assertThat(cluster.ownedPerNode().getMin()).isLessThan(4);
-    cluster.measure(_ -> 0.05);
-    assertThat(cluster.ownedPerNode().getMin()).isEqualTo(4);
+    cluster.measure(node -> perShard * (node.equals(slow) ? 0.15 : 0.05));
+    assertThat(cluster.ownedPerNode().getMin()).isLessThan(share);
+    cluster.measure(_ -> perShard * 0.05);
+    assertThat(cluster.ownedPerNode().getMin()).isEqualTo(share);
   }
 
   @Test
