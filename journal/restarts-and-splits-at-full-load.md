@@ -45,6 +45,31 @@ The return, the restart and the split all miss their targets. In the second `gro
 
 The 10 s between the slowest acknowledgement and the slowest alert have [a cause](bugs/outage-is-stood-for-twice.md), and no fix yet.
 
+## The last build, beside 0.5.0
+
+Build d52fccf8 had two more restarts and one `grow`, and 0.5.0 had one restart with its own generator and 12 shards. All four ran at once, each on its own machines, where the Python loop took 0.95 to 2.3 s. Promises 1 to 4 held in each.
+
+| Seconds from the fault, or from the node's start | Target | One | Two | 0.5.0 |
+|---|---|---|---|---|
+| A new fleet's slowest alert | 5 | 10.7 | 9.0 | Over 50, and it never caught up |
+| A node is killed: slowest alert | 3 | 2.1 | 2.9 | Already behind |
+| It returns: slowest alert | 3 | 2.2 | 3.7 | Already behind |
+| It serves | | 15 | 14 | 23 |
+| It owns its first shard; its last | 10 | 27; 28 | 34; 34 | None in 75 |
+| All are restarted: nodes serve | | 9 to 10 | 9.5 to 10.5 | 10 to 12 |
+| Shards have owners | | 14 to 26 | 15 to 27 | 24 to 43 |
+| Acknowledgements' p99 in the worst second; slowest alert | 20 | 37; 49 | 40; 59 | Already behind. The run's slowest alert took 274 |
+
+**These restarts are slower than the 42 s above, and the 35 s before that.** The last owner came 7 to 8 s later than above. The cores were then over 90% busy until the backlog had gone, with 0.5 to 0.9 of a core in each optimising compiler.
+I cannot say how much of that is the machines and how much the build, since no earlier build of this release ran beside it. Logging the oldest first shows no gain: the slowest acknowledgement still came over 10 s after the last owner.
+In run Two the returned node lost one shard again after 13 s.
+
+**In `grow` the slowest alert took 32 s**, against 9.1 above, and its new fleet's took 13 s. The slowest machine had two of the five shards, and was about 90% busy before the fourth node came. Its alerts were 5 s late before any split,
+while three shards moved and two had their run-ups. It then took 5.1 s for its own split's entry, and 12 s for the other's. The three later splits were owned by other nodes, and the slowest alert then took 4.7 s.
+So the wait for the witness shows no gain either. The new node had the catalog after 70 s, and its first shard after 92. This release had no full collection in any of the three.
+
+Next, run this build beside cfe99a65, and try letting a busy node's moves end before its splits begin.
+
 ## What did not shorten a start
 
 [start-time.py](experiments/start-time.py) starts one node with a third of the fleet on four cores. It owns its shards after 9 s and 30 CPU-seconds: 40% in the compilers, up to 24% in clearing fresh pages, and about 20% in judging.
