@@ -65,7 +65,7 @@ I cannot say how much of that is the machines and how much the build, since no e
 In run Two the returned node lost one shard again after 13 s.
 
 **In `grow` the slowest alert took 32 s**, against 9.1 above, and its new fleet's took 13 s. The slowest machine had two of the five shards, and was about 90% busy before the fourth node came. Its alerts were 5 s late before any split,
-while three shards moved and two had their run-ups. It then took 5.1 s for its own split's entry, and 12 s for the other's. The three later splits were owned by other nodes, and the slowest alert then took 4.7 s.
+while three shards moved and two had their run-ups. It then took 5.1 s for its own split's entry, and 12 s for the other's. During the three later splits the new node was serving, and the slowest alert took 4.7 s.
 So the wait for the witness shows no gain either. The new node had the catalog after 70 s, and its first shard after 92. This release had no full collection in any of the three.
 
 Next, run this build beside cfe99a65, and try letting a busy node's moves end before its splits begin.
