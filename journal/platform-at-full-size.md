@@ -16,9 +16,10 @@ Twelve nodes are what the target names. Six generators of 8 cores are the fewest
 ## The answers
 
 Run 3 took 2M positions a second from a cold start, with default settings, and lost a rack for 40 s. Promises 1 to 5 held over 90.6M alerts, with 0.12 to 0.14 wrong visits in 10,000.
-All 88,407,693 alerts that were not presumed reached their webhooks, by count and checksum. The lost rack's slowest alert took 4.6 s, where it was 17.
+All 88,407,693 alerts that were not presumed reached their webhooks, by count and checksum. The lost rack's slowest alert took 4.6 s, where it was 17, but 18 s again in run 5.
 **The p99 of 1 s is missed narrowly**: from 150 s on it was 0.73 to 1.31 s by slice, and 0.50 to 1.30 s without the lost rack. Splits are the cause.
 The run also ended as failed, with `settled=0`, for [one slow device](#the-device-that-was-still-waiting). Promise 1 rests on about 100 positions in each slice.
+**No run has held the full load for 20 minutes.** Two tries each lost a generator, and [the second](#twenty-minutes-at-five-sixths) went on at five sixths.
 
 ## Method
 
@@ -38,7 +39,7 @@ waypost bench platform --scale 1 --seed 713 --slice I/6 --gateways 11 --no-zones
 | 2 | 712 | 1.8 to 3.6 | The same, with [cheaper webhooks](webhooks-of-a-new-fleet.md) | Void: 290,000 webhooks a second starved the positions, and three generators ran out of files |
 | 3 | 713, 420 s | 1.7 to 3.9 | The same, with webhooks that give way, and a quarter of the heap in reserve | Below. The build is 641a091f with that flag. No full collection |
 | 4 | 714, 1,200 s | 1.9 to 3.5 | Whether that holds for 20 minutes, while stays, history and shards grow | Void: a generator ran out of its 20,000 files at 70 s |
-| 5 | 715, 1,200 s | 1.9 to 3.5 | The same, with a receiver that shuts connections beyond 12,800 | |
+| 5 | 715, 1,200 s | As run 4 | The same, with a receiver that shuts connections beyond 12,800 | One generator fell behind from 80 s, and ran out of files at 290 s |
 
 The machines differ from run to run, and several changes lie between two runs. So the runs show the sum of the changes, and other entries measure each.
 
@@ -99,8 +100,32 @@ Replicas sent each other 144 MB a second, or 72 bytes a position. A node's histo
 4. **A receiver's pause.** A node opens over 1,024 connections to an address once none has come free for 200 ms, since those may hang. It cannot tell that from a pause, which is the likely end of run 4.
 5. **The first minute** is short of CPU, and the compiler takes 12 cores of it.
 
+## Twenty minutes at five sixths
+
+Run 5 had 74aa6174 on the machines of run 4, with empty folders. The generator that also receives the largest operator's webhook was overloaded, and its own 7,000 requests took the files that the receiver's limit had left.
+From 290 s the load was 1.67M positions a second, with a sixth of the devices silent and a sixth of the webhooks without a receiver. So the webhooks' sums cannot be compared. Its alerts were not checked.
+
+| Seconds | Typical | p99 | Seconds with a p99 over 1 s | Slowest | What happened |
+|---|---|---|---|---|---|
+| 0 to 80 | 379 to 491 ms | 1.3 s | 70% | 15 s | The cold start, at the full load |
+| 80 to 280 | 198 ms | 11.6 s | 91% | 96 s | One generator was up to 35 s late, and **the other five's alerts were late too**, until it was gone |
+| 280 to 500 | 146 ms | 307 ms | 6.5% | 8.8 s | The last splits, to 48 shards. Three nodes had one full collection each, of 0.9 s |
+| 500 to 605 | 145 ms | 275 ms | 0 | 53 s | Calm. The slowest was among a few that came together, and was not traced |
+| 605 to 645 | 154 ms | 301 ms | 7% | 18 s | A rack is cut off |
+| 645 to 680 | 161 ms | 345 ms | 5.7% | 4.1 s | It is back |
+| 680 to 1,200 | 141 ms | 273 ms | 4.1% | 16 s | Most of the bad seconds are from 1,034 to 1,050 |
+
+Typical and p99 are medians over seconds, as above. The machines' busy cores did not grow: 42 from 500 to 600 s, and 41 in the last 100 s.
+
+- **The lost rack.** Under 1% of the alerts that were due from 610 to 628 s all came at about 628 s. That is how [the roster's bug](bugs/rack-stops-waits-for-18-s.md) showed, so it has a second cause.
+  A guess is that the new owners waited out the outage for the dead generator's senders.
+- **The stall at 1,034 s** ended as every node gave up saving its zone index, since its disk of 32 GiB was too full. Whether that caused it is not known. More cores were stolen then, too.
+- **Memory** reached 30.7 of 31 GB, so 32 GiB leave nothing for the page cache. Take 48.
+
+The next run needs a generator of its own for the largest operator's webhook, or batches for it.
+
 ## The device that was still waiting
 
 Five minutes after the load, the bench lets only slow devices wait on. It asked the cluster which those are, and failed on one whose `usual_interval_s` was 0.
 That device reported every 80 s and had got to its fifth position. Its wait near an edge lasted about 8 minutes, which would be three intervals if every second position was lost. That is inferred, and was not replayed.
-Three [earlier runs](platform-on-twelve-machines.md#runs-of-platform) also ended with a few devices waiting. The bench now asks the simulator, which knows, and the time allowed is the same. Runs 3 and 4 had the old rule.
+Three [earlier runs](platform-on-twelve-machines.md#runs-of-platform) also ended with a few devices waiting. The bench now asks the simulator, which knows, and the time allowed is the same. Run 5 has the new rule.
