@@ -106,7 +106,7 @@ The other way matters more. By the formula of `OwnerBalance`, one of three nodes
 `HeadStartTest`, `SplitRunUpTest`, `GroupsTest`, `HindranceLogTest`, `LongIdsTest`, `ZoneProbeTest` and `WebhookAnswersTest` are as strict as before, or stricter. The other changes add cases or follow renamings.
 
 Six marks of `@KnownBug` were removed and two were added, and the known issues agree with all of them. The marks that have no row there are limits which the manual's page on testing lists.
-[Seeds 809 and 5862](bugs/five-seeds-of-the-simulation.md#what-is-left) of the simulation are still open, and have neither a marked test nor a row. The first gives a false late visit.
+[Seeds 809 and 5862](bugs/five-seeds-of-the-simulation.md#what-is-left) of the simulation were still open at this reading, with neither a marked test nor a row. The first gave a false late visit, and has since been fixed.
 
 ### New tests that could fail at random
 

@@ -18,8 +18,35 @@ The way to trace one is to play only the differing device, print its ledger afte
 - That every straggler in step could be taken at once. A lone one then has its late alerts before its device shows a wait, which `EarlierTripTest` forbids. The rule holds only while other runs are held.
 - That the engine could also pass over a mended gap while later positions wait. It does so only if no other late positions are kept, and in seed 3226 that reading gave the only alerts of a real stay.
 
+## Seed 809: a late visit with both ends guessed
+
+It was put down to a glitch and a shuffle, and neither had a part in it. The truck stood by the small zone z6 from `seq` 60 to 108, and 55 to 88 came late.
+At the end of the gap, 89, the stop was still undecided. The reading presumed its enter, as for a device that has gone quiet. The truck's place was outside the shape, so [the rule for margins](rules-late-visit-ends-in-margin.md) ended the visit at once.
+The device itself then entered at 91. In time there is one visit, from 60 to 108.
+
+Each of the two guesses is sound beside an end that positions show. Together they make a visit of any undecided stop. In seed 610 the stop went on and was given to the next bay, and in 729 it came to nothing.
+
+**The rule** (`LATE_VISITS_HAVE_A_SHOWN_END`): a visit whose enter is only presumed is not ended for being in a margin. Such a stop is the device's own to decide, as it already was if its place lay inside the shape. The model has the same rule.
+
+[LateCensus](../experiments/LateCensus.java) plays each seed as it arrives and in time. It calls a late visit false if no visit of that pair in time overlaps it. The rule was chosen on the first range, and the second was run afterwards.
+
+| | Seeds 600 to 999, before | After | Seeds 1,000 to 1,299, before | After |
+|---|---|---|---|---|
+| Seeds that fail the comparison with the whole track | 40 | 14 | 37 | 17 |
+| False late visits | 31 | 0 | 19 | 0 |
+| Real ones, where the pair has more visits than in time | 18 | 15 | 24 | 21 |
+| Other real ones | 906 | 904 | 668 | 666 |
+
+So it was not rare in this yard, which crowds small zones round one dock: 3% of late visits were false, all with the jitter filter. No late visit is new.
+
+**The cost:** 4 of 1,574 real late visits lose their alerts (seeds 617, 889, 1023 and 1124). In the two that were traced, the track in time decided the enter only after the gap, at `seq` 900 and 291 where the gaps ended at 888 and 288.
+The late positions still ask for a review. That it restores those four visits was not checked.
+
 ## What is left
 
-A gap that is read beside a glitch can still give a `late` visit that the whole track does not, as in seed 809, where both sides agree. It needs a noisy receiver and a slow shuffle.
-Seed 5862 fails before and after these changes, because the engine leaves to a review a straggler that the model finds plain enough to mend. The run stops there, so its alerts were not compared.
-Each of the two has a test that is expected to fail.
+A real stay can still be logged as two. In seed 757 the enter is shown at `seq` 68, the gap ends at 69 in the margin, and the device enters by itself at 100. That is the cost that the rule for margins accepted.
+Of the 15 that remain in the first range, nine end in that way. The others were not traced, and in some the surplus is a visit that is not late.
+Putting off the exit until the device has left the margin might join the two, but would hold back the alerts of a truck that parks there. It was not tried.
+
+Seed 5862 fails before and after these changes, because the engine leaves to a review a straggler that the model finds plain enough to mend. The run stops there, so its alerts were not compared. It has not been traced.
+Seeds 757 and 5862 each have a test that is expected to fail.

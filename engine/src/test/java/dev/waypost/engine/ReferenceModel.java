@@ -162,8 +162,10 @@ final class ReferenceModel {
     return !suspects.isEmpty() && suspects.getFirst().arrival.index() <= index;
   }
 
-  /// The device knows nothing of the stays in the `unknown` zones, and so will never end them.
+  /// The device knows nothing of the stays in the `unknown` zones, and so will never end them. One
+  /// that is only presumed to have begun is not ended here either.
   void endAlone(ReferencePairs device, Predicate<String> unknown, LongConsumer defer) {
+    int shown = alerts().size();
     if (hasDoubts()) {
       believe();
     }
@@ -172,7 +174,13 @@ final class ReferenceModel {
     }
     long end = pairs.previous.arrival.index();
     if (device.borderline.firstEntering() > end) {
-      pairs.leaveMargins(unknown);
+      List<String> presumed =
+          alerts().stream()
+              .skip(shown)
+              .filter(alert -> alert.type() == Alert.Type.ENTER)
+              .map(Alert::zone)
+              .toList();
+      pairs.leaveMargins(zone -> unknown.test(zone) && !presumed.contains(zone));
     } else {
       defer.accept(end);
     }

@@ -162,9 +162,15 @@ class SimulationTest {
   }
 
   @Test
+  void norDoesAStopThatIsUndecidedAtTheEndOfAGap() {
+    forEach(LongStream.of(610, 729, 809), SimulationTest::compareWithModel);
+    forEach(LongStream.of(610, 729, 809), SimulationTest::compareLateVisitsWithTheWholeTrack);
+  }
+
+  @Test
   @KnownBug("five-seeds-of-the-simulation")
-  void norDoesAGapThatIsReadBesideAGlitch() {
-    compareLateVisitsWithTheWholeTrack(809);
+  void aStayThatGoesOnInTheMarginAfterAGapIsOneVisit() {
+    compareLateVisitsWithTheWholeTrack(757);
   }
 
   @Test

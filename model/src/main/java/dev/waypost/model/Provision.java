@@ -232,6 +232,9 @@ public enum Provision {
 
   /// A shard's engine is made of slices, and an entry's alerts come slice by slice.
   SLICES(Rules.V6),
+
+  /// A late visit whose enter is only presumed is not also ended for being in a margin.
+  LATE_VISITS_HAVE_A_SHOWN_END(Rules.V6),
   ;
 
   final Rules since;

@@ -36,8 +36,11 @@ import dev.waypost.geo.zone.Survivors;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the whole visits in a backlog that came after its outage was given up, and logs them as
@@ -567,11 +570,13 @@ public final class LateVisits implements Timeline.OutageListener {
       outage.firstUnreadAt = outage.lastUnreadAt;
       return;
     }
+    IntPredicate isShown = _ -> true;
     if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
+      isShown = world.has(Provision.LATE_VISITS_HAVE_A_SHOWN_END) ? enteredSoFar() : isShown;
       tracker.presume(twin);
     }
     if (twin.has(Device.IN_MARGIN)) {
-      leaveMargins(device, outage);
+      leaveMargins(device, outage, isShown);
     }
     harvest(device, outage);
     if (reading.whole
@@ -582,9 +587,25 @@ public final class LateVisits implements Timeline.OutageListener {
     }
   }
 
+  /// Tells later whether the twin's open visit to a zone is one that it has entered by now.
+  private IntPredicate enteredSoFar() {
+    Int2LongMap openings = new Int2LongOpenHashMap();
+    Episodes open = twin.episodes();
+    if (open != null) {
+      for (int pair = open.next(Episodes.NONE); pair != Episodes.NONE; pair = open.next(pair)) {
+        openings.put(open.zone(pair), open.openingSeq(pair));
+      }
+    }
+    return zone -> {
+      Episodes later = requireNonNull(twin.episodes());
+      return openings.containsKey(zone) && openings.get(zone) == later.openingSeq(later.find(zone));
+    };
+  }
+
   /// Ends the twin's visits that only a margin keeps open, unless the device itself has entered
-  /// since or may be entering. It knew nothing of them, so it will log no exit.
-  private void leaveMargins(Device device, Outage outage) {
+  /// since or may be entering. It knew nothing of them, so it will log no exit. A visit whose enter
+  /// is only presumed is left alone, since no position would show either of its ends.
+  private void leaveMargins(Device device, Outage outage, IntPredicate isShown) {
     if (Borderline.mayEnterBy(device, twin.believedMark())) {
       outage.defer(twin.believedMark());
       return;
@@ -594,7 +615,8 @@ public final class LateVisits implements Timeline.OutageListener {
     for (int revision :
         Arrays.stream(open.inMargin(), 0, open.inMarginCount()).sorted().toArray()) {
       int zone = world.revisions.zone(revision);
-      if ((own == null || own.find(zone) == Episodes.NONE)
+      if (isShown.test(zone)
+          && (own == null || own.find(zone) == Episodes.NONE)
           && !Harvest.hasVisitedSince(world, device, outage, zone)) {
         asideTransitions.atLastPlace(twin, twin.believedTimeMillis(), 0, twin.believedSeq(), 0);
         open.removeInMargin(revision);
