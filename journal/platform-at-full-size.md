@@ -103,7 +103,8 @@ Replicas sent each other 144 MB a second, or 72 bytes a position. A node's histo
 ## Twenty minutes at five sixths
 
 Run 5 had 74aa6174 on the machines of run 4, with empty folders. The generator that also receives the largest operator's webhook was overloaded, and its own 7,000 requests took the files that the receiver's limit had left.
-From 290 s the load was 1.67M positions a second, with a sixth of the devices silent and a sixth of the webhooks without a receiver. So the webhooks' sums cannot be compared. Its alerts were not checked.
+From 290 s the load was 1.67M positions a second, with a sixth of the devices silent and a sixth of the webhooks without a receiver. So the webhooks' sums cannot be compared.
+**Its alerts were not checked.** The machines had to go 7 minutes after the load, when 12,300 devices still waited. Run 3 was down to 12 after 8 minutes.
 
 | Seconds | Typical | p99 | Seconds with a p99 over 1 s | Slowest | What happened |
 |---|---|---|---|---|---|
