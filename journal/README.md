@@ -285,6 +285,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [A run of erasures stopped a webhook, and flooded it with repeats](bugs/erasures-starve-webhook.md)
 - [in an upgrade, a fault can decide which release's rules judge a backlog](bugs/fault-in-upgrade-changes-a-backlogs-rules.md)
 - [A device first heard at a high `seq` got no late visits from before that](bugs/first-heard-has-no-late-visits.md)
+- [Five seeds of the simulation, and what each showed](bugs/five-seeds-of-the-simulation.md)
 - [At one position in 30 s, a glitch early in a stop splits it](bugs/glitch-at-a-slow-rate.md)
 - [Receivers that hang take all of a node's requests](bugs/hanging-receivers-take-all-requests.md)
 - [cold nodes miss 5 s at p99, and saves resume slowly after all lose power](bugs/k11-cold-nodes-are-slow.md)

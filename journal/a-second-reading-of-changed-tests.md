@@ -123,3 +123,4 @@ No race was found in `SharedSenderTest`, `PostLinesTest`, `LaneStartsTest`, `Cho
 
 Three of those were then mended. `ShortWayTest` compares the replicas on a fixed seed and on a new one, and holds only the fixed one to its floors. `WebhookRequestsTest` fills a small pool again.
 `PlannerTest` bounds the moves from six shards up to 100 nodes, and has a slow machine shed one of two. With two shards a node, a machine whose cores are full may need a second round of 12 s to do so.
+`ReferenceModel.endAlone` later took the engine's new rule for a late visit with no shown end. It is worked out from the model's own alerts, and the same test also compares with the track in time, so it is as strict.

@@ -104,3 +104,35 @@ The profile of the last 40 s has 4,376 ns.
 
 **The nodes are now idle for two thirds of the time, and the engine is 45% of what is left.** It takes about 1,000 ns on each replica, where the limit's table allows 180.
 Everything else is spread thin, and no other part has a sixth. Twice 0.5.0 is about 3,200 ns, so the engine has to lose half, or every part a quarter.
+
+## After six shards, vectors and cheaper chores: aa8ea0e1, seed 8105
+
+**A position takes 3,900 ns, which is six times the limit, and 0.9 of what it took.** Over seconds 60 to 150 an alert took 137 ms at the median and 240 ms at p99, and the worst ten seconds had a p99 of 309 ms. All promises held.
+So the longer turn has used nearly all the slack of the target of 250 ms. This is one run, and it gained less than [the main number's own](main-number-of-0.6.0.md), where wake-ups cost more.
+
+| Phase | First node done | Second | Last | Why the last was last |
+|---|---|---|---|---|
+| Loading 20M zones | 82 s | 82 s | 82 s | None is last. All three now parse, and all follow one log |
+| Cold start, until a save takes under 250 ms | 10 s | 10 s | 10 s | None is last. It was 3 to 7 s, and the wait is for commits, which took 140 ms on average |
+
+| Phase | Computing | In the kernel | Network interrupts | Idle on the disk | Idle | Threads queued for a core | What the idle wait for |
+|---|---|---|---|---|---|---|---|
+| Loading zones | 61 to 63% | 12% | Under 1% | 2% | 22 to 24% | 2.1 to 2.2 | Not measured |
+| Cold, seconds 0 to 20 | 49 to 56% | 7 to 8% | Under 1% | 7 to 10% | 29 to 34% | 1.3 to 2.0 | Commits, and the next batch |
+| Warming, 20 to 60 | 35 to 38% | 2% | Under 1% | 3% | 56 to 60% | 0.5 to 0.8 | The next batch |
+| Warm, 60 to 109 | 23 to 24% | 1.5% | Under 1% | 3% | 71 to 72% | 0.2 to 0.4 | The next batch |
+
+The profile of the last 40 s has 3,739 ns.
+
+| Part | ns | Before | Budget | What stands out in it |
+|---|---|---|---|---|
+| The engine, on two replicas | 1,771 | 1,974 | 1,800 | The second pass has 691, and no method of it over 17. Reading ahead has 325, and dealing rows to slices about 70 |
+| Raft, peers and unpacking | 503 | 684 | 450 | The peers' event loops have 156 outside our code |
+| Clients and owners | 378 | 364 | 300 | `OperatorNumbers.addTo` has 27, and a key is hashed three times |
+| History | 358 | 376 | 200 | `HeadRow.code` has 47 |
+| Compiler and collector | 266 | 255 | 350 | The compiler still has 200 in the third minute |
+| Feed and chores | 196 | 288 | 100 | |
+| Checkpoints and shipping segments | 180 | 281 | 150 | |
+| Reviews and look-ups | 88 | 153 | 100 | Some of that is only [put off](history-and-captures-again.md) beyond the run |
+
+The budgets were set on a slower machine, so they flatter these figures. **What stands in the way is that the cost is flat:** no method of ours has 2% of it, and the largest part, the second pass, is the rules themselves, on the positions that are near a zone or in doubt.
