@@ -238,7 +238,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The figures of 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md) | A record of runs |
 | [The runs behind the figures of 0.4.0](figures-of-0.4.0.md) | A record of runs |
 | [All three disasters on three small machines](full-scale.md) | A record of runs |
-| [The main number after the first rebuild](main-number-of-0.6.0.md) | A record of runs |
+| [The main number of 0.6.0](main-number-of-0.6.0.md) | A record of runs |
 | [The main number: where 0.2.0 stands, and why](main-number.md) | A record of runs |
 | [From 6 to 100 machines: what held, and what did not](many-nodes.md) | A record of runs |
 | [How the benchmark measures](measuring.md) | Current |

@@ -1,4 +1,4 @@
-# The main number after the first rebuild
+# The main number of 0.6.0
 
 Subject: Measurements. Status: a record of runs.
 
@@ -29,3 +29,30 @@ That fits a gap which is given an outage's 60 s in place of 3 s, but the device 
 The 12 s of seed 7205 may be of the same kind, or the host's.
 
 [It was a late first position](bugs/late-first-position-begins-a-count.md), taken for a restart, and is fixed.
+
+It was later traced to a late first position that was taken for a restart of the counter, and fixed.
+
+## Two more comparisons
+
+The method is the same. Build d4d451e1 is nearly the one above. Build d52fccf8 has [six shards and a longer turn](fewer-entries.md), [vector lanes](vector-lanes.md), [cheaper chores and captures](history-and-captures-again.md) and [a heap that never shrinks](settings-of-the-jvm.md).
+All promises held in all twelve runs, and both builds of each pair had the same 0.02 to 0.05 wrong visits in 10,000.
+
+| Seed | Build | Positions per CPU-second | Cores | p99, ms | Worst 10 s p99, ms | Slowest alert while warming up | Wait |
+|---|---|---|---|---|---|---|---|
+| 7207 | 0.5.0 | 142,588 | 5.64 | 214 | 252 | 7.1 s | 5 s |
+| 7207 | d4d451e1 | 201,626 | 3.99 | 189 | 192 | 2.4 s | 4 s |
+| 7208 | 0.5.0 | 112,539, not sustained | 7.15 | 1,687 | 2,767 | 10.0 s | 672 s |
+| 7208 | d4d451e1 | 181,690 | 4.43 | 225 | 251 | 3.2 s | 120 s |
+| 7209 | 0.5.0 | 155,674 | 5.16 | 201 | 227 | 2.8 s | 67 s |
+| 7209 | d4d451e1 | 183,149 | 4.39 | 199 | 250 | 7.7 s | 115 s |
+| 7301 | 0.5.0 | 151,583 | 5.30 | 211 | 281 | 8.4 s | 1,361 s |
+| 7301 | **d52fccf8** | 265,164 | 3.03 | 226 | 245 | 1.8 s | 81 s |
+| 7302 | 0.5.0 | 186,138 | 4.32 | 189 | 202 | 2.5 s | 25 s |
+| 7302 | **d52fccf8** | 261,965 | 3.07 | 225 | 273 | 1.9 s | 6 s |
+| 7303 | 0.5.0 | 178,936 | 4.49 | 193 | 207 | 2.5 s | 8 s |
+| 7303 | **d52fccf8** | 270,924 | 2.97 | 223 | 285 | 1.3 s | 131 s |
+
+**The last build carries 1.48 times as much as 0.5.0, so the goal of twice is missed.** The pairs give 1.75, 1.41 and 1.51, and the first of them had a disturbed host. The build before gave 1.28, on a machine where 0.5.0 was slower.
+A position takes 3,770 ns, and twice 0.5.0 on this machine is 2,790. [The profile](where-the-time-goes.md) has each part against its budget.
+
+Some of the gain is bought with latency: the median alert takes 133 ms where 0.5.0 takes 110, and the p99 is 225 ms against 193.
