@@ -4,6 +4,7 @@
     wide.py LAUNCHER SEED [NODES' JAVA OPTIONS]
 
 The columns are ns a position on all nodes, the kernel's part of that, and wake-ups a second.
+With PROFILER=libasyncProfiler.so and OUT=FOLDER, it also records each node's CPU and garbage in those seconds.
 """
 import collections
 import os
@@ -17,6 +18,9 @@ import time
 from pathlib import Path
 
 launcher, seed, *options = sys.argv[1:]
+profiler = os.environ.get("PROFILER")
+if profiler:
+    options += ["-XX:+UnlockDiagnosticVMOptions", "-XX:+DebugNonSafepoints", "-XX:+EnableDynamicAgentLoading"]
 SECONDS, RATE = 86, 804_000
 KINDS = [(name, re.compile(pattern)) for name, pattern in (
     ("apply", r"shard-\d+-a"), ("helper", "shard-helper"), ("clients", "vert"), ("store", r"shard-\d+-(st|ch|in|sa)|segm"),
@@ -38,8 +42,18 @@ def threads(parent: int) -> dict[Path, tuple[str, int, int, int]]:
     return found
 
 
+def profile(parent: int, order: str) -> None:
+    for node in subprocess.check_output(["pgrep", "-P", str(parent)], text=True).split() if profiler else ():
+        out = Path(os.environ["OUT"]).absolute()
+        (out / f"memory-{node}.txt").write_text(Path(f"/proc/{node}/smaps_rollup").read_text())
+        subprocess.run([f"{home}/bin/jcmd", "-J-Xmx64m", node, "JVMTI.agent_load", str(Path(profiler).absolute()),
+                        f'"{order},file={out}/{node}.jfr"'], stdout=subprocess.DEVNULL)
+
+
 def measure(parent: int) -> None:
-    time.sleep(52)
+    time.sleep(50)
+    profile(parent, "start,event=cpu,interval=2ms,alloc=512k,jfr")
+    time.sleep(0 if profiler else 2)
     before = threads(parent)
     time.sleep(SECONDS)
     sums: dict[str, list[int]] = collections.defaultdict(lambda: [0, 0, 0])
@@ -47,6 +61,7 @@ def measure(parent: int) -> None:
         was = before.get(task, ("", 0, 0, 0))[1:]
         for kind in (next(kind for kind, pattern in KINDS if pattern.match(name)), "all"):
             sums[kind] = [total + a - b for total, a, b in zip(sums[kind], now, was)]
+    profile(parent, "stop")
     report.extend(f"{kind} {ran / SECONDS / RATE:.0f} {kernel / SECONDS / RATE:.0f} {turns / SECONDS:.0f}"
                   for kind, (ran, kernel, turns) in sorted(sums.items()))
 
