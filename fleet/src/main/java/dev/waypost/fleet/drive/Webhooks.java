@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /// Gives each of some operators a webhook, and receives them all. Closing removes the sinks.
 public final class Webhooks implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
-  private static final int REQUESTS_AT_ONCE = 64;
+  private static final int REQUESTS_AT_ONCE = 16;
   private static final int BACKLOG = 4_096;
   private static final int LARGEST_BATCH = 1_000;
 
