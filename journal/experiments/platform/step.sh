@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One machine's steps in a run of `platform`. Each returns at once, and leaves its record in RECORD.
+# One machine's steps in a run on many machines. Each returns at once, and leaves its record in RECORD.
 #
 #   step.sh node FOLDER HOST:PORT RACK JOIN NODES [OPTION...]
 #   step.sh zones SLICE
@@ -7,7 +7,7 @@
 #   step.sh touch UNIX-TIME                        until then, holds the memory that is free
 #   step.sh profile UNIX-TIME SECONDS NAME
 #
-# All need LAUNCHER and RECORD. A node needs WAYPOST_SECRET, a profile ASPROF, and the others WAYPOST_URL, WAYPOST_KEY, SCALE and SEED.
+# All need LAUNCHER and RECORD. A node needs WAYPOST_SECRET, a profile ASPROF, and the others WAYPOST_URL, WAYPOST_KEY, WORKLOAD, SCALE and SEED.
 set -eu
 watch=$(dirname "$0")/watch.py
 mkdir -p "$RECORD"
@@ -17,11 +17,11 @@ case $1 in
     "$watch" "$RECORD" "$LAUNCHER" node --data "$2" --listen "$3" --rack "$4" --join "$5" --initial-nodes "$6" "${@:7}" &
     ;;
   zones)
-    "$LAUNCHER" simulate platform --scale "$SCALE" --seed "$SEED" --slice "$2" --zones-only >"$RECORD/zones" 2>&1 &
+    "$LAUNCHER" simulate "$WORKLOAD" --scale "$SCALE" --seed "$SEED" --slice "$2" --zones-only >"$RECORD/zones" 2>&1 &
     ;;
   bench)
     echo "$4" >"$RECORD/zero"
-    "$watch" "$RECORD" "$LAUNCHER" bench platform --scale "$SCALE" --seed "$SEED" --slice "$2" --no-zones --reader-per-shard \
+    "$watch" "$RECORD" "$LAUNCHER" bench "$WORKLOAD" --scale "$SCALE" --seed "$SEED" --slice "$2" --no-zones \
       --webhook-host "$3" --start "$(date -u -d "@$4" +%FT%TZ)" --timeline "$RECORD/timeline.csv" "${@:5}" &
     ;;
   touch)

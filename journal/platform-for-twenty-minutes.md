@@ -1,0 +1,12 @@
+# The platform for twenty minutes
+
+Subject: Measurements. Status: a record of runs.
+
+## The questions
+
+1. Does `platform` hold at scale 1 for 20 minutes, from a cold start and through the loss of a rack, with every alert checked? [Two tries](platform-at-full-size.md) each lost one of six generators.
+2. What holds up its slowest alerts?
+3. What does a position of `day` cost in minutes 10 to 13, on three nodes of 4 cores, against seconds 60 to 150?
+
+The first two need the twelve machines that the target names. Six generators were too few, so twelve smaller ones share the load.
+The third needs 24 cores and 100 GiB that nothing else uses for a quarter of an hour, so it gets three nodes and three generators.
