@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class FaultyDisk {
   /// A system property, to show that a test notices a missing sync. A sync is as good as left out
   /// if this pattern is found in its stack, written as `Class.method` from the innermost on, with
-  /// spaces between.
+  /// spaces between. It is off since tests are meant to fail with it. Set it for one run, after
+  /// adding a sync or a test of one. See journal/what-is-on-disk.md.
   public static final String OMIT_SYNC = "waypost.omitSync";
 
   private static final @Nullable Pattern OMITTED =

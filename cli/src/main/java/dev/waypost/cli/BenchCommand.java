@@ -144,6 +144,9 @@ final class BenchCommand implements Callable<Integer> {
           "binary (the default); or over HTTP, ndjson, csv, single (one a request) or pipelined.")
   Via via = Via.BINARY;
 
+  /// It lifts the limit of one reader, which is about 4M alerts a second. It is off since most
+  /// users read the feed through one node. Turn it on for `port` and for large clusters. See
+  /// journal/hot-cells.md.
   @Option(
       names = "--reader-per-shard",
       description = "Read each shard's alerts from its owner, and not all through one node.")

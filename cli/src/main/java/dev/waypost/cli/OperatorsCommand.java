@@ -17,6 +17,7 @@ final class OperatorsCommand {
   @Command(description = "Create an operator and print its key, which is shown only this once.")
   void create(
       @Parameters(paramLabel = "NAME", description = "Any text, up to 256 bytes.") String name,
+      // It gains and costs what ReplayCommand's --strict does. See journal/jitter.md.
       @Option(
               names = "--strict",
               description = "No margin, filter or crossings: each position is inside or not.")

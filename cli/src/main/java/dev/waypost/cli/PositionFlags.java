@@ -28,6 +28,9 @@ final class PositionFlags {
           "Read a field from this column, such as device=veh or speed_kmh=speed. With no NAME, ignore the field.")
   private Map<PositionField, String> columns = new EnumMap<>(PositionField.class);
 
+  /// It keeps apart ids that differ only in characters that do not show. It is off since
+  /// spreadsheets add those by mistake, which splits a device in two. Turn it on if trackers really
+  /// send such ids. See journal/bugs/k21-no-break-space-makes-two-devices.md.
   @Option(
       names = "--exact-ids",
       order = 22,

@@ -82,6 +82,9 @@ final class ReplayCommand implements Callable<Integer> {
           "CSV, NDJSON, JSON or GPX, in order of arrival if it has received_at; - for standard input.")
   private Path positions;
 
+  /// Alerts then never wait for a later position, and agree with other geometry libraries. It is
+  /// off since a receiver's noise makes 6% of visits wrong. Turn it on for exact positions, or to
+  /// compare with such a library. See journal/jitter.md.
   @Option(
       names = "--strict",
       description = "No margin, filter or crossings: each position is inside or not.")

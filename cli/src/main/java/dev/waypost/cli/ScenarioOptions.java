@@ -29,6 +29,9 @@ final class ScenarioOptions {
   @Option(names = "--slice", paramLabel = "I/N", description = "Drive only share I, from 0, of N.")
   String slice = "0/1";
 
+  /// It spares the relaying, so that a node carries about a sixth more. It is off since real
+  /// gateways hold any devices. Turn it on to measure nodes apart from their routing. See
+  /// journal/figures-of-0.1.0.md.
   @Option(
       names = "--by-owner",
       description =

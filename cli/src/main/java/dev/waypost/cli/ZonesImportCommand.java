@@ -26,6 +26,9 @@ final class ZonesImportCommand implements Callable<Integer> {
       description = "GeoJSON, KML, KMZ or CSV, gzipped or not; - for standard input.")
   private Path path;
 
+  /// It gives silent devices their alerts up to an hour sooner. It is off since a backlog may yet
+  /// show that they were elsewhere. Turn it on if the devices store no positions while they are out
+  /// of reach. See journal/zone-edits.md.
   @Option(
       names = "--reclassify",
       description =

@@ -155,6 +155,8 @@ public final class FlinkJob {
             .toArray(int[][]::new);
     List<PeerZone> zones = PeerZone.read(dir);
     zoneIds = zones.stream().map(PeerZone::id).toArray(String[]::new);
+    // jts-simple saves the memory of an index for each zone. It is off since zones of many edges
+    // need one. Turn it on to repeat the published comparisons. See journal/baseline.md.
     boolean indexed = !"jts-simple".equals(System.getenv("KERNEL"));
     indexes = ZoneIndex.perOperator(zones, own -> new JtsIndex(own, indexed));
     zones.clear();

@@ -17,7 +17,10 @@ import java.util.stream.Stream;
 /// to √N nodes, and a node hears from √N senders and √N carriers. Senders and nodes agree on the
 /// columns without being told; where they do not, a batch only takes one more hop. Immutable.
 public final class Columns<N> {
-  /// Up to this many shards, a second hop costs more than it saves.
+  /// Up to this many shards, a second hop costs more than it saves. A higher value of the property
+  /// has bytes cross the network once less. It is not the default since connections and messages
+  /// then grow with the square of the nodes. Raise it, on nodes and senders, where traffic costs
+  /// more than slow answers. See journal/many-nodes.md.
   public static final int DIRECT_SHARDS = Integer.getInteger("waypost.direct", 64);
 
   private static final double SHARDS_PER_NODE = 2;

@@ -22,6 +22,9 @@ import java.util.function.ToLongFunction;
 /// While batches stream in steadily, their senders are not waiting for answers, so a longer wait
 /// does not slow them down. Turns then come only once per [#STEADY_INTERVAL].
 final class Pacer {
+  /// The property is for experiments. Twice as long saves about a seventh of the CPU, but alerts
+  /// then miss their p99 of 250 ms, and batching outlasts what each wait allows for it. Change it
+  /// only to measure what entries cost. See journal/entry-cost.md and journal/fewer-entries.md.
   static final Duration INTERVAL = Duration.ofMillis(Long.getLong("waypost.interval", 100));
 
   /// With a client's linger of 25 ms, this uses all of [dev.waypost.engine.tick.Delay#LEAST].
