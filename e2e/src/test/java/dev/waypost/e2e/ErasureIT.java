@@ -20,6 +20,7 @@ import dev.waypost.model.Position;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -95,7 +96,7 @@ class ErasureIT {
       shell.use(cluster).lines("waypost backup saved");
       cluster.growTo(4).start().await("split", status -> status.path("shards").size() > 5);
       cluster.awaitSettled();
-      haveEveryShardSaved(cluster, http);
+      Path saves = haveEveryShardSaved(cluster, http);
 
       kept =
           history(http).stream().filter(item -> !isErased(item)).map(JsonNode::toString).toList();
@@ -108,6 +109,8 @@ class ErasureIT {
       assertThat(before.positions).anyMatch(ErasureIT::isErased);
       assertThat(before.alerts).anyMatch(ErasureIT::isErased);
       assertThat(before.devices).containsAnyElementsOf(GONE);
+      assertThat(new NodeFiles(saves, cluster.node(0).dataFolder(), "vans", FLEET, folder).devices)
+          .containsAll(GONE);
       damageACheckpoint(cluster.node(0));
       List<Path> unfinishedSplits = leaveUnfinishedSplits(cluster.node(0));
 
@@ -242,26 +245,37 @@ class ErasureIT {
   }
 
   /// Owners write saves only after thousands of positions, and each has all of its shard's devices.
-  private static void haveEveryShardSaved(LocalCluster cluster, HttpApi http) throws IOException {
+  /// Returns a folder with copies of them.
+  private Path haveEveryShardSaved(LocalCluster cluster, HttpApi http) throws IOException {
     fill(http, "busy");
     List<String> vans = IntStream.range(0, 2_000).mapToObj(n -> "truck-" + n).toList();
     var sent = new AtomicInteger();
+    Path copies = folder.resolve("saves");
     await()
         .atMost(PATIENCE)
         .pollInterval(Duration.ofSeconds(1))
         .until(
             () -> {
               send(http, "busy", vans, sent.get() + 1, sent.addAndGet(10));
-              return savedShards(cluster) >= get(http, "cluster").required("shards").size();
+              return copySaves(cluster, copies) >= get(http, "cluster").required("shards").size();
             });
+    return copies;
   }
 
-  private static int savedShards(LocalCluster cluster) throws IOException {
+  /// Returns how many shards have one now.
+  private static int copySaves(LocalCluster cluster, Path copies) throws IOException {
     Set<Path> saved = new HashSet<>();
     for (LocalNode node : cluster.nodes()) {
-      DurableFiles.list(node.dataFolder().resolve("state/raft/groups")).stream()
-          .filter(replica -> Files.exists(replica.resolve("save")))
-          .forEach(replica -> saved.add(replica.getFileName()));
+      for (Path replica : DurableFiles.list(node.dataFolder().resolve("state/raft/groups"))) {
+        try {
+          byte[] save = Files.readAllBytes(replica.resolve("save"));
+          Path copy = Files.createDirectories(copies.resolve(replica.getFileName()));
+          Files.write(copy.resolve("save"), save);
+          saved.add(replica.getFileName());
+        } catch (NoSuchFileException _) {
+          // Only owners have one, and only between checkpoints.
+        }
+      }
     }
     return saved.size();
   }

@@ -53,9 +53,15 @@ final class NodeFiles {
   private final List<String> fleet;
 
   NodeFiles(Path node, String operator, List<String> fleet, Path scratch) throws IOException {
+    this(node, node, operator, fleet, scratch);
+  }
+
+  /// Decodes copies of files, with the zones of a node that is not running.
+  NodeFiles(Path copies, Path node, String operator, List<String> fleet, Path scratch)
+      throws IOException {
     this.operator = operator;
     this.fleet = fleet;
-    try (Stream<Path> files = Files.walk(node)) {
+    try (Stream<Path> files = Files.walk(copies)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         if (file.toString().endsWith(".segment")) {
           readSegment(file, Files.createTempDirectory(scratch, "segment"));

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -513,12 +514,7 @@ class ArchivingTest {
     List<Visit> logged = visitsOf(owner, ACME);
     Selection period = ACME.between(logged.get(logged.size() / 2).endMillis(), Long.MAX_VALUE);
     Visit removed = visitsOf(owner, period).getFirst();
-    var removal = new ByteWriter();
-    Correction.first(Correction.Kind.STANDS, "acme", removed)
-        .next(Correction.Kind.REMOVED, removed)
-        .writeTo(removal);
-    new Traffic.Entry(owner.lastStamp() + 1, new byte[0], removal.toByteArray())
-        .appendUnderCurrentRules(owner);
+    removalOf(removed).appendUnderCurrentRules(owner);
     owner.cut();
     save(owner);
     List<Visit> visits = visitsOf(owner, period);
@@ -530,6 +526,30 @@ class ArchivingTest {
     assertThat(page.next()).isNotNull();
     assertThat(bucket.touched).hasSize(AlertLog.MOST_OBJECTS + 1);
     assertThat(visitsOf(fresh, period)).isEqualTo(visits).doesNotContain(removed);
+  }
+
+  /// Their entries in the manifest do not say which hours they correct.
+  @Test
+  void soAreObjectsOfEarlierReleases() throws IOException {
+    addManySegments(2 * HOUR, Traffic.Entry::appendTo);
+    List<Visit> visits = visitsOf(owner, ACME);
+    removalOf(visits.removeFirst()).appendTo(owner);
+    owner.cut();
+    save(owner);
+    ShardHistory fresh = open("fresh", Manifest.fromBytes(archive().toBytes()));
+
+    var page = fresh.visits().read(ACME, SlotRange.ALL, AlertPlace.START, Long.MAX_VALUE, 100_000);
+
+    assertThat(page.visits()).isNotEmpty().hasSizeLessThan(visits.size());
+    assertThat(visitsOf(fresh, ACME)).isEqualTo(visits);
+  }
+
+  private Traffic.Entry removalOf(Visit visit) {
+    var removal = new ByteWriter();
+    Correction.first(Correction.Kind.STANDS, "acme", visit)
+        .next(Correction.Kind.REMOVED, visit)
+        .writeTo(removal);
+    return new Traffic.Entry(owner.lastStamp() + 1, new byte[0], removal.toByteArray());
   }
 
   /// The last try of a look-up reads like this. Other devices' wrong clocks have those times too.
@@ -547,10 +567,15 @@ class ArchivingTest {
   }
 
   private void addManySegments(long pauseMillis) throws IOException {
+    addManySegments(pauseMillis, Traffic.Entry::appendUnderCurrentRules);
+  }
+
+  private void addManySegments(long pauseMillis, BiConsumer<Traffic.Entry, ShardHistory> append)
+      throws IOException {
     owner.setPacking(new Packing(1, Long.MAX_VALUE));
     for (int i = 0; i < 3 * AlertLog.MOST_OBJECTS; i++) {
       traffic.pause(pauseMillis);
-      traffic.entries(20).forEach(entry -> entry.appendUnderCurrentRules(owner));
+      traffic.entries(20).forEach(entry -> append.accept(entry, owner));
       owner.cut();
     }
     save(owner);
