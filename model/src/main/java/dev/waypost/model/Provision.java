@@ -209,6 +209,9 @@ public enum Provision {
   /// A shard notes what a recomputation left unjudged when it was applied.
   OMISSIONS_ARE_NOTED(Rules.V6),
 
+  /// What a review gives up is noted by device and cause, as the engine's guesses are.
+  REVIEWS_NAME_BY_DEVICE(Rules.V6),
+
   /// A piece of a large command is dropped if the one before it was.
   STRANDED_PIECES_ARE_DROPPED(Rules.V6),
 
