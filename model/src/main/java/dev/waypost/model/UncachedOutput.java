@@ -19,7 +19,7 @@ import java.util.Set;
 ///
 /// The disk takes only whole blocks, so until [#close] the file may end in zeros. Not thread-safe.
 public final class UncachedOutput extends OutputStream {
-  private static final int BLOCK_BYTES = 4096;
+  static final int BLOCK_BYTES = 4096;
   private static final int FILL_BYTES = 1 << 20;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
   private static final OpenOption DIRECT = directOption();
@@ -43,7 +43,7 @@ public final class UncachedOutput extends OutputStream {
   /// The file must exist. `scratch` is a direct buffer of at least two blocks, lent until [#close].
   public UncachedOutput(Path file, ByteBuffer scratch) throws IOException {
     buffer = scratch.alignedSlice(BLOCK_BYTES);
-    channel = open(file, READ, WRITE);
+    channel = open(file, buffer, READ, WRITE);
     long size = channel.size();
     int tailBytes = (int) (size % BLOCK_BYTES);
     bufferOffset = size - tailBytes;
@@ -109,10 +109,13 @@ public final class UncachedOutput extends OutputStream {
 
   /// Opens a file past the page cache, to be read or written in whole blocks of 4,096 bytes. Some
   /// file systems have no direct I/O, or only in larger blocks. They get the same calls, cached.
-  public static FileChannel open(Path file, OpenOption... options) throws IOException {
+  ///
+  /// @param blocks aligned memory outside the heap, as all that is used with the result must be.
+  ///   Its first block is overwritten
+  static FileChannel open(Path file, ByteBuffer blocks, OpenOption... options) throws IOException {
     Set<OpenOption> all = new HashSet<>(List.of(options));
     try (FileChannel trial = FileChannel.open(file, READ, DIRECT)) {
-      trial.read(ByteBuffer.allocate(BLOCK_BYTES), 0);
+      trial.read(blocks.slice(0, BLOCK_BYTES), 0);
       all.add(DIRECT);
     } catch (IOException | UnsupportedOperationException _) {
       // It is opened as usual, which reports any other fault.

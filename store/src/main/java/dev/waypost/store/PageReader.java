@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.Checksums;
-import dev.waypost.model.UncachedOutput;
+import dev.waypost.model.UncachedInput;
 import dev.waypost.model.UnknownFormatException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -50,11 +50,15 @@ final class PageReader implements Closeable {
     DamagedSegmentException damaged(String fault);
   }
 
-  private record OnDisk(Path file, FileChannel channel) implements Source {
+  private interface Reads {
+    int read(ByteBuffer into, long offset) throws IOException;
+  }
+
+  private record OnDisk(Path file, Reads reads, Closeable opened) implements Source {
     @Override
     public int read(ByteBuffer into, long offset) throws IOException {
       try {
-        return channel.read(into, offset);
+        return reads.read(into, offset);
       } catch (ClosedChannelException e) {
         throw e;
       } catch (IOException e) {
@@ -69,7 +73,7 @@ final class PageReader implements Closeable {
 
     @Override
     public void close() throws IOException {
-      channel.close();
+      opened.close();
     }
   }
 
@@ -110,9 +114,14 @@ final class PageReader implements Closeable {
   /// @param length what the file's must be, if that is known
   static PageReader of(Path file, @Nullable Long length, Use use) throws IOException {
     try {
-      FileChannel channel = use == Use.CACHED ? FileChannel.open(file) : UncachedOutput.open(file);
+      if (use == Use.PASSING) {
+        var in = new UncachedInput(file);
+        return new PageReader(
+            file.toString(), new OnDisk(file, in::read, in), length == null ? in.size() : length);
+      }
+      FileChannel in = FileChannel.open(file);
       return new PageReader(
-          file.toString(), new OnDisk(file, channel), length == null ? channel.size() : length);
+          file.toString(), new OnDisk(file, in::read, in), length == null ? in.size() : length);
     } catch (NoSuchFileException e) {
       throw new DamagedSegmentException(file, "the file is missing");
     }
