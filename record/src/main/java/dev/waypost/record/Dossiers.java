@@ -170,7 +170,7 @@ public final class Dossiers {
           (rules.has(Provision.UNJUDGED_STRETCHES_HAVE_CAUSES)
                   ? left
                   : Unjudged.withNoCause(found, left.toMillis()))
-              .noteIn(notes, stamp);
+              .noteIn(notes, stamp, rules);
         }
         put(found.withStays(stamp, found.stays()));
       }

@@ -1,5 +1,7 @@
 package dev.waypost.record;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
@@ -15,8 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// The stretches that the live engine has named. They lie among a shard's notes, one note for each
-/// device and cause, so a device that is garbled all day takes little room.
+/// The stretches that the live engine or a review has named. They lie among a shard's notes, one
+/// note for each device and cause, so a device that is garbled all day takes little room.
 public final class GuessNotes {
   private static final String PREFIX = "guess/";
 
@@ -86,17 +88,23 @@ public final class GuessNotes {
   /// Notes what the engine has named at `nowMillis`.
   public void add(List<Guess> guesses, long nowMillis) {
     for (Guess guess : guesses) {
-      var note =
-          new Note(
+      add(
+          new Unjudged(
               DeviceKey.operator(guess.key(), 0),
               DeviceKey.device(guess.key(), 0),
-              Unjudged.Cause.of(guess.cause()),
-              List.of());
-      byte[] known = notes.get(note.key());
-      var all = new ArrayList<>(known == null ? List.of() : Note.fromBytes(known).stretches);
-      all.add(new Stretch(guess.fromMillis(), guess.toMillis(), nowMillis));
-      put(note.with(joined(all)));
+              guess.fromMillis(),
+              guess.toMillis(),
+              Unjudged.Cause.of(guess.cause())),
+          nowMillis);
     }
+  }
+
+  void add(Unjudged named, long nowMillis) {
+    var note = new Note(named.operator(), named.device(), requireNonNull(named.cause()), List.of());
+    byte[] known = notes.get(note.key());
+    var all = new ArrayList<>(known == null ? List.of() : Note.fromBytes(known).stretches);
+    all.add(new Stretch(named.fromMillis(), named.toMillis(), nowMillis));
+    put(note.with(joined(all)));
   }
 
   /// Joins those that lie within a minute of each other, and as many more as must be.

@@ -34,10 +34,9 @@ final class Redelivery {
     }
 
     /// Its time must fit the clock of either end.
-    boolean counts(SavedRow row) {
-      return row.seq() < after.seq()
-          && (hasRoom(row.timeMillis() - before.timeMillis())
-              || hasRoom(after.timeMillis() - row.timeMillis()));
+    boolean hasTimeFor(SavedRow row) {
+      return hasRoom(row.timeMillis() - before.timeMillis())
+          || hasRoom(after.timeMillis() - row.timeMillis());
     }
 
     private boolean hasRoom(long millis) {
@@ -96,6 +95,9 @@ final class Redelivery {
   private final Map<SavedRow, ArrivalClock.Place> timed;
   private final Set<SavedRow> placed = new HashSet<>();
 
+  /// Those that the counter had passed over, but whose times fit neither end of that gap.
+  private final Set<SavedRow> misfits = new HashSet<>();
+
   /// It leaves out [Repeats], which only a look-up could tell from new positions, and all that came
   /// after `nowMillis`.
   Redelivery(Archive archive, Window window, long nowMillis) {
@@ -110,11 +112,14 @@ final class Redelivery {
     timed.forEach((row, place) -> leaders.put(row, place.before()));
     Gap open = null;
     for (SavedRow row : came) {
-      Gap gap = leaders.containsKey(row) ? gaps.get(leaders.get(row)) : counting(row);
-      if (gap != null) {
+      Gap gap = leaders.containsKey(row) ? gaps.get(leaders.get(row)) : passingOver(row);
+      if (gap != null && (leaders.containsKey(row) || gap.hasTimeFor(row))) {
         gap.filling.add(row);
         placed.add(row);
       } else if (row.isPosition()) {
+        if (gap != null) {
+          misfits.add(row);
+        }
         open = follow(open, row);
       }
     }
@@ -137,14 +142,15 @@ final class Redelivery {
     return leaders;
   }
 
-  private @Nullable Gap counting(SavedRow row) {
+  /// The gap in which the counter has passed over a row's number.
+  private @Nullable Gap passingOver(SavedRow row) {
     Map.Entry<Long, Gap> lower = byCounter.floorEntry(row.seq());
     return row.isPosition()
             && row.isTimed()
             && lower != null
             && lower.getKey() != ABSENT
             && lower.getKey() < row.seq()
-            && lower.getValue().counts(row)
+            && row.seq() < lower.getValue().after.seq()
         ? lower.getValue()
         : null;
   }
@@ -165,6 +171,10 @@ final class Redelivery {
 
   boolean hasPlaceFor(SavedRow row) {
     return placed.contains(row);
+  }
+
+  boolean wasOvertaken(SavedRow row) {
+    return placed.contains(row) || misfits.contains(row);
   }
 
   /// Whether an [ArrivalClock] has placed all that have places.

@@ -365,6 +365,7 @@ final class Review {
             counted -> runs.of(uncorrected(counted)));
     long rightUntil =
         awaited.stream().mapToLong(visit -> visit.enteredAtMillis() - 1).reduce(until, Math::min);
+    long disputedUntil = Long.MIN_VALUE;
     for (String zone : zones) {
       List<Visit> theirs = published.getOrDefault(zone, List.of());
       long earliest =
@@ -384,6 +385,9 @@ final class Review {
         // The end of a stay from before the track is in dispute, so its gaps cannot come off yet.
         return ReviewVerdict.of(dossier, List.of());
       }
+      if (!isSound && splice.afterMillis() > first) {
+        disputedUntil = Math.max(disputedUntil, splice.afterMillis());
+      }
       rightUntil = Math.min(rightUntil, splice.untilMillis());
       findings.replace(splice.replaced(), joinery.visitsOf(splice));
     }
@@ -398,6 +402,11 @@ final class Review {
     ReviewVerdict verdict =
         conclude(findings, since, until, rightUntil, uncounted, isRunWaiting)
             .withFilter(course.passed());
+    if (disputedUntil >= dossier.fromMillis() && !verdict.leavesUnjudged()) {
+      // No joint lies between the fault and the late positions, so those have changed nothing.
+      long toMillis = Math.min(disputedUntil, rows.getLast().timeMillis());
+      return verdict.leaving(dossier.fromMillis(), toMillis, Unjudged.Cause.CLOCK);
+    }
     return lacksPast && merge != null && findings.movesAnyVisit()
         ? naming(merge.guesses(), settled, until, verdict)
         : verdict;

@@ -8,6 +8,7 @@ import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.record.Dossier.Need;
+import dev.waypost.store.Selection;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -242,7 +243,7 @@ public final class Reviewer {
 
   /// A fault of a live clock can start a review by itself. If the engine has judged every position
   /// in its turn, giving that up leaves nothing unjudged.
-  private static ReviewVerdict naming(ReviewVerdict verdict, Present present) {
+  private ReviewVerdict naming(ReviewVerdict verdict, Present present) throws IOException {
     DeviceStatus status = present.status();
     Unjudged left = verdict.unjudged;
     return left == null
@@ -250,9 +251,33 @@ public final class Reviewer {
             || status == null
             || status.late() > 0
             || verdict.corrections > 0
+            || hasStraggler(left, present)
         ? verdict
         : verdict.namingUpTo(
             Math.max(0, Present.judgedMillis(status)) - Limits.LATE_BACKLOG_MILLIS);
+  }
+
+  /// The engine does not count a position as late if it may be a copy, so only the track tells.
+  private boolean hasStraggler(Unjudged stretch, Present present) throws IOException {
+    Latecomers late = present.dossier().latecomers();
+    if (late.equals(Latecomers.NONE)) {
+      return false;
+    }
+    Selection period =
+        Selection.of(stretch.operator())
+            .withDevice(stretch.device())
+            .between(stretch.fromMillis(), stretch.toMillis() + 1);
+    Selection around =
+        period.between(
+            period.fromMillis() - Review.WARM_UP_MILLIS, period.toMillis() + Review.WARM_UP_MILLIS);
+    try {
+      Window window = Window.read(host.archive(), around, present.leadMillis());
+      var rows = new Redelivery(host.archive(), window, present.nowMillis());
+      return rows.came().stream()
+          .anyMatch(row -> row.isIn(period) && late.mayHave(row) && rows.wasOvertaken(row));
+    } catch (UnreviewableException _) {
+      return true;
+    }
   }
 
   private void logGivenUp(Case device, UnreviewableException cause, long nowMillis) {

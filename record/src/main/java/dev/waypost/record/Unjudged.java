@@ -6,6 +6,8 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Guess;
+import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -13,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A stretch of a device's history that could not be judged, or only by a guess, so that its
-/// operator can be told. A shard keeps those that reviews gave up in about the last day among its
-/// notes, and those of the live engine as [GuessNotes].
+/// operator can be told. A shard keeps those of about the last day as [GuessNotes]. Rules before
+/// version 6 give a note of its own to each that a review gives up.
 ///
 /// @param fromMillis with `toMillis`, by the device's clock
 /// @param cause null if release 0.4.0 gave it up
@@ -51,8 +53,12 @@ public record Unjudged(
   private static final String PREFIX = "unjudged/";
 
   /// Notes it as given up by the entry with this stamp, and forgets those of a day before.
-  void noteIn(NavigableMap<String, byte[]> notes, long stamp) {
+  void noteIn(NavigableMap<String, byte[]> notes, long stamp, Rules rules) {
     notes.subMap(PREFIX, keyAt(stamp / 1000 - Limits.DAY)).clear();
+    if (cause != null && rules.has(Provision.REVIEWS_NAME_BY_DEVICE)) {
+      new GuessNotes(notes).add(this, stamp / 1000);
+      return;
+    }
     var note = new ByteWriter();
     writeTo(note);
     notes.put(keyAt(stamp / 1000) + operator + "\n" + device, note.toByteArray());
