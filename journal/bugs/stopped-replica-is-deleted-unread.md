@@ -6,3 +6,4 @@
 - **Fix:** A stopped replica is read from its files, as one that was set aside is, and does not start meanwhile.
 - **Wrong turns:** I first had each try wait for the next run. Putting the deletion off until a copy is made is worse, since a large shard may need longer than any of those runs lasts.
 - **Test:** `ShardsTest.soDoesOneThatIsDeletedBetweenTwoRuns`. The search for overruled entries in a stopped replica runs in it, but has none to find.
+- **Again:** The [recorded run](../recorded-runs-of-visits.md) of seed 9102 had it twice on starved cores. A read that began while the next run was starting waited for that start, and then refused because the replica was running. It now reads through that run. `RaftGroupTest.aReplicaCanBeReadThoughItIsJustStarting` has the case.

@@ -225,13 +225,19 @@ public final class RaftGroup {
     if (replica != null) {
       replica.loop().replay(replay);
     } else {
-      replayFiles(replay);
+      replayBetweenRuns(replay);
     }
   }
 
-  /// For a replica that is between two runs, as one that no longer votes mostly is.
-  private synchronized void replayFiles(LogViewer replay) throws IOException {
-    if (running != null || closed || folder.isSuspect()) {
+  /// One that no longer votes is mostly between two runs, and the next may just be starting.
+  private synchronized void replayBetweenRuns(LogViewer replay)
+      throws IOException, InterruptedException {
+    Replica started = running;
+    if (started != null) {
+      started.loop().replay(replay);
+      return;
+    }
+    if (closed || folder.isSuspect()) {
       throw new IOException(name + " cannot be read on " + node + " just now");
     }
     folder.emptyIfOverruled();

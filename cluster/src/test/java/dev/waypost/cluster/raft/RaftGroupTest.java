@@ -18,7 +18,9 @@ import dev.waypost.model.DurableFiles;
 import dev.waypost.testing.KnownBug;
 import dev.waypost.testing.Seeds;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.protocol.ClientId;
@@ -86,6 +89,44 @@ class RaftGroupTest {
     group.stop(away);
     assertThat(group.start(away).group().rebuilds()).isZero();
     group.assertComplete(away);
+  }
+
+  @Test
+  void aReplicaCanBeReadThoughItIsJustStarting() throws Exception {
+    group.assertComplete(A, B, C);
+    RaftGroup replica = group.node(A).group();
+    List<ByteBuffer> entries = new ArrayList<>();
+    var viewer =
+        new LogViewer() {
+          @Override
+          public void restore(InputStream checkpoint) {}
+
+          @Override
+          public void apply(ByteBuffer entry) {
+            entries.add(entry);
+          }
+        };
+    var reading =
+        new FutureTask<>(
+            () -> {
+              replica.replay(viewer);
+              return entries;
+            });
+
+    synchronized (replica) {
+      invoke(replica, "stop");
+      Thread reader = Thread.ofPlatform().start(reading);
+      await().until(() -> reader.getState() == Thread.State.BLOCKED);
+      invoke(replica, "tryStart");
+    }
+
+    assertThat(reading.get()).hasSizeGreaterThanOrEqualTo(5);
+  }
+
+  private static void invoke(RaftGroup replica, String name) throws ReflectiveOperationException {
+    Method method = RaftGroup.class.getDeclaredMethod(name);
+    method.setAccessible(true);
+    method.invoke(replica);
   }
 
   @Test
