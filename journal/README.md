@@ -104,6 +104,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Reviews that lack the device's past](reviews-without-the-past.md) | Current |
 | [One test of the saved track says whether its clock is sound](sound-clocks.md) | Current |
 | [What an export must tell `replay`](what-an-export-tells-replay.md) | Current |
+| [Whether a review names all that it gives up](what-reviews-name.md) | Current |
 
 ## Erasure
 
@@ -303,5 +304,6 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [A restore stops when its backup is replaced](bugs/restore-stops-when-backup-is-replaced.md)
 - [Over slow links a large post failed on every try, and was stored again each time](bugs/slow-link-large-post-always-503.md)
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)
+- [Stragglers from before a step back of the clock pass for new positions](bugs/stragglers-from-before-a-step-back-pass-for-new.md)
 - [with no `seq`, two gaps in a row hide a third](bugs/two-gaps-become-the-usual-interval.md)
 - [a very wide or an unnamed gateway holds up other operators' waits](bugs/wide-or-unnamed-gateway-holds-up-others.md)
