@@ -68,7 +68,18 @@ In run Two the returned node lost one shard again after 13 s.
 while three shards moved and two had their run-ups. It then took 5.1 s for its own split's entry, and 12 s for the other's. During the three later splits the new node was serving, and the slowest alert took 4.7 s.
 So the wait for the witness shows no gain either. The new node had the catalog after 70 s, and its first shard after 92. This release had no full collection in any of the three.
 
-Next, run this build beside cfe99a65, and try letting a busy node's moves end before its splits begin.
+Next, try letting a busy node's moves end before its splits begin.
+
+## Did restarts get slower?
+
+They did not. Builds a6e754e8 and d286aea4 took turns at `peak --faults power` at scale 1, on one machine of 32 cores, with seeds 7401 to 7403. All promises held.
+
+| Seconds | a6e754e8 | d286aea4 |
+|---|---|---|
+| The slowest alert after all nodes are killed and started | 22.9, 22.7, 19.7 | 14.3, 14.7, 16.6 |
+| The slowest alert while warming up | 15.7 (on a busy host), 2.2, 2.3 | 1.0, 11.5, 1.9 |
+
+So the 49 and 59 s above come from those slower machines, and the target of 20 s is met on a fast one. The 11.5 s was on a quiet host, and is not traced. `grow` was not compared in this way.
 
 ## What did not shorten a start
 

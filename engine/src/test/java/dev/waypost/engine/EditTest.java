@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Zones that change under a device.
 class EditTest {
@@ -93,6 +95,19 @@ class EditTest {
     trip.stay(IN, 6).record(IN, 8);
     trip.stay(IN, 2).seconds(1).edit(MOVED);
     trip.seconds(40).expect(ENTERED).seconds(20).expect(ENTERED, "exit A 16 r2 zone_edit presumed");
+  }
+
+  /// The shard's own stall is no part of its clock, but is part of the edit's time on the way.
+  @ParameterizedTest
+  @CsvSource({"0, 300, 0", "300, 300, 0", "300, 1500, 0", "300, 9000, 0", "300, 1500, 15"})
+  void anEditThatReachesAStalledShardSweepsWhatWasHeardJustBeforeIt(
+      int daysOld, int stallMillis, int lastJumpMeters) {
+    trip.timeMillis -= Duration.ofDays(daysOld).toMillis();
+    trip.stay(IN, 6).stay(IN.east(lastJumpMeters), 1).pass(Duration.ofMillis(100));
+    trip.zones.edit(trip.wallMillis, List.of(DELETED));
+    trip.wallMillis += stallMillis;
+    trip.send(List.of());
+    trip.seconds(7).expect(ENTERED).seconds(33).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
   }
 
   @Test

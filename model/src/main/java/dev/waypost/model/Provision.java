@@ -221,6 +221,9 @@ public enum Provision {
   /// A late position with no fix starts a review, since its gap is no longer unobserved.
   LATE_POSITIONS_WITH_NO_FIX_ARE_REVIEWED(Rules.V6),
 
+  /// A device that was last heard while an edit was on its way is swept, however old its position.
+  EDITS_REACH_WHAT_OVERTOOK_THEM(Rules.V6),
+
   /// A date reaches a silent device whose clock is slow when that clock shows it.
   DATES_ARE_SWEPT_BY_A_SLOW_CLOCK(Rules.V6),
 

@@ -538,7 +538,7 @@ public final class Sweep {
 
   private void visitRecent(Device device, Order order) {
     if (device.isHeldUp()) {
-      if (device.heardAt() <= order.lastAt) {
+      if (mayPrecede(device, order)) {
         device.set(Device.SWEEP_SOON, true); // Once its last position has been ruled on.
       }
       return;
@@ -555,11 +555,18 @@ public final class Sweep {
       if (device.has(Device.WATCHED)) {
         waits.attend(device); // A late visit may have waited for what is now presumed.
       }
-    } else if (silent
+    } else if (mayPrecede(device, order)
         || (lastMillis >= order.wallMillis - RECENTLY_HEARD_MILLIS && isBehind(left, order))) {
       // Its silence may be a backlog that we refuse, or its last position was on the way.
       device.set(Device.SWEEP_SOON, true);
     }
+  }
+
+  /// Whether the device's last position may have come before the shard had the order's edits. They
+  /// are dated back by their time on the way, for all of which the operator's clock may have stood.
+  private boolean mayPrecede(Device device, Order order) {
+    long wayMillis = world.has(Provision.EDITS_REACH_WHAT_OVERTOOK_THEM) ? LONGEST_WAY_MILLIS : 0;
+    return device.heardAt() <= order.lastAt + wayMillis;
   }
 
   public void writeTo(StateWriter out) {
