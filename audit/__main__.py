@@ -4,6 +4,7 @@ import argparse
 import os
 import shutil
 import signal
+import socket
 import sys
 import tempfile
 import threading
@@ -76,7 +77,8 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
             if options.command == "local":
                 stalls = bool({*options.faults} & {*Faults.OF_DISKS})
                 cuts = stalls or bool({*options.faults} & {*Faults.OF_LINKS})
-                rig = Rig(launcher, options.port or free_port(), options.cpus, cuts, stalls)
+                claim = cleanup.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                rig = Rig(launcher, options.port or free_port(claim), options.cpus, cuts, stalls)
                 nodes = Nodes(rig, folder, recorder)
                 cleanup.callback(nodes.close)
                 admin, webhook = nodes.found(options.nodes), "127.0.0.1:0"

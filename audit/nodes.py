@@ -22,13 +22,15 @@ SHARDS = 5
 PEER_PORT = 2
 
 
-def free_port() -> int:
-    """The first of a block of free ports, below those of the Java tests and of outgoing connections."""
+def free_port(claim: socket.socket) -> int:
+    """The first of a block of free ports, below those of the Java tests and of outgoing connections. A port is also
+    silent while its node is down, so the UDP socket `claim` is bound to the first, which keeps other audits off."""
     while True:
-        first = random.randrange(10_000, 11_000, 100)
+        first = random.randrange(6_100, 7_100, 100)
         try:
             for port in range(first, first + MOST_NODES * PORTS_A_NODE):
                 socket.create_server(("127.0.0.1", port)).close()
+            claim.bind(("127.0.0.1", first))
             return first
         except OSError:
             continue

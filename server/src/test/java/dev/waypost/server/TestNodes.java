@@ -26,11 +26,13 @@ import dev.waypost.server.ingest.Turns;
 import dev.waypost.server.malformed.MalformedList;
 import dev.waypost.server.mqtt.MqttService;
 import dev.waypost.server.tracker.TrackerApi;
+import dev.waypost.testing.ClaimedPorts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelPipeline;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.net.NetSocketInternal;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -186,16 +188,13 @@ public final class TestNodes implements AutoCloseable {
         vertx.deployVerticle(new Listeners(binding, others)).await());
   }
 
-  /// Looks below the ephemeral range, where no outgoing connection can take a port meanwhile. Below
-  /// the ports that `FreePorts` and `TestPeers` give out, whose nodes may be down just now.
+  /// For HTTP, the binary protocol and MQTT.
   private static int freePorts() {
-    for (int attempt = 0; attempt < 100; attempt++) {
-      int port = 11_000 + (int) (Math.random() * 1_990);
-      if (areFree(port)) {
-        return port;
-      }
+    try {
+      return ClaimedPorts.next(3);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    throw new IllegalStateException("found no free ports");
   }
 
   private static boolean areFree(int first) {

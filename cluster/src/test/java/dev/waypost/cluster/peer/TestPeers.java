@@ -1,5 +1,6 @@
 package dev.waypost.cluster.peer;
 
+import dev.waypost.testing.ClaimedPorts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,8 +13,6 @@ import java.util.function.Function;
 
 /// Nodes in one JVM that talk over real loopback connections.
 public final class TestPeers implements AutoCloseable {
-  private static final ClaimedPorts PORTS = new ClaimedPorts();
-
   /// Its own, so that no node of another test can pass for one of these.
   private final PeerTls tls = PeerTls.of(JoinSecret.random());
 
@@ -24,7 +23,7 @@ public final class TestPeers implements AutoCloseable {
 
   /// An address whose peer port is free, and which no other process that asks here will get.
   public static Address freeAddress() throws IOException {
-    return new Address("127.0.0.1", PORTS.next() - 2);
+    return new Address("127.0.0.1", ClaimedPorts.next(1) - 2);
   }
 
   /// Starts the node, or starts it again at a new address.
