@@ -34,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.server.impl.ElectionTimer;
@@ -51,6 +53,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RaftGroupTest {
+  private static final Duration STALL_LIMIT = Duration.ofSeconds(30);
+
   @TempDir Path directory;
   private TestGroup group;
 
@@ -563,9 +567,30 @@ class RaftGroupTest {
                   ClientId.randomId(), replica.self().peerId(), replica.groupId(), 0));
     }
     group.stop(A);
+    long stoppedNanos = System.nanoTime();
+    var limit = new AtomicReference<>(STALL_LIMIT);
 
+    await()
+        .forever()
+        .until(
+            () -> {
+              limit.set(stretchedByStrain(limit.get()));
+              assertThat(Duration.ofNanos(System.nanoTime() - stoppedNanos))
+                  .isLessThan(limit.get());
+              return Stream.of(B, C).anyMatch(id -> group.node(id).group().isLeader());
+            });
     group.write(1, 1);
+    assertThat(Duration.ofNanos(System.nanoTime() - stoppedNanos)).isLessThan(limit.get());
     group.assertComplete(B, C);
+  }
+
+  /// A node whose threads run late bears a stall for longer, as it does every silence.
+  private Duration stretchedByStrain(Duration soFar) {
+    return Stream.of(B, C)
+        .map(id -> group.node(id).group().running())
+        .filter(Objects::nonNull)
+        .map(replica -> replica.timeouts().stretch(STALL_LIMIT))
+        .reduce(soFar, BinaryOperator.maxBy(Duration::compareTo));
   }
 
   @Test
