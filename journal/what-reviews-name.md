@@ -20,7 +20,7 @@ Promise 8 does not cover such clocks, but a wrong trip must be named.
 | A joint that lies beyond the late positions counts as giving up | 8 | 32 | 34 |
 | A step back at either end of a gap is a fault | 5 | 32 | 34 |
 
-The last two steps were counted on the 144 trips that hold their cases, and the whole grid was run again at the end.
+The last two steps were counted on the 128 trips that hold their cases, and the whole grid was run again at the end.
 
 - **The count of late positions misleads.** The engine remembers only its last few small gaps. A straggler for an older one counts as a repeat, although it starts a review. So the track is now asked, but only where a name would otherwise be dropped.
 - **A joint could be moved in silence.** After a fault, a review begins where its visits and the published ones agree. If that lay beyond the late positions, they changed nothing and nothing was named. It now blames the clock, and so the review across faults gets its turn. That made both trips right.
@@ -43,7 +43,7 @@ The price is that stretches within a minute of each other are joined, and so are
 
 ## Options that lost
 
-- Naming every fault of a clock. A live clock's step starts a review by itself, and 230 of the grid's right trips had such a review given up.
+- Naming every fault of a clock. A live clock's step starts a review by itself, and 228 of the grid's right trips had such a review given up.
 - Having the engine count such a straggler as late. It cannot tell one from a repeat without the track.
 
 `GivingUpTest` has each case. Thirteen of its sixteen fail without these changes.

@@ -8,4 +8,4 @@
 - **Cost:** One review for such an erasure, and the visit has no alerts afterwards. If the device has over 2,000 erased visits, that review may come before they are all hidden, and then only a recomputation brings the visit back.
 - **Test:** `ErasureNotesTest.aVisitThatACorrectionHadTakenOutOfThePeriodComesBack` and `underANewEpisodeAlsoIfAReviewHadFoundIt`, which fail without the fix.
 
-One kind is still open. In 1 of 59 simulated runs with other itineraries, the late positions came just before the erasure, and the review that followed did not add the visit. With a retention of 2,000 s in place of 200 s it did. The guess is that a review which lacks the device's past finds the visit in its control run too, and so lets the record stand without it. No fix has been tried, and no test shows it.
+One kind stayed open for a release. In 1 of 59 simulated runs with other itineraries, the late positions came just before the erasure, and the review that followed did not add the visit. It lacked the device's past, found the visit in its control run too, and so let the record stand without it. [Such a visit is now taken from the run](erasure-changes-later-filtered-visits.md), as `ErasureTwinTest.aVisitThatWasCorrectedOutOfThePeriodComesBack` shows.

@@ -76,3 +76,11 @@ With the whole stay in its window, the next review repairs such an error. Withou
 
 With the first two fixes, 2 of trucks 0 to 599 were wrong, and those gave the other two. With all four none is. Nor is any of the fresh trucks 600 to 899.
 Saving the count with each state of the filter would replace the subtraction, and has not been tried. The two estimates on a cut track that were only read are unchanged.
+
+## The last two estimates
+
+One of those was reproduced at last. A stay's start had expired, a backlog came in 40 entries, and one position after it was overtaken and yet in time. The review took that one for late, and the stay got 990 s for 1,010.
+The dossier keeps the times of 32 entries, so the review cannot tell. It now names the late positions' stretch if it has had to make up a count, and some position that it takes for late came within the longest wait. `AwkwardCorrectionTest.orItIsNamedIfTheReviewCannotTellWhichPositionsCameLate` has the case.
+
+It also names a count that it makes up in a later part of a long review, since more positions may have come between the parts. Nobody has shown a wrong one there, so that name is mostly needless. It takes a stay that is longer than the retention or has a fault of its clock.
+Joining the nearest of a dossier's times, in place of dropping them all, would make the first case right. That changes what replicas store, and would still be a guess beyond 32 gaps, so it was not built.

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// Gives the visits of a review's [Splice]s their unobserved time from beyond its window.
 ///
@@ -35,6 +36,7 @@ final class Joinery {
   private final Uncorrected uncorrected;
   private final Map<Set<Long>, Earlier> uncorrectedRuns = new HashMap<>();
   private final Map<Set<Long>, UnobservedTime> uncorrectedTimes = new HashMap<>();
+  private Unjudged.@Nullable Cause doubt;
 
   Joinery(
       Archive archive,
@@ -57,6 +59,11 @@ final class Joinery {
       visits.add(Splice.joined(graft.start(), graft.end(), millis));
     }
     return visits;
+  }
+
+  /// Why any time has had to be made up. That is right only if it is known which positions are late.
+  Unjudged.@Nullable Cause doubt() {
+    return doubt;
   }
 
   private long outside(Graft graft, Splice splice) throws IOException, UnreviewableException {
@@ -146,6 +153,7 @@ final class Joinery {
   /// Adds to an unsure count what the track misses. That is how much more the visit was published
   /// with than the track gives for the positions that it had then.
   private long madeUp(Count count, Visit published) throws IOException, UnreviewableException {
+    doubt = count.doubt();
     Count then =
         uncorrectedTimes
             .computeIfAbsent(dossier.countedIn(published), this::uncorrectedTime)

@@ -407,9 +407,21 @@ final class Review {
       long toMillis = Math.min(disputedUntil, rows.getLast().timeMillis());
       return verdict.leaving(dossier.fromMillis(), toMillis, Unjudged.Cause.CLOCK);
     }
-    return lacksPast && merge != null && findings.movesAnyVisit()
-        ? naming(merge.guesses(), settled, until, verdict)
+    if (lacksPast && merge != null && findings.movesAnyVisit()) {
+      verdict = naming(merge.guesses(), settled, until, verdict);
+    }
+    Unjudged.Cause doubt = joinery.doubt();
+    return doubt != null && !verdict.leavesUnjudged() && guessesWhatCameLate()
+        ? verdict.leaving(dossier.fromMillis(), dossier.toMillis(), doubt)
         : verdict;
+  }
+
+  /// More may have come between the parts of a review. And a dossier that has too many late
+  /// positions for their times takes every overtaken one for late.
+  private boolean guessesWhatCameLate() {
+    Latecomers late = dossier.latecomers();
+    return late.equals(Latecomers.IN_PART)
+        || (late.isVague() && track.mayHaveAwaited(dossier::cameLate));
   }
 
   /// A stay that began before the track has its filled gaps taken off what was published. An engine

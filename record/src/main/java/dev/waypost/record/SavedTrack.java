@@ -154,6 +154,15 @@ record SavedTrack(
         countBefore(millis) < rows.size() && ends.contains(bounds.get(countBefore(millis)));
   }
 
+  /// Whether any of the `suspects` was overtaken, but so briefly that it may have come in time.
+  boolean mayHaveAwaited(Predicate<SavedRow> suspects) {
+    List<SavedRow> bounds = firstArrivals();
+    return IntStream.range(0, rows.size())
+        .filter(i -> !rows.get(i).equals(bounds.get(i)) && suspects.test(rows.get(i)))
+        .mapToLong(i -> rows.get(i).arrivalMillis() - bounds.get(i).arrivalMillis())
+        .anyMatch(millis -> millis <= Limits.LONGEST_WAIT_MILLIS);
+  }
+
   /// In how many places a track that has only some of these rows lacks any.
   long gapsIn(SavedTrack thinner) {
     Set<Integer> kept = thinner.rows.stream().map(SavedRow::number).collect(toSet());

@@ -12,12 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// Counts the time in which a device was not heard, by having an engine follow its saved track. The
 /// track may be longer than a [Window] holds.
 final class UnobservedTime {
-  /// @param isSure false if retention has dropped some of the period, or a clock fault lies in it
-  record Count(long millis, boolean isSure) {}
+  /// @param doubt says if retention has dropped some of the period, or a clock fault lies in it
+  record Count(long millis, Unjudged.@Nullable Cause doubt) {
+    boolean isSure() {
+      return doubt == null;
+    }
+  }
 
   /// In so long the engine learns the device's usual interval.
   private static final long WARM_UP_MILLIS = 4 * HOUR;
@@ -51,7 +56,7 @@ final class UnobservedTime {
     List<Long> period = List.of(fromMillis, toMillis);
     Count count = known.get(period);
     if (count == null) {
-      count = toMillis <= fromMillis ? new Count(0, true) : count(fromMillis, toMillis);
+      count = toMillis <= fromMillis ? new Count(0, null) : count(fromMillis, toMillis);
       known.put(period, count);
     }
     return count;
@@ -62,7 +67,7 @@ final class UnobservedTime {
     Visit visit = graft.visit();
     Count head = signed(graft.start().enteredAtMillis(), visit.enteredAtMillis());
     Count tail = signed(Joinery.lastMillis(visit), Joinery.lastMillis(graft.end()));
-    return head.isSure && tail.isSure
+    return head.isSure() && tail.isSure()
         ? OptionalLong.of(Math.max(0, head.millis + visit.unobservedMillis() + tail.millis))
         : OptionalLong.empty();
   }
@@ -70,14 +75,14 @@ final class UnobservedTime {
   /// What a published visit has once it ends as another does, if the difference can be counted.
   OptionalLong withEndOf(Visit published, Visit other) throws IOException, UnreviewableException {
     Count tail = signed(Joinery.lastMillis(published), Joinery.lastMillis(other));
-    return tail.isSure
+    return tail.isSure()
         ? OptionalLong.of(Math.max(0, published.unobservedMillis() + tail.millis))
         : OptionalLong.empty();
   }
 
   private Count signed(long fromMillis, long toMillis) throws IOException, UnreviewableException {
     Count count = between(Math.min(fromMillis, toMillis), Math.max(fromMillis, toMillis));
-    return fromMillis <= toMillis ? count : new Count(-count.millis, count.isSure);
+    return fromMillis <= toMillis ? count : new Count(-count.millis, count.doubt);
   }
 
   /// An edit can begin or end a stay between two positions. It then has its part of that step.
@@ -89,7 +94,7 @@ final class UnobservedTime {
       millis = Math.max(0, all.millis - follow(fromMillis, firstMillis).millis);
       millis += partOfStep(all.lastMillis, toMillis);
     }
-    return new Count(millis + partOfStep(fromMillis, firstMillis), all.isSure);
+    return new Count(millis + partOfStep(fromMillis, firstMillis), all.doubt);
   }
 
   /// For a period within which no position lies.
@@ -160,7 +165,7 @@ final class UnobservedTime {
     long millis;
     int warmUpRows;
     boolean isFromOldest;
-    boolean isSure = true;
+    Unjudged.@Nullable Cause doubt;
 
     Pass(long fromMillis) {
       this.fromMillis = fromMillis;
@@ -172,8 +177,11 @@ final class UnobservedTime {
       isFromOldest |= window.isLongest();
       boolean isSound =
           SoundStretches.of(archive, window, null).getLast().soundFromMillis() < fromMillis;
-      isSure &=
-          isSound && window.period().fromMillis() <= Math.max(period.fromMillis(), fromMillis);
+      if (window.period().fromMillis() > Math.max(period.fromMillis(), fromMillis)) {
+        doubt = Unjudged.Cause.NOT_KEPT;
+      } else if (!isSound) {
+        doubt = Unjudged.Cause.CLOCK;
+      }
       if (!isSound && window.positions(true).isEmpty()) {
         // Sorted by a wrong clock, the track would have holes that it never had.
         new Redelivery(archive, window, Long.MAX_VALUE)

@@ -162,6 +162,7 @@ class AwkwardCorrectionTest {
     stayUntilAnOutageHasExpired();
     fillTwoGaps();
     assertThat(shard.visits()).map(Visit::unobservedMillis).containsExactly(1_010_000L);
+    assertThat(Unjudged.since(shard.record.notes, OPERATOR, 0)).isEmpty();
   }
 
   @Test
@@ -172,6 +173,31 @@ class AwkwardCorrectionTest {
     send(live).settle();
     send(backlog).settle();
     assertThat(shard.visits()).map(Visit::unobservedMillis).containsExactly(1_320_000L);
+  }
+
+  /// Amid a backlog of many entries, one position is overtaken and yet in time, and one is late.
+  @Test
+  void orItIsNamedIfTheReviewCannotTellWhichPositionsCameLate() throws IOException {
+    stayUntilAnOutageHasExpired();
+    stay(backlog, IN, 70_400);
+    stay(live, IN, 72_000);
+    send(live);
+    shard.reviewing = false;
+    for (Position row : backlog) {
+      shard.deliver(List.of(new Delivery(row, shard.nowMillis() + 10)));
+    }
+    stay(live, IN, 72_100);
+    List<Delivery> next = new ArrayList<>(Delivery.timely(live));
+    next.set(1, new Delivery(live.get(1), next.get(2).millis() + 1_000));
+    next.set(4, new Delivery(live.get(4), next.getLast().millis() + 1_000));
+    live.clear();
+    stay(live, OUT, 72_500);
+    shard.deliver(next).reviewing = true;
+    send(live).settle();
+    assertThat(Unjudged.since(shard.record.notes, OPERATOR, 0))
+        .singleElement()
+        .matches(named -> named.cause() == Unjudged.Cause.NOT_KEPT)
+        .matches(named -> second(named.fromMillis()) <= 70_000 && second(named.toMillis()) > 72_010);
   }
 
   @Test
