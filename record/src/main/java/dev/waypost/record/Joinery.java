@@ -61,7 +61,8 @@ final class Joinery {
     return visits;
   }
 
-  /// Why any time has had to be made up. That is right only if it is known which positions are late.
+  /// Why any time has had to be made up. That is right only if it is known which positions are
+  /// late.
   Unjudged.@Nullable Cause doubt() {
     return doubt;
   }

@@ -197,7 +197,8 @@ class AwkwardCorrectionTest {
     assertThat(Unjudged.since(shard.record.notes, OPERATOR, 0))
         .singleElement()
         .matches(named -> named.cause() == Unjudged.Cause.NOT_KEPT)
-        .matches(named -> second(named.fromMillis()) <= 70_000 && second(named.toMillis()) > 72_010);
+        .matches(
+            named -> second(named.fromMillis()) <= 70_000 && second(named.toMillis()) > 72_010);
   }
 
   @Test
