@@ -271,6 +271,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Running the manual](running-the-manual.md) | Current |
 | [The finders' scripts before release 0.5.0](scripts-before-0.5.0.md) | A record of runs |
 | [A second reading of the fixes of 0.6.0](second-reading-of-the-fixes.md) | A record of runs |
+| [Tests on a busy host](tests-on-a-busy-host.md) | Current |
 | [Tests that got weaker](weakened-tests.md) | Current |
 | [What each of the project's tests covers](what-the-tests-cover.md) | Current |
 

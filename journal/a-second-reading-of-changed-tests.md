@@ -124,3 +124,23 @@ No race was found in `SharedSenderTest`, `PostLinesTest`, `LaneStartsTest`, `Cho
 Three of those were then mended. `ShortWayTest` compares the replicas on a fixed seed and on a new one, and holds only the fixed one to its floors. `WebhookRequestsTest` fills a small pool again.
 `PlannerTest` bounds the moves from six shards up to 100 nodes, and has a slow machine shed one of two. With two shards a node, a machine whose cores are full may need a second round of 12 s to do so.
 `ReferenceModel.endAlone` later took the engine's new rule for a late visit with no shown end. It is worked out from the model's own alerts, and the same test also compares with the track in time, so it is as strict.
+
+## The changes that had had no second reader
+
+A model that wrote none of them read these at d286aea4.
+
+| Test | Verdict |
+|---|---|
+| `ShortWayTest` | As strict. The replicas are compared on two seeds where they were on one. Its floors only show that the comparison is not empty, which one seed does |
+| `WebhookRequestsTest` | As strict. Its pool has 64 lines and 65 requests hang, as before the pools grew |
+| `PlannerTest` | As strict. With four shards a node the slow machine has exactly its old loads, and the other cases are new. Growth from six shards to 1,000 nodes is still untested |
+| `VanShard` | As strict. `Thrift.NONE` is the old `false`, and its hand-offs went with `--rest` |
+| `Archivist` | Stricter. It lengthened the retention of `TogetherIT` during faults, and is gone |
+| `.ci` | It has not changed since a6e754e8. Each stage of 0.5.0 is a job with the same counts, seeds and rounds, less `--rest`. `upgrading` follows the last release's rules, and a class that runs no test now fails the run |
+
+The same reader met two requests from above, so these have been read by nobody else.
+
+| Test | Now |
+|---|---|
+| `ArchivingTest` | A new case pages through objects of the older rules, whose first visit is removed in the last. It fails if such objects are taken to correct nothing |
+| `ErasureIT` | It copies each shard's save before the erasures, and requires that the copies hold every device that is to be erased |

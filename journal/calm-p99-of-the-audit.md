@@ -43,3 +43,24 @@ Linux shares cores between sessions first, if `sched_autogroup_enabled` is set. 
 | Give the audit cores and a disk of its own | Chosen for CI. Promise 5 is for a healthy cluster |
 
 Two other checks could fail on a slow machine: [a look-up](bugs/look-up-is-an-unnamed-wait.md) and [a lengthened wait](bugs/audit-forbids-a-documented-delay.md). The audit's last lines now name each broken check.
+
+## Whether the check can be binding in 0.6.0
+
+Two whole runs of CI had given 3.94 and 3.53 s. These runs had the job's command and seed, and were ended after their calm seconds. They had six cores to themselves, where CI gives eight, while the machine's other cores were busy.
+
+| Time that the host took | Slowest of the first saves | Median of later saves | Calm p99 |
+|---|---|---|---|
+| 3% | 0.57 s | 0.16 s | 3.75 s |
+| 6% | 0.49 s | 0.18 s | 3.59 s |
+| 10% | 0.60 s | 0.18 s | 3.90 s |
+| 11% | 0.54 s | 0.18 s | 3.77 s |
+| 18% | 0.73 s | 0.28 s | 4.66 s |
+| 26% | 0.66 s | 0.38 s | 5.11 s |
+| 31% | 0.81 s | 0.38 s | 4.87 s |
+| 34% | 0.85 s | 0.36 s | 5.48 s |
+| 18% and 30%, with the optimising compiler on | 1.06 and 0.89 s | 0.44 and 0.61 s | 6.39 and 6.48 s |
+
+A tenth of the 917 alerts wait 3.2 s by rule, so the p99 is always one of those. On a quiet host one cold save and a read make up the rest. Once saves take over 0.5 s they count as our delay, and lengthen the wait as well.
+So the figure follows the CPU that cold nodes get, and no single stall is left to remove. The host has taken 47% during CI, so the check is still not binding.
+
+Warming the cluster first would pass, but would be an easier test. A check that binds only while the host takes under a tenth was not built, since four samples are too few to set that bound.

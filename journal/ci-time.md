@@ -131,3 +131,8 @@ The first took 32 minutes and 637 of CPU, beside other work. The second had the 
 | `stacked` | 634 | 1,705 | |
 
 For the first five minutes only five jobs run, because three of them keep 20 cores to themselves and use about half. Fifty short jobs then fit in the last seven minutes.
+
+### At the release of 0.6.0
+
+A whole run took 26.0 minutes and 588 of CPU, which is 18.4 minutes on 32 cores that never idle. Its last job was `TimelyIT`, which waits for six empty cores. `StoredDataIT` took 456 s where it declares 200, and ended 8 s before that.
+Starting it earlier would gain nothing while `TimelyIT` comes last, so the order was left as it is.
