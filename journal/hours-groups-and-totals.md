@@ -70,6 +70,7 @@ An operator that uploads a month's file once a month, with job zones and a reten
 `NamedRevisions` goes by when the named revision ended, and not by the visit's time. So an old recording among zones that are still in force holds nothing back.
 A visit holds the horizon only if it was logged within twice the retention and the backlog of that end. One that is later still is a backlog from before the horizon, which meets whatever is kept.
 The bound was first once that time, but a recomputation can add a visit at the very edge of what is kept, and that edge moves with the segments.
+Such a visit is kept for one more retention, so the horizon can trail by three times the retention and twice the backlog. That was checked against the manual by reading. The ages apply to positions and alerts, which do not wait for a compaction. An operator's erasure has a compaction of its own, which does not ask how far retention may go. Only the page on retention said too little.
 A visit that is logged while a compaction is under way is not waited for. If it needs what is being dropped, it is older than the retention and the backlog together.
 `TogetherIT` passed once with every visit required to have its hours.
 The filters know only exits, so an enter or a linger counts if it shares a chunk of 32 records with an old exit, or is not in a segment yet.
