@@ -33,6 +33,7 @@ class CompactionLeadTest implements CompactionLead.Cluster {
   private long nowMillis = 1_000;
   private long neededFromMillis;
   private long undecidedFromMillis = Long.MAX_VALUE;
+  private List<Integer> erased = List.of();
   private Standing other = new Standing(0, null, Long.MAX_VALUE);
 
   @BeforeEach
@@ -62,6 +63,14 @@ class CompactionLeadTest implements CompactionLead.Cluster {
 
     undecidedFromMillis = neededFromMillis - 4;
     assertThat(step().next().timeMillis()).isEqualTo(undecidedFromMillis);
+  }
+
+  @Test
+  void aHorizonThatIsHeldBackDelaysNoErasure() throws IOException {
+    undecidedFromMillis = 1_001;
+    erased = List.of(catalog.current().catalog().revisions().find("acme", "first9"));
+
+    assertThat(step().next().erased()).isEqualTo(erased);
   }
 
   @Test
@@ -156,7 +165,7 @@ class CompactionLeadTest implements CompactionLead.Cluster {
 
   @Override
   public List<Integer> erasedRevisions(ZoneCatalog zones) {
-    return List.of();
+    return erased;
   }
 
   @Override
