@@ -11,6 +11,7 @@ import java.util.zip.*;
 
 /// For a Duel: a round of one shard's history on its owner and its standby, with caches that the
 /// engine has emptied: FILE-OF-ShardEntries FOLDER OPERATORS-HELD-UP. One row in 30 raises an alert.
+/// -Dshards is as for ShardEntries. The operators are held up for -Dheld.entries, in -Dheld.kinds ways.
 public class RoundCost {
   static final List<byte[]> entries = new ArrayList<>(), groups = new ArrayList<>();
   static final List<Position> asked = new ArrayList<>();
@@ -53,7 +54,8 @@ public class RoundCost {
   }
 
   static ShardHistory open(String folder) throws IOException {
-    var slots = new SlotRange(SlotRange.SLOTS * 3 / 12, SlotRange.SLOTS * 4 / 12 + 1);
+    int shards = Integer.getInteger("shards", 12);
+    var slots = new SlotRange(SlotRange.SLOTS * (shards / 4) / shards, SlotRange.SLOTS * (shards / 4 + 1) / shards + 1);
     return ShardHistory.open(new SegmentFolder(Files.createTempDirectory(Files.createDirectories(Path.of(folder)), "")), slots, Manifest.empty(slots), Runnable::run);
   }
 
@@ -62,7 +64,7 @@ public class RoundCost {
     for (int i = 0; i < entries.size(); i++) {
       long stamp = (START + 60_000L * round + 200 * i + 200) * 1000 + i * 7919 % 30_000;
       Map<String, Hindrance> held = new HashMap<>(Map.of(Hindrance.EVERYONE, new Hindrance(1000 + i / 100 * 50, 0, false)));
-      for (int operator = 0; operator < heldUp && i < 100; operator++) held.put("op" + operator, new Hindrance(100 * round + i, 0, false));
+      for (int operator = 0; operator < heldUp && i < Integer.getInteger("held.entries", 100); operator++) held.put("op" + operator, new Hindrance(100 * round + i + 1 + operator % Integer.getInteger("held.kinds", 1), 0, false));
       var context = new ShardHistory.Context(77, 0, List.of(), List.of(), held);
       new RowUnpacker().unpack(new ByteReader(entries.get(i), 0, entries.get(i).length - 16), batch);
       for (int k = 0; k < OTHER.length; k += 8) OTHER[k]++;

@@ -15,6 +15,9 @@ import java.util.function.Predicate;
 final class BinSorter {
   private static final int DEVICE_BITS = 31;
 
+  private static final int ROWS_READ_AHEAD = 128;
+  private static final int UNWANTED = -1;
+
   /// Keeps anyone from choosing ids that share a slot.
   private static final long SALT = new SecureRandom().nextLong();
 
@@ -25,12 +28,12 @@ final class BinSorter {
   private final HindranceLog.Reader hindrances;
   private final LongArrayList extents = new LongArrayList();
 
-  /// For the rows in order of arrival: the number of the device's next row or 0, and the address.
+  /// For the rows in order of arrival: the number of the device, and the address.
   private long[] rows = new long[16];
 
   private int rowCount;
 
-  /// For the devices in order of arrival: the numbers of the first row and the last.
+  /// For the devices in order of arrival: the address of the first row, and how many there are.
   private long[] devices = new long[8];
 
   private int deviceCount;
@@ -40,6 +43,15 @@ final class BinSorter {
 
   /// A rank and a device's number.
   private long[] order = new long[0];
+
+  /// The addresses of the rows, track by track in that order.
+  private int[] lined = new int[0];
+
+  /// By device, where its rows end in [#lined].
+  private int[] ends = new int[0];
+
+  /// Keeps early reads from being optimised away.
+  long readSum;
 
   /// By length, the array that such keys are read into.
   private final byte[][] keys = new byte[LongKeys.LEAST_BYTES][];
@@ -94,18 +106,14 @@ final class BinSorter {
     if (rowCount == rows.length || deviceCount == devices.length) {
       grow();
     }
-    int row = rowCount++;
-    rows[row] = address;
     int slot = slotOf(words, offset(address) + HeadRow.KEY);
     if (slots[slot] == 0) {
       slots[slot] = Halves.pair(deviceCount, address);
-      devices[deviceCount++] = Halves.pair(row, row);
-    } else {
-      int device = Halves.high(slots[slot]);
-      long ends = devices[device];
-      rows[Halves.low(ends)] |= (long) row << Integer.SIZE;
-      devices[device] = Halves.pair(Halves.high(ends), row);
+      devices[deviceCount++] = Halves.pair(address, 0);
     }
+    int device = Halves.high(slots[slot]);
+    devices[device]++;
+    rows[rowCount++] = Halves.pair(device, address);
   }
 
   /// That of the key's device, or the free one that it would have.
@@ -144,7 +152,7 @@ final class BinSorter {
   }
 
   private int firstAddressOf(int device) {
-    return Halves.low(rows[Halves.high(devices[device])]);
+    return Halves.high(devices[device]);
   }
 
   /// Of those that were taken up.
@@ -190,24 +198,66 @@ final class BinSorter {
       }
     }
     Arrays.sort(order, 0, count);
-    for (int i = 0; i < count; i++) {
-      if (!visitor.visit(code((int) order[i] & Integer.MAX_VALUE, order[i] >>> DEVICE_BITS))) {
+    int linedRows = lineUp(count);
+    for (int i = 0, from = 0, read = 0; i < count; i++) {
+      int device = deviceAt(i);
+      if (read < ends[device]) {
+        read = readAhead(read, Math.min(linedRows, ends[device] + ROWS_READ_AHEAD));
+      }
+      if (!visitor.visit(code(device, order[i] >>> DEVICE_BITS, from))) {
         return false;
       }
+      from = ends[device];
     }
     return true;
   }
 
-  private CodedTrack code(int device, long rank) {
+  private int deviceAt(int placeInOrder) {
+    return (int) order[placeInOrder] & Integer.MAX_VALUE;
+  }
+
+  /// Fills [#lined] and [#ends] for the first devices of the [#order], and returns how many rows
+  /// they have.
+  private int lineUp(int count) {
+    if (lined.length < rowCount || ends.length < deviceCount) {
+      lined = new int[rows.length];
+      ends = new int[devices.length];
+    }
+    Arrays.fill(ends, 0, deviceCount, UNWANTED);
+    int total = 0;
+    for (int i = 0; i < count; i++) {
+      ends[deviceAt(i)] = total;
+      total += Halves.low(devices[deviceAt(i)]);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      int device = Halves.high(rows[row]);
+      if (ends[device] != UNWANTED) {
+        lined[ends[device]++] = Halves.low(rows[row]);
+      }
+    }
+    return total;
+  }
+
+  /// A busy shard's bin does not stay in a core's own cache. In so short a loop the waits for its
+  /// rows overlap, which they cannot while they are coded. Returns `to`.
+  private int readAhead(int from, int to) {
+    long[][] blocks = log.blocks;
+    long read = 0;
+    for (int i = from; i < to; i++) {
+      long[] words = block(blocks, lined[i]);
+      read += words[offset(lined[i])] + words[offset(lined[i]) + HeadRow.KEY];
+    }
+    readSum += read;
+    return to;
+  }
+
+  private CodedTrack code(int device, long rank, int from) {
     byte[] key = keyOf(device);
     HindranceLog.Changes own = hindrances.of(key);
     codec.begin();
-    int row = Halves.high(devices[device]);
-    do {
-      int address = Halves.low(rows[row]);
-      row = Halves.high(rows[row]);
-      HeadRow.code(block(log.blocks, address), offset(address), log.logged, own, codec);
-    } while (row != 0);
+    for (int i = from; i < ends[device]; i++) {
+      HeadRow.code(block(log.blocks, lined[i]), offset(lined[i]), log.logged, own, codec);
+    }
     return codec.finish(rank, key);
   }
 }

@@ -111,21 +111,27 @@ final class HindranceLog {
     return ofEveryone;
   }
 
-  private synchronized Changes of(String operator) {
+  private synchronized Changes of(String operator, Map<LongArrayList, Changes> known) {
     LongArrayList own = changes.get(operator);
-    return own == null ? Changes.NONE : new Changes(own);
+    return own == null
+        ? Changes.NONE
+        : known.computeIfAbsent(LongArrayList.wrap(own.elements(), own.size()), Changes::new);
   }
 
   /// For one thread, and the batches that had been added when it was made.
   final class Reader {
     private final Long2ObjectMap<Changes> byOperator = new Long2ObjectOpenHashMap<>(0);
 
+    /// The thousands of operators of a wide gateway are held up alike. If each had its own, each
+    /// device would wait for memory three times.
+    private final Map<LongArrayList, Changes> known = new HashMap<>();
+
     /// What the operator of the device with this key had besides everyone's.
     Changes of(byte[] key) {
       long code = DeviceKey.operatorCode(key, 0);
       Changes own = byOperator.get(code);
       if (own == null) {
-        own = HindranceLog.this.of(DeviceKey.operator(key, 0));
+        own = HindranceLog.this.of(DeviceKey.operator(key, 0), known);
         byOperator.put(code, own);
       }
       return own;

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,5 +37,25 @@ class HindranceLogTest {
                   .mapToObj(log.new Reader().of(DeviceKey.of("acme", "van"))::at))
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void operatorsShareTheirChangesOnlyIfAllAreAlike() {
+    var log = new HindranceLog();
+    Hindrance first = Hindrance.of(5, 0);
+    Hindrance second = Hindrance.of(9, 0);
+    log.add(0, Map.of("a", first, "b", first, "c", first, "d", first));
+    log.add(1, Map.of("a", second, "b", second));
+    log.add(2, Map.of("c", second));
+    HindranceLog.Reader reader = log.new Reader();
+    List<HindranceLog.Changes> all =
+        Stream.of("a", "b", "c", "d").map(name -> reader.of(DeviceKey.of(name, "van"))).toList();
+
+    // This is for a batch that the reader does not have.
+    log.add(3, Map.of("a", Hindrance.NONE));
+
+    assertThat(all.get(1)).isSameAs(all.get(0));
+    assertThat(all).extracting(own -> own.at(1)).containsExactly(second, second, first, first);
+    assertThat(all).extracting(own -> own.at(2)).containsExactly(second, second, second, first);
   }
 }
