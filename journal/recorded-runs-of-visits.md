@@ -39,11 +39,34 @@ These had six cores of their own. The checker still passes `--rest`, so a wrappe
 | 7104 | With the fix for 7102 | 3 | Yes | One stay named as going on |
 
 In 7104 a job began at 91.9 s. The device's published exit was at 90.9 s, and applying later moved it to 92.9 s, as the late positions widened its margin. So the stay that would change was indeed going on.
-The checker's model has no exit margins, and had the device outside in both. That looks like a false alarm, which nobody else has confirmed, and the checker is unchanged.
-So no one build has yet held on three seeds. Seeds 7102 and 7104 ended before any compaction, and 7101 had one. Whether the horizon's wait for late visits or the many faults put those off was not looked into.
+The checker's model has no exit margins, and had the device outside in both. That was a false alarm, as the next part shows.
+Seeds 7102 and 7104 ended before any compaction, and 7101 had one. Whether the horizon's wait for late visits or the many faults put those off was not looked into.
 
-The preview of 301 changes on 0.5.0 is still unexplained. A second reading of how that release gathers tracks and adds up shards' counts found no way to count a device twice.
 The six scripts of wrong visits and the ten of wrong alerts were right on 7a82fd73.
+
+## Before the release
+
+No seed was run twice. Every verdict is that of the unchanged checks. Builds and tests shared the six cores of the runs up to 9106, so a cluster took up to 62 s to be healthy after a fault. The later runs had theirs alone.
+
+| Seed | Code | Nodes | Retention | Failed checks |
+|---|---|---|---|---|
+| 9101 | d286aea4 | 3 | Yes | **None** |
+| 9102 | d286aea4 | 5 | Yes | Four visits of three devices kept their `unobserved_s`. A silence in calm raised no `silent`. Two replicas were deleted unread |
+| 9103 | d286aea4 | 3 | No | **None**. `replay` agreed for all 120 devices |
+| 9104 | d286aea4 | 3 | Yes | One stay named as going on |
+| 9105 | d286aea4 | 5 | Yes | A silence in calm raised no `silent` |
+| 9121 | 40bcc2e5 | 1 | No | **None**. It had no faults, and only 400 noisy devices that are recomputed, in the hope of a case like 7104 |
+| 9106 | 40bcc2e5 | 3 | Yes | **None** |
+
+| Sign | Cause | Outcome |
+|---|---|---|
+| Replicas deleted unread, in 9102 | [Each was just starting](bugs/stopped-replica-is-deleted-unread.md) | Fixed |
+| `unobserved_s` kept, in 9102 | Two outages in a row kept those backlogs out until they were 140 to 160 s old, of a retention of 200 s. The one correction that followed came 56 s later, by when retention had reached their gaps. Nodes logged reviews that they gave up for retention | Promise 8 excludes that. The record does not show whether just these stretches were named, so the load now saves the names |
+| No `silent`, in 9102 and 9105 | The silences lasted 14 and 15 s, with a limit of 10. Saves slowed from 0.2 to 0.7 s in 9105, and took up to 1.2 s in 9102. Once waits have stood for a second in all, a device gets its interval and 10 s more. That is what was guessed for 5707 | Open. The engine sees only that its clock stood, so telling slow saves from a short failover needs a new mark in the log. A false `silent` would be worse |
+| A stay named as going on, in 9104 | It was. The job began at 78.5 s, the backlog came at 83.2 s, applying began at 83.6 s, and the engine ended the stay at 85.8 s. Since 0.6.0 an applied job names what applying left, and the checker still goes by the job's start | The checker's fault |
+| The same, in 7104 | The checker takes a device to be outside once it is beyond the edge. In 9121, late positions moved 46 of 1,437 exits later, by 1 to 28 s, with the device beyond the edge throughout, and `replay` of the ordered tracks agreed with every visit. A job that begins in such seconds rightly names the stay, and the checker must object | The checker's fault. That run's record is gone, and no job of these runs fell into such seconds |
+
+[A patch](experiments/checker-of-visits-0.6.0.patch) has the checker take the truth of noisy devices from `replay`, and judge an applied job's names by the moments at which it was applied. With it 9104 holds. Nobody else has read it.
 
 ## What they found
 
@@ -68,12 +91,12 @@ The six scripts of wrong visits and the ten of wrong alerts were right on 7a82fd
 
 Each failure of 6311 and 6313 was played again in seconds, by giving one device's posts and jobs from the record to a `LoneShard` at their recorded moments. That also showed a second wrong exit of the first kind, and a needless guess, which the cluster had happened to miss.
 
-## What was seen once on 0.5.0, and not again
+## What was seen once on 0.5.0
 
 The records of these three were not kept, so none has a proven cause.
 
 | Sign | What was tried | Likeliest cause |
 |---|---|---|
-| A silence in calm raised no `silent` | The same seed on 0.5.0 did not show it | Once waits have stood for 1 s, a device gets its interval and 10 s more. That second is a sum since the last position, so four delays of 0.3 s hide a silence of 14 s, as `VigilTest` shows. Saves in that run took up to 1.2 s. The later runs say nothing, as those that were looked at had no silence in calm |
+| A silence in calm raised no `silent` | The same seed on 0.5.0 did not show it. Seeds 9102 and 9105 did | Once waits have stood for 1 s, a device gets its interval and 10 s more. That second is a sum since the last position, so four delays of 0.3 s hide a silence of 14 s, as `VigilTest` shows. Saves in that run took up to 1.2 s. |
 | A device counted as waiting, and showed no wait | A check after every tick, through the engine's tests, found no such device but a retired one during its look-up | 0.5.0 counted a device twice if it also awaited a review. A review alone counts too, and shows on no page |
-| A preview counted 301 changes for 300 vans | 42 previews of 300 vans on 0.5.0, a third of them while the vans drove off, gave at most 300 of each kind. No path counts a device twice | Unknown |
+| A preview counted 301 changes for 300 vans | 42 previews of 300 vans on 0.5.0, a third of them while the vans drove off, gave at most 300 of each kind. So did 148 more on 0.5.0, and 134 on d286aea4 gave exactly 300. In each of those the counts equalled the list, and no van had two changes of a kind. Three readings found no path that counts a device twice | Unknown. The counts are of visits, so one van with a second visit would explain it |
