@@ -220,6 +220,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [A shard's watch brings the alerts with it, and readers ask a few at a time](pushing-alerts.md) | Current |
 | [Reading senders at the owners' turn](reading-on-the-turn.md) | Current |
 | [Passing over a row without decoding it](row-ends.md) | Current |
+| [Rows are lined up before they are coded, and the engine's waits only move](waits-for-memory-at-full-size.md) | Current |
 | [What each way in costs](ways-in.md) | Current |
 | [What a node pays at any rate](what-a-node-pays.md) | Current |
 

@@ -38,7 +38,7 @@ The writer of alert segments no longer hashes ids for filters that hold none, an
 |---|---|
 | [Reading each row's place in its bin ahead](experiments/touch-bins-ahead.patch) | Appending took 1.25 times as long |
 | The same with 1,024 bins, for rounds of twice the length | Appending took 1.56 times as long, and coding 0.97. With 2,048 bins and no reading ahead, appending took 1.51 |
-| Reading the next track's rows ahead of coding, in the same patch | No change, so coding is bound by its instructions |
+| Reading the next track's rows ahead of coding, in the same patch | No change, so I took coding to be bound by its instructions. [At full size it was not](waits-for-memory-at-full-size.md) |
 | [Testing a row's form against the last row's](experiments/codec-keeps-its-form.patch), to spare most of `startRow` | No change |
 
 | Not built | Why |

@@ -136,3 +136,41 @@ The profile of the last 40 s has 3,739 ns.
 | Reviews and look-ups | 88 | 153 | 100 | Some of that is only [put off](history-and-captures-again.md) beyond the run |
 
 The budgets were set on a slower machine, so they flatter these figures. **What stands in the way is that the cost is flat:** no method of ours has 2% of it, and the largest part, the second pass, is the rules themselves, on the positions that are near a zone or in doubt.
+
+## By line and by allocation: d286aea4
+
+This is one run of `day` at scale 1 on three machines of four cores, from second 170 to 256, with a sample for every 4 ms of CPU and every 512 kB allocated. Their hosts took away 0.2 to 1.6 cores meanwhile.
+**A position takes 3,632 ns, and makes 237 bytes of garbage** where the budget is 150. It was taken before [the last three changes](waits-for-memory-at-full-size.md), which should take 37 ns from checkpoints and about 50 from the history.
+
+The budgets were set where 0.5.0 took 6,900 ns. In [the main number's own runs](main-number-of-0.6.0.md) it took 5,590, so the last two columns scale them by 0.81. That is yet another machine, so they are only a guide.
+
+| Part | ns | Budget | Scaled | Over it | What stands out in it |
+|---|---|---|---|---|---|
+| The engine, on two replicas | 1,616 | 1,800 | 1,460 | 156 | The second pass has 615, the first 398, finding devices and reading ahead for the second 389, timers 101 and dealing 100 |
+| Raft, peers, unpacking and applying | 539 | 450 | 365 | 174 | The peers' loops have 238, unpacking 109 and the log writers 97 |
+| History | 374 | 200 | 160 | 214 | Coding positions has 264, and dealing them into bins 66 |
+| Clients and owners | 330 | 300 | 245 | 85 | A row is walked three times, for 45, 42 and 60. Packing has 55 |
+| Checkpoints, shipping and merging segments | 262 | 150 | 120 | 142 | Captures have about 120. Merging has 57, which a shorter run hardly shows |
+| Feed and chores | 206 | 100 | 80 | 126 | Counting usage has 25, and checking the catalog's file 20 |
+| Compiler and collector | 203 | 350 | 285 | Met | The compiler has 134, which goes on falling |
+| Reviews and look-ups | 103 | 100 | 80 | 23 | |
+| **All** | **3,632** | **3,450** | **2,795** | **837** | |
+
+### What stands between this and twice 0.5.0
+
+About 750 ns must still go, or 900 by the main number's own run. No saving of that size is left within today's rules and formats.
+
+- **No single cost is large.** Apart from the leak and the history's rows, which are dealt with, the dearest line of ours has 54 ns, and that is the one read of each device's row.
+- **The engine's waits for memory only move.** Three ways of shortening them gave 0.99 to 1.02 of the whole engine, at full size. Its second pass is the rules themselves, and falls only if they do less.
+- **Most of the excess is outside the engine.** It is 156 ns over its share, and the six other parts that miss theirs are 764 over. Each would have to lose a quarter or more.
+- **The kernel has 621 ns**, spread over wake-ups, sockets, syncs and fresh pages. Fewer entries would lower that, but the turn has already used the slack in the p99.
+
+These are the steps that are known, with estimates from their own entries. None but the first is enough, and each has a price that we would not pay.
+
+| Step | ns | Price |
+|---|---|---|
+| Only the owner judges | About 900: half of the engine, and the unpacking | A takeover must load and replay, or [the state must be shipped](deleting-resting-standbys.md) |
+| One log for each node, in place of Ratis's for each shard | Up to 250, as estimated with twelve shards | Every fault test again |
+| [Fewer suspects away from edges](memory-of-the-first-pass.md) | Up to 200 | New rules, and the accuracy runs |
+| [Clients that send packed rows, and columns of whole bytes](fewer-entries.md) | 130 | Two formats, and 19 bytes more between racks |
+| [A table of entries in each segment](history-and-captures-again.md) | Not estimated. Coding the columns takes 71 in all | A format |
