@@ -24,12 +24,12 @@ A counting sort of the addresses has no chain, so a short loop can have many rea
 
 ## What lost
 
-The engine's figures are ns a position on one replica, in [ColdDuel](experiments/ordinary-position/ColdDuel.java). Two copies of one build differed there by up to 0.8% in all, and by chance one compilation of the second pass can be 5% slower than another.
+The engine's figures are ns a position on one replica, in [ColdDuel](experiments/ordinary-position/ColdDuel.java). Two copies of one build differed there by up to 0.8% in all, and the second pass differed by up to 5% between builds that had not changed it.
 
 | Idea | Result |
 |---|---|
 | [Reading a group's rows of the batch ahead, and operators' clocks in a loop of their own](experiments/ordinary-position/batch-read-ahead.patch) | 0.999. Filling the lanes and `previousMillis` gained 13 ns, and finding the devices lost 12 |
-| Reading only the batch's hashes and offsets ahead, on top of the next row's patch | 1.001. `previousMillis` gained 6 ns, and finding lost 2 |
+| Reading only the batch's hashes and offsets ahead, on top of the next row's patch | 1.001. `previousMillis` gained 6 ns, and finding lost 2. With the rows' fields too it was 1.023 |
 | [A batch's row in four words, with the three rare fields apart](experiments/ordinary-position/rare-fields-apart.patch) | Dealing gained 10 ns and filling the lanes 7, but the whole engine gave 1.016 and 0.986. All passes of [BatchCost](experiments/BatchCost.java) gave 0.98, or 1.005 if rows have an `epoch`. A first version gave 0.97 and 1.11. That is half a percent of a position at best, for two kinds of field |
 | Aligning the vectors' frame | [The kernel](experiments/ordinary-position/Align.java) takes 25 ns on a frame that starts at a multiple of 32 bytes, and 28 to 35 on most others. The collector moves arrays, so the frame would have to lie outside the heap. Not built |
 | A whole cluster at scale 0.2 on three cores, to profile it | It starved and broke a promise, and the compiler had a fifth of its CPU. The run was discarded |

@@ -162,7 +162,7 @@ About 750 ns must still go, or 900 by the main number's own run. No saving of th
 
 - **No single cost is large.** Apart from the leak and the history's rows, which are dealt with, the dearest line of ours has 54 ns, and that is the one read of each device's row.
 - **The engine's waits for memory only move.** Three ways of shortening them gave 0.99 to 1.02 of the whole engine, at full size. Its second pass is the rules themselves, and falls only if they do less.
-- **Most of the excess is outside the engine.** It is 156 ns over its share, and the six other parts that miss theirs are 764 over. Each would have to lose a quarter or more.
+- **Most of the excess is outside the engine.** It is 156 ns over its share, and the six other parts that miss theirs are 764 over. Each would have to lose from a fifth to three fifths.
 - **The kernel has 621 ns**, spread over wake-ups, sockets, syncs and fresh pages. Fewer entries would lower that, but the turn has already used the slack in the p99.
 
 These are the steps that are known, with estimates from their own entries. None but the first is enough, and each has a price that we would not pay.
