@@ -10,3 +10,6 @@ Subject: Measurements. Status: a record of runs.
 
 The first two need the twelve machines that the target names. Six generators were too few, so twelve smaller ones share the load.
 The third needs 24 cores and 100 GiB that nothing else uses for a quarter of an hour, so it gets three nodes and three generators.
+
+4. Is the highest rate for each node at 24 nodes of 4 cores, one of them at half speed, at least 80% of that at 6? Only separate machines can tell, since the tail comes from their differences. It repeats [the earlier method](platform-on-twelve-machines.md#6-nodes-against-24), with ten generators.
+5. Does `platform` do better once [nodes no longer leak memory](bugs/direct-reads-leak-memory.md), and on machines that really have their 8 cores?
