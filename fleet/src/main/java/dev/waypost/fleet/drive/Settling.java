@@ -27,6 +27,9 @@ final class Settling {
 
   private static final int PAGE = 1_000;
 
+  /// Asking 30,000 operators takes many minutes, and the cluster may settle meanwhile.
+  private static final int TURNS_BETWEEN_LOOKS = 100;
+
   private static final Duration SECOND_LOOK = Duration.ofSeconds(2);
 
   private static final JsonMapper JSON = new JsonMapper();
@@ -63,7 +66,7 @@ final class Settling {
   }
 
   private boolean settlesBy(long deadlineNanos) throws IOException, InterruptedException {
-    while (!ask("/v1/settled").path("settled").asBoolean()) {
+    while (!isSettled()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;
       }
@@ -72,11 +75,18 @@ final class Settling {
     return true;
   }
 
+  private boolean isSettled() throws IOException {
+    return ask("/v1/settled").path("settled").asBoolean();
+  }
+
   /// Asks every device of each operator for as long as that is not settled. Operators take turns,
   /// so that a large one holds up no other.
   private void requireOnlySlowOnesToWait(Duration patience, long deadlineNanos) throws IOException {
     Deque<Page> pages = new ArrayDeque<>(firstPages());
-    while (!pages.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+    for (int turn = 1; !pages.isEmpty() && System.nanoTime() - deadlineNanos < 0; turn++) {
+      if (turn % TURNS_BETWEEN_LOOKS == 0 && isSettled()) {
+        return;
+      }
       for (String path : devicesIfUnsettled(pages.remove(), pages::add)) {
         JsonNode device = ask(path);
         boolean slow =

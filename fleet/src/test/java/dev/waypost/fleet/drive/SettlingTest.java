@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /// The cluster has one device, which waits until it has been asked about.
@@ -55,6 +58,21 @@ class SettlingTest {
     assertThatIOException()
         .isThrownBy(() -> withADeviceThatReportsEvery(5, Duration.ZERO).await(Duration.ZERO))
         .withMessageContaining("{glitch=1}. /v1/devices/van?operator=acme had");
+  }
+
+  @Test
+  void onceTheClusterHasSettledTheRestOfItsOperatorsAreNotAsked() throws Exception {
+    String all = String.join(",", Collections.nCopies(30_000, "{\"name\": \"acme\"}"));
+    var questions = new AtomicInteger();
+    UnaryOperator<String> cluster =
+        path ->
+            path.equals("/v1/operators")
+                ? "{\"operators\": [%s]}".formatted(all)
+                : "{\"settled\": %b}".formatted(questions.incrementAndGet() > 1);
+
+    new Settling(cluster, Duration.ofSeconds(80), (_, _) -> false).await(Duration.ZERO);
+
+    assertThat(questions).hasValueLessThan(200);
   }
 
   private Settling withADeviceThatReportsEvery(int seconds) {
