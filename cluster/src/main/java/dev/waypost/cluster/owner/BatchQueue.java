@@ -115,6 +115,9 @@ public final class BatchQueue {
 
   /// The shard had no owner between these times. Each flow's live batches of that time leave oldest
   /// first, or the sender with the most would fall further behind while the others caught up.
+  ///
+  /// Still older ones go before those, but only for as long again as the outage lasted. Otherwise a
+  /// sender that is hours behind would keep the others waiting until it had caught up.
   synchronized void onOutage(long fromNanos, long toNanos) {
     outageFromNanos = fromNanos;
     outageNanos = toNanos - fromNanos;
@@ -163,9 +166,12 @@ public final class BatchQueue {
       sender.carries(rows);
     }
     Batch batch = new Batch(rows, stream, sender, closedNanos, nowNanos);
-    long rank = closedNanos - outageFromNanos;
+    long rank = Math.max(0, closedNanos - outageFromNanos);
     boolean goesAhead =
-        !backlog && rank >= 0 && rank < outageNanos && (stream.waiting == 0 || stream.rank >= 0);
+        !backlog
+            && rank < outageNanos
+            && (rank > 0 || nowNanos - outageFromNanos < 2 * outageNanos)
+            && (stream.waiting == 0 || stream.rank >= 0);
     stream.rank = goesAhead ? Math.max(rank, stream.rank) : -1;
     stream.nextBatch++;
     stream.waiting++;

@@ -41,13 +41,24 @@ class BatchQueueTest {
     Batch smallLive = closedAt(1, 2, 17);
     Batch behindLive = closedAt(1, 3, 1);
     Batch lateBefore = closedAt(2, 0, -5);
+    Batch afterThat = closedAt(2, 1, 3);
     Batch large = closedAt(3, 0, 2);
     Batch datedEarlier = closedAt(3, 1, 1);
     Batch largeLater = closedAt(3, 2, 7);
 
     assertThat(queue.take(1 << 30, 0, 20 * SECOND).live())
         .containsExactly(
-            large, datedEarlier, small, largeLater, smallLater, smallLive, behindLive, lateBefore);
+            lateBefore, large, datedEarlier, afterThat, small, largeLater, smallLater, smallLive, behindLive);
+  }
+
+  @Test
+  void aSenderThatIsFarBehindGoesFirstOnlyForAsLongAsTheOutageLasted() {
+    queue.onOutage(0, 8 * SECOND);
+    Batch live = closedAt(1, 0, 19);
+    Batch farBehind = closedAt(2, 0, -3_600);
+    Batch heldUp = closedAt(3, 0, 5);
+
+    assertThat(queue.take(1 << 30, 0, 20 * SECOND).live()).containsExactly(heldUp, live, farBehind);
   }
 
   private Batch closedAt(long stream, long number, int second) {
