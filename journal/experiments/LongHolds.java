@@ -14,12 +14,16 @@ import java.util.stream.*;
 /// the benchmark would count as prompt and that takes over 6 s, with its device's arrivals.
 ///
 /// `java -cp waypost.jar:. dev.waypost.fleet.sim.LongHolds SEED [OPERATOR DEVICE]`, once it is
-/// compiled. It prints all of one device's alerts and waits.
+/// compiled. It prints all of one device's alerts and waits. Only devices with a mishap between
+/// the seconds `-Dfrom` and `-Duntil` are played, until 65 s after that.
 public class LongHolds {
   static final long START = 1_800_000_000_000L;
+  static final long FROM = 1_000L * Integer.getInteger("from", 0);
+  static final long UNTIL = 1_000L * Integer.getInteger("until", 110);
+  static final long END = UNTIL + 65_000;
 
   public static void main(String[] args) {
-    var world = new Territory(Scenario.of(Workload.DAY, Long.parseLong(args[0]), 1, 150_000));
+    var world = new Territory(Scenario.of(Workload.DAY, Long.parseLong(args[0]), 1, END));
     if (args.length > 1) {
       Vehicle device = world.device(args[1], args[2]);
       play(world, List.of(device.district()), List.of(device));
@@ -43,7 +47,7 @@ public class LongHolds {
     var engine = new Engine(zones.catalog());
     var out = new AlertWriter();
     Object waits = null;
-    for (long millis = 100; millis <= 150_000; millis += 100) {
+    for (long millis = 100; millis <= END; millis += 100) {
       var rows = new PositionWriter();
       gateway.emit(millis, START, rows);
       out.clear();
@@ -67,6 +71,7 @@ public class LongHolds {
 
   static boolean falters(Vehicle device) {
     var link = new RadioLink(device);
-    return LongStream.rangeClosed(1, 22).anyMatch(seq -> link.dueMillis(seq) != link.takenMillis(seq));
+    return LongStream.iterate(1, seq -> link.takenMillis(seq) <= UNTIL, seq -> seq + 1)
+        .filter(seq -> link.takenMillis(seq) >= FROM).anyMatch(seq -> link.dueMillis(seq) != link.takenMillis(seq));
   }
 }

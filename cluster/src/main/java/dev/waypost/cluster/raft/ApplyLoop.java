@@ -148,6 +148,11 @@ final class ApplyLoop {
     return saved;
   }
 
+  /// Whether a checkpoint is about to replace the one that is [#saved].
+  boolean isWriting() {
+    return !writing.isDone();
+  }
+
   /// The machine's reply to an entry that [#onCommitted] has yet to be told of. It completes on the
   /// apply thread, and fails if the replica stops.
   CompletableFuture<byte[]> replyTo(long index) {
@@ -331,7 +336,8 @@ final class ApplyLoop {
     serveIfReady();
     if ((behind || !writing.isCompletedExceptionally())
         && writing.isDone()
-        && machine.wantsCheckpoint(entriesSince, bytesSince, savedBytes)) {
+        && machine.wantsCheckpoint(entriesSince, bytesSince, savedBytes)
+        && replica.appenders().stream().noneMatch(PeerAppender::holdsCheckpoint)) {
       var _ = startCheckpoint();
     } else if (behind && writing.state() == Future.State.SUCCESS && !save.isBeingWritten()) {
       machine.save().ifPresent(capture -> save.startWriting(state, capture, this::startWriter));

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -52,6 +53,9 @@ final class PeerAppender extends LogAppenderBase {
   /// They also stand in for its heartbeats, so the first after an entry waits this much longer.
   private static final Duration NEXT_ENTRY = Duration.ofMillis(75);
 
+  /// An erasure and a full disk wait for the next checkpoint, so it is put off for no longer.
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(20);
+
   private static final int REFUSALS = 3;
 
   private final Replica replica;
@@ -66,6 +70,7 @@ final class PeerAppender extends LogAppenderBase {
   private volatile boolean heartbeatWanted;
   private volatile long heardNanos = System.nanoTime();
   private volatile long quietSinceNanos = heardNanos;
+  private volatile long holdsUntilNanos = heardNanos;
   private volatile int quickFailures;
   private volatile boolean hasRoom = true;
   private boolean answering;
@@ -131,6 +136,11 @@ final class PeerAppender extends LogAppenderBase {
 
   void offerCheckpoint(long index) {
     checkpoints.offer(index);
+  }
+
+  /// Whether the follower needs the present checkpoint to stay for now.
+  boolean holdsCheckpoint() {
+    return System.nanoTime() - holdsUntilNanos < 0;
   }
 
   Voter voter() {
@@ -358,9 +368,32 @@ final class PeerAppender extends LogAppenderBase {
     }
   }
 
+  /// A newer checkpoint deletes files that this one lists, and so may end its transfer. Going on
+  /// with the newer is then quickest, but the next must wait, or a slow follower would never get any.
   private void sendCheckpoint() throws IOException, InterruptedException {
+    CheckpointFile.Header first = replica.loop().saved();
     LOG.info("Sending the checkpoint of {} to {}", replica.name(), voter);
-    matched(checkpoints.send(INSTALL_TIMEOUT, this::awaitChunk));
+    try {
+      matched(checkpoints.send(INSTALL_TIMEOUT, this::awaitChunk));
+    } catch (IOException e) {
+      if (Objects.equals(first, replica.loop().saved()) || !isRunning()) {
+        throw e;
+      }
+      LOG.info("The checkpoint of {} was replaced, so {} gets the newer", replica.name(), voter);
+      sendHeldCheckpoint();
+    }
+  }
+
+  private void sendHeldCheckpoint() throws IOException, InterruptedException {
+    holdsUntilNanos = System.nanoTime() + LONGEST_HOLD.toNanos();
+    try {
+      while (replica.loop().isWriting() && holdsCheckpoint()) {
+        Thread.sleep(RETRY);
+      }
+      matched(checkpoints.send(INSTALL_TIMEOUT, this::awaitChunk));
+    } finally {
+      holdsUntilNanos = System.nanoTime();
+    }
   }
 
   private ByteReader awaitChunk(CompletableFuture<ByteReader> call)

@@ -38,6 +38,10 @@ final class TestGroup implements AutoCloseable {
   static final NodeId D = new NodeId("d");
   static final List<NodeId> FOUNDERS = List.of(A, B, C);
 
+  interface Fetch {
+    void filesOf(InputStream checkpoint, NodeId sender) throws IOException;
+  }
+
   static final class Lines implements Machine {
     final List<String> lines = new CopyOnWriteArrayList<>();
     volatile int paddingMib;
@@ -50,6 +54,19 @@ final class TestGroup implements AutoCloseable {
     volatile long ledTerm;
     volatile Optional<Capture> ending = Optional.empty();
     volatile Runnable onRestore = () -> {};
+    volatile boolean checkpointsEachEntry;
+    volatile Fetch fetch = (_, _) -> {};
+
+    @Override
+    public void prepareFor(InputStream checkpoint, NodeId sender) throws IOException {
+      fetch.filesOf(checkpoint, sender);
+    }
+
+    @Override
+    public boolean wantsCheckpoint(long entriesSince, long bytesSince, long lastBytes) {
+      return (checkpointsEachEntry && entriesSince > 0)
+          || Machine.super.wantsCheckpoint(entriesSince, bytesSince, lastBytes);
+    }
 
     @Override
     public Optional<Capture> endingAt(long index) {
@@ -144,6 +161,8 @@ final class TestGroup implements AutoCloseable {
   /// Of the machines that start from now on.
   Machine.Pace pace = Machine.Pace.IN_STEP;
 
+  Fetch fetch = (_, _) -> {};
+
   TestGroup(Path directory) throws IOException {
     this(directory, FOUNDERS);
   }
@@ -176,6 +195,7 @@ final class TestGroup implements AutoCloseable {
                 other -> awaits.contains(List.of(id, other))));
     Lines machine = new Lines();
     machine.pace = pace;
+    machine.fetch = fetch;
     Node node = new Node(peers, host, host.open(NAME, founders, machine), machine);
     nodes.put(id, node);
     return node;
