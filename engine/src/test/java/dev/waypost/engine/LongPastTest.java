@@ -111,6 +111,13 @@ class LongPastTest {
     assertThat(Replica.bytes(snapshot)).isEqualTo(before);
   }
 
+  @Test
+  @KnownBug("remembered-outages-fill-checkpoints")
+  void theirCheckpointIsNotTwiceThatOfTrucksWithNoOutage() {
+    int ofOne = Replica.bytes(Trip.nearA().stay(OUT, 16).engine.capture()).length;
+    assertThat(Replica.bytes(trip.engine.capture()).length).isLessThan(2 * TRUCKS * ofOne);
+  }
+
   /// New devices are refused at eight tenths of a node's budget, and positions at nine.
   @Test
   @KnownBug("dossiers-are-not-counted")
