@@ -369,7 +369,8 @@ final class PeerAppender extends LogAppenderBase {
   }
 
   /// A newer checkpoint deletes files that this one lists, and so may end its transfer. Going on
-  /// with the newer is then quickest, but the next must wait, or a slow follower would never get any.
+  /// with the newer is then quickest, but the next must wait, or a slow follower would never get
+  /// any.
   private void sendCheckpoint() throws IOException, InterruptedException {
     CheckpointFile.Header first = replica.loop().saved();
     LOG.info("Sending the checkpoint of {} to {}", replica.name(), voter);

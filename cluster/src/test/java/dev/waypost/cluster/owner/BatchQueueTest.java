@@ -48,7 +48,15 @@ class BatchQueueTest {
 
     assertThat(queue.take(1 << 30, 0, 20 * SECOND).live())
         .containsExactly(
-            lateBefore, large, datedEarlier, afterThat, small, largeLater, smallLater, smallLive, behindLive);
+            lateBefore,
+            large,
+            datedEarlier,
+            afterThat,
+            small,
+            largeLater,
+            smallLater,
+            smallLive,
+            behindLive);
   }
 
   @Test
