@@ -79,6 +79,18 @@ class WaitClockTest {
     assertThat(counted("a", run(1_000, both))).isEqualTo(1_000);
   }
 
+  /// It may have woken, and be stuck at the node that is out of reach.
+  @ParameterizedTest
+  @CsvSource({"5,0", "16,15000"})
+  void aGatewayThatHasGoneIsWaitedForInAnOutageUntilItIsForgotten(int minutes, long countedMillis) {
+    byte[] rows = rowsOf("of", 2);
+    carry(8, rows, false, 0);
+    Runnable other = () -> carry(GATEWAY, rows, false, 0);
+    run(minutes * 60_000L, other);
+    report(Kind.OUTAGE, EVERYONE, 0, 15_001);
+    assertThat(counted("of1", run(15_000, other))).isEqualTo(countedMillis);
+  }
+
   /// All nodes were down for 16 s. The gateway then sends two seconds of its rows in each, so what
   /// it had within a wait's 3 s is saved after 1.5.
   @Test

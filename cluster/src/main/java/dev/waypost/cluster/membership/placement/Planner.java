@@ -107,7 +107,7 @@ public final class Planner {
       if (scope == Scope.BALANCE
           && planner.layout.busy() == 0
           && planner.layout.changes().isEmpty()) {
-        StandbyBalance.evenOut(planner.layout, planner.working);
+        StandbyBalance.evenOut(view, planner.layout, planner.working);
       }
     }
     return planner.layout.changes();

@@ -127,6 +127,26 @@ class PlannerTest {
         .hasSizeLessThan(2);
   }
 
+  /// Or the next failure would give it back the shards that it has been relieved of.
+  @Test
+  void aMachineThatIsTooSlowToOwnAShardStandsByForNoneUntilItIsForgiven() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 12, i -> "rack " + i % 3, 48).settle();
+    NodeId slow = cluster.members.get(1).id();
+    assertThat(cluster.standbysPerNode().getMin()).isGreaterThan(2);
+
+    for (int i = 0; i < 10; i++) {
+      cluster.measure(node -> node.equals(slow) ? 0.5 : 0.1);
+      assertThat(cluster.replicasMoved).isZero();
+    }
+
+    assertThat(cluster.view.shardMap().all())
+        .noneMatch(shard -> shard.replicas().subList(0, 2).contains(slow));
+
+    cluster.forgives = true;
+    cluster.measure(_ -> 0.1);
+    assertThat(cluster.standbysPerNode().getMin()).isGreaterThan(2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 4})
   void aMachineGetsItsShardsBackInCalmOnceItIsNoLongerSlow(int share) {
