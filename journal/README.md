@@ -133,6 +133,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Saves between checkpoints, and fewer checkpoints for keepers](saves.md) | Current |
 | [A split hands its slices over](splits.md) | Current |
 | [A stale owner cannot alert, because it cannot commit](stale-owners.md) | Current |
+| [The slowest alerts of a thaw and of a lost rack](thaws-and-lost-racks.md) | Current |
 | [Knowing what is on disk](what-is-on-disk.md) | Current |
 | [Followers rest on a busy shard](who-evaluates.md) | Superseded by [fixed-roles](fixed-roles.md) |
 
@@ -302,6 +303,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [history that is already past a new retention of under 8 hours stays too long](bugs/new-retention-keeps-old-history.md)
 - [A revoked key read and sent positions through a node that had just thawed](bugs/ops-revoked-key-reads-through-thawed-node.md)
 - [After all nodes were down, waits stand for the outage a second time](bugs/outage-is-stood-for-twice.md)
+- [Every checkpoint writes every remembered outage again](bugs/remembered-outages-fill-checkpoints.md)
 - [A removal's episode tells the erased visit's zone](bugs/removal-tells-erased-zone.md)
 - [A restore stops when its backup is replaced](bugs/restore-stops-when-backup-is-replaced.md)
 - [Over slow links a large post failed on every try, and was stored again each time](bugs/slow-link-large-post-always-503.md)

@@ -44,3 +44,4 @@ The nodes had been up for 200 s. One is killed at second 70 and started at 90. A
 - **Seed 6611 has a slow alert that was decided in second 157,** in both workloads: 56 s in `day`, and 130 s in `all`. No fault was near. The second ended a minute after the drain, so it looks like an outage's wait.
   [The late first position](bugs/late-first-position-begins-a-count.md) showed the same way, but is fixed in this build. It was later [traced to four lost positions in a row](bugs/four-lost-positions-wait-a-minute.md).
 - **The thaw of seed 6612.** The node that had been restarted owned three shards, and its cores were 88% busy, against 35% on the other. It was told to stand by for a fourth just as the frozen node thawed, and gave that up 7 s later. It was behind for 15 s, until two shards had moved.
+  [It did not recur](thaws-and-lost-racks.md#the-thaw) on a small cluster.

@@ -87,7 +87,7 @@ The storm's last alert comes about 70 s after its drain, since a gap at an outag
 ## Left to do
 
 - A keeper is sent every checkpoint while its shard has no standby. Sending each to one follower would save about 3%.
-- In runs B and D a returning node's first checkpoints failed after 11 to 15 s, for want of a segment of alerts. The owner had probably merged it meanwhile. The next try succeeded.
+- In runs B and D a returning node's first checkpoints failed after 11 to 15 s, for want of a segment of alerts. [A newer checkpoint](bugs/checkpoint-is-replaced-on-its-way.md) had probably deleted it. The next try succeeded.
 - Live alerts were 2 to 4 s late for some seconds while an heir caught up, or just after a hand-over. I did not trace that.
 - An edit costs about 2.7 µs and 500 bytes for each device that it reaches. That is why live alerts are seconds late just after the redraw.
 - A remembered outage still takes 350 bytes, and an edit still waits for its operator's backlog before it reaches some parked devices. The overload of six nodes that [did not drain](many-nodes.md#unexplained) was not repeated.

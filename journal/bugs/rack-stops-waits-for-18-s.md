@@ -5,6 +5,6 @@
 - **Cause:** A shard's roster of senders also lists the operators of its gateways, and may take 128 KiB. With more than about 6,000, it was replaced by one anonymous sender of everyone. Each later owner waited out every outage for that sender, of which it could never hear. A node that is cut off counts as an outage for 15 s, and 3 s of grace follow.
 - **Fix:** The operators are left out, and the senders stay. For 15 minutes a successor takes such a gateway to carry any operator.
 - **Wrong guesses:** That some real sender had been missed.
-- **Still open:** One of two later runs [showed the same delay](../platform-at-full-size.md#twenty-minutes-at-five-sixths), so there is another cause.
+- **Later:** One of two later runs showed the same delay. It had lost a generator, and [senders that have gone](../thaws-and-lost-racks.md#the-18-s) are waited for by design.
 - **Cost:** None.
 - **Test:** `WaitClockTest.soTheyDoWhateverTheNumberOfOperatorsThatAGatewayCarries`, and `aGatewayWhoseOperatorsFitNoRosterHoldsUpThoseThatASuccessorHasYetToSee` for what the fix must not lose.
