@@ -314,18 +314,6 @@ class LateBacklogTest {
     trip.expect("enter A 27 late", "exit A 37 late", "enter A 77 late", "exit A 87 late");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 10})
-  void aVisitEndsAlsoIfTheTruckIsHeardAgainWithinTheMargin(int stepMeters) {
-    trip.stay(OUT, 6);
-    List<Position> backlog = join(trip.record(OUT, 10), trip.record(IN, 10));
-    for (int meters = -60; meters < 10; meters += 10) {
-      backlog.addAll(trip.record(Trip.EDGE.east(meters - 5), 1));
-    }
-    trip.drive(Trip.EDGE.east(5), stepMeters, 20).send(backlog).seconds(100);
-    trip.expect("enter A 17 late", "exit A 34 late");
-  }
-
   @Test
   void withNoSeqItsSizeDoesNotShowThatItIsWhole() {
     trip.stepMillis = 20_000;

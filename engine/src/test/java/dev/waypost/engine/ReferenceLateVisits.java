@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /// The part of the [ReferenceModel] that is about backlogs which come after their wait. Each is
@@ -36,6 +37,9 @@ final class ReferenceLateVisits {
     /// The first exit that had to wait for a verdict.
     long deferredIndex = Long.MAX_VALUE;
 
+    /// The zones whose visits wait for the device to leave the margin, and whether it drove out.
+    final Map<String, Boolean> openEnds = new HashMap<>();
+
     Lost(Heard after, Heard next, ReferenceModel outset) {
       this.outset = outset;
       this.after = after;
@@ -44,6 +48,25 @@ final class ReferenceLateVisits {
 
     void defer(long exitIndex) {
       deferredIndex = Math.min(deferredIndex, exitIndex);
+    }
+
+    boolean waits(String zone, boolean droveOut) {
+      return waitsForMargins
+          && !pairs.isInside(zone)
+          && (pairs.previous == null
+              || index(pairs.previous) < index(next)
+              || wouldStay.test(zone, droveOut));
+    }
+
+    boolean noteIfWaits(String zone, boolean droveOut) {
+      if (waits(zone, droveOut)) {
+        openEnds.put(zone, droveOut);
+      }
+      return openEnds.containsKey(zone);
+    }
+
+    boolean awaitsDevice() {
+      return deferredIndex != Long.MAX_VALUE || !openEnds.isEmpty();
     }
 
     long missing() {
@@ -55,12 +78,15 @@ final class ReferenceLateVisits {
   private record Last(long exitIndex, int revision) {}
 
   final List<Alert> alerts = new ArrayList<>();
+  boolean waitsForMargins = true;
+  private final BiPredicate<String, Boolean> wouldStay;
   private final ReferencePairs pairs;
   private final Supplier<ReferenceModel> twins;
   private final List<Lost> lost = new ArrayList<>();
   private final Map<String, Last> lasts = new HashMap<>();
 
-  ReferenceLateVisits(ReferencePairs pairs, Supplier<ReferenceModel> twins) {
+  ReferenceLateVisits(ReferencePairs pairs, Supplier<ReferenceModel> twins, BiPredicate<String, Boolean> wouldStay) {
+    this.wouldStay = wouldStay;
     this.pairs = pairs;
     this.twins = twins;
   }
@@ -126,7 +152,9 @@ final class ReferenceLateVisits {
     for (Lost outage : lost) {
 
       boolean decided =
-          outage.deferredIndex != Long.MAX_VALUE && outage.deferredIndex <= undecidedIndex;
+          (outage.deferredIndex != Long.MAX_VALUE && outage.deferredIndex <= undecidedIndex)
+              || outage.openEnds.entrySet().stream()
+                  .anyMatch(end -> !outage.waits(end.getKey(), end.getValue()));
       if (decided && !outage.backlog.isEmpty()) {
         outage.early |= outage.firstUnreadAt < 0;
         outage.firstUnreadAt =
@@ -135,6 +163,7 @@ final class ReferenceLateVisits {
       if (outage.firstUnreadAt >= 0 && (outage.early || now >= outage.lastUnreadAt + 60)) {
         outage.firstUnreadAt = -1;
         outage.deferredIndex = Long.MAX_VALUE;
+        outage.openEnds.clear();
         outage.filled = outage.backlog.size() == outage.missing();
         outage.filled &=
             outage.next.position().latE7() != 0
@@ -143,12 +172,12 @@ final class ReferenceLateVisits {
         outage.early = now < outage.lastUnreadAt + 60;
         read(outage, undecidedIndex);
         outage.early = false;
-        outage.filled &= outage.deferredIndex == Long.MAX_VALUE;
+        outage.filled &= !outage.awaitsDevice();
       }
       outage.filled |=
           outage.firstUnreadAt < 0
               && now >= outage.expiresAt
-              && outage.deferredIndex == Long.MAX_VALUE;
+              && !outage.awaitsDevice();
     }
   }
 
@@ -179,7 +208,7 @@ final class ReferenceLateVisits {
           outage.filled = false;
           outage.firstUnreadAt = outage.lastUnreadAt;
         } else if (to == all.size()) {
-          twin.endAlone(pairs, zone -> !hasHadEpisode(outage, zone), outage::defer);
+          twin.endAlone(pairs, zone -> !hasHadEpisode(outage, zone), outage::noteIfWaits, outage::defer);
         }
         admit(outage, twin.alerts(), undecidedIndex);
         from = to;

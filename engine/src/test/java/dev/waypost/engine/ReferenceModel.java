@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -111,7 +112,7 @@ final class ReferenceModel {
     this.strict = strict;
     pairs = blank.get();
     twins = () -> new ReferenceModel(strict, blank);
-    late = new ReferenceLateVisits(pairs, twins);
+    late = new ReferenceLateVisits(pairs, twins, this::wouldStay);
   }
 
   List<Alert> alerts() {
@@ -163,27 +164,52 @@ final class ReferenceModel {
   }
 
   /// The device knows nothing of the stays in the `unknown` zones, and so will never end them. One
-  /// that is only presumed to have begun is not ended here either.
-  void endAlone(ReferencePairs device, Predicate<String> unknown, LongConsumer defer) {
+  /// that is only presumed to have begun is not ended here either, nor is one that `waits`.
+  void endAlone(
+      ReferencePairs device,
+      Predicate<String> unknown,
+      BiPredicate<String, Boolean> waits,
+      LongConsumer defer) {
     int shown = alerts().size();
+    Predicate<String> mayEnd =
+        unknown.and(
+            zone ->
+                alerts().stream()
+                    .skip(shown)
+                    .noneMatch(
+                        alert -> alert.type() == Alert.Type.ENTER && alert.zone().equals(zone)));
+    Runnable setAside =
+        () ->
+            pairs.dropFromMargins(
+                (zone, droveOut) -> mayEnd.test(zone) && waits.test(zone, droveOut));
     if (hasDoubts()) {
-      believe();
+      believe(setAside);
+    } else {
+      setAside.run();
     }
     if (pairs.previous == null || !pairs.isInAnyMargin()) {
       return;
     }
     long end = pairs.previous.arrival.index();
     if (device.borderline.firstEntering() > end) {
-      List<String> presumed =
-          alerts().stream()
-              .skip(shown)
-              .filter(alert -> alert.type() == Alert.Type.ENTER)
-              .map(Alert::zone)
-              .toList();
-      pairs.leaveMargins(zone -> unknown.test(zone) && !presumed.contains(zone));
+      pairs.leaveMargins(mayEnd);
     } else {
       defer.accept(end);
     }
+  }
+
+  /// Whether a stay in a zone would go on where the device is, had it known of that stay.
+  private boolean wouldStay(String zone, boolean droveOut) {
+    ReferencePairs.Pair pair = pairs.pair(zone);
+    int stoodMillis = TrackFilter.stoodMillis(track, 0);
+    return pair.keeps(pair.number, pairs.place)
+        && !(droveOut && pairs.borderline.wouldHaveLeft(pair, stoodMillis, second >= heardAt + 60));
+  }
+
+  /// Ends the waits of late visits, as at the end of a file.
+  void finish() {
+    late.waitsForMargins = false;
+    settleLate();
   }
 
   private void mendWhatIsDue() {
@@ -455,7 +481,7 @@ final class ReferenceModel {
     long[] oldTrack = track.clone();
     List<Heard> oldSuspects = List.copyOf(suspects);
     Runnable undo = pairs.undo();
-    believe();
+    believe(() -> {});
     then.run();
     boolean alerted = pairs.alerts.size() > alerts;
     if (!alerted || !keep) {
@@ -466,9 +492,10 @@ final class ReferenceModel {
     return alerted;
   }
 
-  private void believe() {
+  private void believe(Runnable beforeTentatives) {
     long newestSeq = suspects.isEmpty() ? pairs.believedSeq() : suspects.getLast().position().seq();
     review(true);
+    beforeTentatives.run();
     pairs.presume(newestSeq);
   }
 

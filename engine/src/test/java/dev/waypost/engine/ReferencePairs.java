@@ -19,6 +19,7 @@ import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -163,6 +164,18 @@ final class ReferencePairs {
 
   boolean isInAnyMargin() {
     return pairs.stream().anyMatch(pair -> pair.stay != null && !pair.holds(pair.number, place));
+  }
+
+  /// Drops the stays that only a margin keeps open, with no alert, if they are to wait. That is
+  /// asked of each zone, and of whether its exit is tentative.
+  void dropFromMargins(BiPredicate<String, Boolean> waits) {
+    for (Pair pair : pairs) {
+      if (pair.stay != null
+          && !pair.holds(pair.number, place)
+          && waits.test(pair.id(), borderline.isLeaving(pair))) {
+        pair.stay = null;
+      }
+    }
   }
 
   /// Ends the stays in some zones that only a margin keeps open.

@@ -18,7 +18,6 @@ import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Outcome;
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -168,14 +167,13 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("five-seeds-of-the-simulation")
   void aStayThatGoesOnInTheMarginAfterAGapIsOneVisit() {
-    compareLateVisitsWithTheWholeTrack(757);
+    forEach(LongStream.of(757, 929, 1_120), SimulationTest::compareWithModel);
+    forEach(LongStream.of(757, 929, 1_120), SimulationTest::compareLateVisitsWithTheWholeTrack);
   }
 
   @Test
-  @KnownBug("five-seeds-of-the-simulation")
-  void noPlainStragglerIsLeftToAReview() {
+  void aStragglerIsMendedThoughAnAlertWasPresumedSinceAnEarlierGap() {
     compareWithModel(5_862);
   }
 
@@ -567,6 +565,7 @@ class SimulationTest {
         (key, model) ->
             assertThat(model.plainStragglers).as("mended of %s", key).doesNotContainValue(false));
     models.forEach((key, model) -> assertReviewsAreAskedFor(key, model.leftToReviews, reported));
+    models.values().forEach(ReferenceModel::finish);
     List<Alert> alerts = replica.finish();
     checkPromises(alerts);
     assertSamePairs(

@@ -241,6 +241,12 @@ public enum Provision {
 
   /// A late visit whose enter is only presumed is not also ended for being in a margin.
   LATE_VISITS_HAVE_A_SHOWN_END(Rules.V6),
+
+  /// A late visit that ends in a zone's margin waits for as long as its device is still there.
+  LATE_VISITS_END_WHEN_THE_DEVICE_HAS_LEFT(Rules.V6),
+
+  /// After a presumed alert, the next small gap is retraced from its own start.
+  PRESUMING_ENDS_A_RETRACE(Rules.V6),
   ;
 
   final Rules since;

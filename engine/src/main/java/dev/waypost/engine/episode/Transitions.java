@@ -9,6 +9,7 @@ import dev.waypost.engine.state.DoubtfulSteps;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.GapNotes;
 import dev.waypost.engine.state.PairTimes;
+import dev.waypost.engine.state.Retraces;
 import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.state.Unobserved;
 import dev.waypost.engine.state.World;
@@ -20,6 +21,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import dev.waypost.model.Amendment;
 import dev.waypost.model.Notice;
+import dev.waypost.model.Provision;
 import java.util.Arrays;
 
 /// The only place where episodes open, linger and close, each with its alert. [#at] says which
@@ -392,6 +394,11 @@ public final class Transitions {
       // Unless its time is an estimate, the newest position has made a leap that none bears out.
       if (untrusted && seq == device.seq() && !device.has(Device.DOUBT)) {
         world.alerts.doubtTime();
+      }
+      if ((flags & Alert.PRESUMED) != 0
+          && !world.aside
+          && world.has(Provision.PRESUMING_ENDS_A_RETRACE)) {
+        Retraces.breakOff(device);
       }
       groupOpen = true;
     }

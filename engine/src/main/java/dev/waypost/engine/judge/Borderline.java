@@ -289,19 +289,29 @@ public final class Borderline {
       return true;
     }
     if (place.stoodMillis > 0 && (place.tracked || staysPut(device, place))) {
-      boolean parked = place.stoodMillis >= PARKED_MILLIS;
-      double leftMeters =
-          parked && place.leastSigmaMeters <= SURE_SIGMA_METERS
-              ? Math.max(LEAST_LEFT_METERS, LEFT_ERRORS * place.errorMeters())
-              : Math.max(Limits.EXIT_MARGIN_METERS, place.noiseMeters);
+      double leftMeters = leftMeters(place);
       double meters = metersOutside(device, node, place, leftMeters);
       if (meters >= leftMeters) {
         exit(device, node, decidedSeq, flags);
         return true;
       }
-      return parked && isOnEdge(device, node, fix, place, meters);
+      return place.stoodMillis >= PARKED_MILLIS && isOnEdge(device, node, fix, place, meters);
     }
     return false;
+  }
+
+  /// How far outside a device that has driven out must be at a place, to have left.
+  static double leftMeters(Estimate place) {
+    return place.stoodMillis >= PARKED_MILLIS && place.leastSigmaMeters <= SURE_SIGMA_METERS
+        ? Math.max(LEAST_LEFT_METERS, LEFT_ERRORS * place.errorMeters())
+        : Math.max(Limits.EXIT_MARGIN_METERS, place.noiseMeters);
+  }
+
+  /// The same if it has gone quiet there.
+  static double presumedLeftMeters(Estimate place) {
+    return place.stoodMillis > 0
+        ? Math.max(LEAST_LEFT_METERS, PRESUMED_LEFT_ERRORS * place.errorMeters())
+        : Math.max(Limits.EXIT_MARGIN_METERS, Estimate.MARGIN_SIGMAS * place.sigmaMeters);
   }
 
   /// Whether a parked device whose average is so far outside has not left after all.
@@ -345,12 +355,7 @@ public final class Borderline {
           case ENTER -> enter(device, node, decidedSeq, flags);
           case BAY -> bays.enter(device, node, decidedSeq, flags);
           case EXIT -> {
-            tentatives.place(node, last);
-            double leftMeters =
-                last.stoodMillis > 0
-                    ? Math.max(LEAST_LEFT_METERS, PRESUMED_LEFT_ERRORS * last.errorMeters())
-                    : Math.max(
-                        Limits.EXIT_MARGIN_METERS, Estimate.MARGIN_SIGMAS * last.sigmaMeters);
+            double leftMeters = presumedLeftMeters(tentatives.place(node, last));
             if (metersOutside(device, node, last, leftMeters) >= leftMeters) {
               exit(device, node, decidedSeq, flags);
             }

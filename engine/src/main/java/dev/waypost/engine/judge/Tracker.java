@@ -402,6 +402,11 @@ public final class Tracker {
 
   /// Rules on the suspects of a device that has gone quiet, and then on its [Tentatives].
   public void presume(Device device) {
+    presume(device, () -> {});
+  }
+
+  /// The same, with something done between the two.
+  public void presume(Device device, Runnable between) {
     long newestSeq = device.believedSeq();
     if (device.has(Device.SUSPECTS)) {
       int count = loadSuspects(device);
@@ -412,6 +417,7 @@ public final class Tracker {
       }
       review(device, count, true, Alert.PRESUMED);
     }
+    between.run();
     judge.presume(device, newestSeq);
     device.set(Device.QUIET, false);
   }

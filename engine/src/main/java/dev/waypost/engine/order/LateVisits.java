@@ -6,6 +6,7 @@ import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Borderline;
 import dev.waypost.engine.judge.Judge;
+import dev.waypost.engine.judge.Outskirts;
 import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.sequence.Backlog;
 import dev.waypost.engine.sequence.Fix;
@@ -64,6 +65,7 @@ public final class LateVisits implements Timeline.OutageListener {
   private final Tracker tracker;
   private final Timeline timeline;
   private final Device twin;
+  private final OpenEnds openEnds;
 
   public final SmallGaps smallGaps;
 
@@ -76,6 +78,7 @@ public final class LateVisits implements Timeline.OutageListener {
     tracker = new Tracker(aside, new Judge(aside, asideTransitions));
     timeline = new Timeline(aside, tracker, (_, _, _) -> {});
     outset = new Outset(aside, timeline, asideTransitions);
+    openEnds = new OpenEnds(world, twin, asideTransitions);
     smallGaps = new SmallGaps(world, timers, twin);
   }
 
@@ -289,6 +292,23 @@ public final class LateVisits implements Timeline.OutageListener {
     return deadline;
   }
 
+  /// Whether any of its backlogs has [OpenEnds].
+  public static boolean hasOpenEnds(Device device) {
+    for (Outage outage : device.activeOutages()) {
+      if (!outage.openEnds.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// When a silence may end the wait for them, if that is after `now`.
+  public static long quietAt(Device device, long now) {
+    return hasOpenEnds(device) && Outskirts.quietAt(device) > now
+        ? Outskirts.quietAt(device)
+        : Limits.NEVER;
+  }
+
   /// Looks through the backlogs that have stopped coming by `now`, and forgets the outages that are
   /// filled or old.
   public void attend(Device device, long now) {
@@ -298,7 +318,7 @@ public final class LateVisits implements Timeline.OutageListener {
     Outages outages = device.outages();
 
     outages.takeUpRereading();
-    takeUpDeferred(device, outages);
+    takeUpDeferred(device, outages, now);
     device.watch(outages.isWatched());
     if (outages.deadline > now && !outages.isEmpty()) {
       return;
@@ -312,6 +332,7 @@ public final class LateVisits implements Timeline.OutageListener {
         world.meter.chargeWork(device, Effort.ofOrdering(outage.late));
         outage.reading = LateOrder.begin(outage, Habits.rhythm(device), world.version, world.spill);
         outage.deferred = null;
+        outage.openEnds.clear();
         if (!read(device, outage, now)) {
           return;
         }
@@ -356,14 +377,16 @@ public final class LateVisits implements Timeline.OutageListener {
     }
   }
 
-  /// Has each backlog read again whose visits no longer wait for a verdict.
-  private static void takeUpDeferred(Device device, Outages outages) {
+  /// Has each backlog read again whose visits no longer wait for a verdict, or for the device.
+  private void takeUpDeferred(Device device, Outages outages, long now) {
     for (int i = 0; i < outages.active.size(); i++) {
       Outage outage = outages.active.get(i);
-      if (outage.deferred != null
-          && outage.reading == null
-          && !Harvest.isUndecidedBy(device, outage.deferred)) {
+      openEnds.endWaitBy(outage, now);
+      if (outage.reading == null
+          && ((outage.deferred != null && !Harvest.isUndecidedBy(device, outage.deferred))
+              || openEnds.isAnyOver(device, outage))) {
         outage.deferred = null;
+        outage.openEnds.clear();
         outages.readAgain(outage);
         outages.refresh();
       }
@@ -570,17 +593,22 @@ public final class LateVisits implements Timeline.OutageListener {
       outage.firstUnreadAt = outage.lastUnreadAt;
       return;
     }
-    IntPredicate isShown = _ -> true;
-    if (twin.has(Device.SUSPECTS | Device.TENTATIVE)) {
-      isShown = world.has(Provision.LATE_VISITS_HAVE_A_SHOWN_END) ? enteredSoFar() : isShown;
-      tracker.presume(twin);
+    boolean isUndecided = twin.has(Device.SUSPECTS | Device.TENTATIVE);
+    IntPredicate isShown =
+        isUndecided && world.has(Provision.LATE_VISITS_HAVE_A_SHOWN_END)
+            ? enteredSoFar()
+            : _ -> true;
+    if (isUndecided) {
+      tracker.presume(twin, () -> openEnds.setAside(device, outage, isShown));
+    } else {
+      openEnds.setAside(device, outage, isShown);
     }
     if (twin.has(Device.IN_MARGIN)) {
       leaveMargins(device, outage, isShown);
     }
     harvest(device, outage);
     if (reading.whole
-        && outage.deferred == null
+        && !outage.awaitsDevice()
         && !outage.isAsking()
         && !(blind && followed == 0 && device.outages().awaitsFollowing(outage))) {
       forget(device, outage);

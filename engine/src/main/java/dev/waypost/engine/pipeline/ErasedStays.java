@@ -4,6 +4,7 @@ import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.GapNotes;
+import dev.waypost.engine.state.Retraces;
 import dev.waypost.engine.state.Tentatives;
 import dev.waypost.engine.track.Estimate;
 import java.util.ArrayList;
@@ -72,12 +73,11 @@ record ErasedStays(Pipeline pipeline, Device device) {
     }
     if (GapNotes.has(device)) {
       device.rows.notes.visit(device, zone);
-      device.rows.notes.breakOff(device);
     }
     if (device.has(Device.OUTAGES)) {
       device.outages().visited(zone, pipeline.world.spill);
-      device.outages().retrace = null;
     }
+    Retraces.breakOff(device);
   }
 
   /// An enter that is undecided, and would be dated to such a time, is dated to the last position.

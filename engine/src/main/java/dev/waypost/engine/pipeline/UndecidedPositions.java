@@ -38,7 +38,7 @@ public final class UndecidedPositions {
     }
     for (Outage outage : device.activeOutages()) {
       long lead = leadAt(outage.next, leadNow);
-      if (outage.deferred != null) {
+      if (outage.awaitsDevice()) {
         since = Math.min(since, outage.next.arrivedAt + lead);
       } else if (outage.hasUnread()) {
         since = Math.min(since, Math.max(outage.firstUnreadAt, outage.next.arrivedAt) + lead);

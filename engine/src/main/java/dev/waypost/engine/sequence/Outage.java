@@ -13,6 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /// An outage that was given up, and what has come of its backlog since.
 public final class Outage {
+  /// A visit in its backlog that waits for the device to leave a zone's margin.
+  ///
+  /// @param zone negative once a compaction has dropped it
+  /// @param droveOut whether its exit is tentative
+  public record OpenEnd(int zone, boolean droveOut) {}
+
+  // Flags as they are saved. Rules before version 6 set only the first.
+  private static final int SEEMED_WHOLE = 1;
+  private static final int HAS_OPEN_ENDS = 2;
+  private static final int WAITED_OUT = 4;
+
   /// Its place among the device's outages, or 0 for the time before it was first heard.
   public final int serial;
 
@@ -57,6 +68,11 @@ public final class Outage {
   /// The end of the first visit in its backlog that has to wait for an earlier verdict, if any.
   public @Nullable Mark deferred;
 
+  public final List<OpenEnd> openEnds = new ArrayList<>(0);
+
+  /// No visit of its backlog may become an [OpenEnd] any more.
+  public boolean hasWaitedOut;
+
   /// Only the time before a device was first heard has one, and a gap that [was
   /// hidden][#wasHidden].
   @Nullable ExitInquiry inquiry;
@@ -81,6 +97,7 @@ public final class Outage {
     return 500
         + (outset == null ? 0 : outset.length)
         + 120L * following.size()
+        + 30L * openEnds.size()
         + (reading == null ? 0 : reading.heapBytes())
         + (inquiry == null ? 0 : inquiry.heapBytes())
         + late.heapBytes();
@@ -105,6 +122,11 @@ public final class Outage {
     deferred = deferred == null || exit.compareTo(deferred) < 0 ? exit : deferred;
   }
 
+  /// Whether its backlog is to be read again when the device has done more.
+  public boolean awaitsDevice() {
+    return deferred != null || !openEnds.isEmpty();
+  }
+
   public boolean hasUnread() {
     return firstUnreadAt != Limits.NEVER;
   }
@@ -118,7 +140,7 @@ public final class Outage {
     return hasUnread()
         ? Math.min(
             lastUnreadAt + Limits.OUTAGE_WAIT_MILLIS, firstUnreadAt + Limits.LONGEST_WAIT_MILLIS)
-        : expiresAt + (deferred == null ? 0 : Limits.LATE_BACKLOG_MILLIS);
+        : expiresAt + (awaitsDevice() ? Limits.LATE_BACKLOG_MILLIS : 0);
   }
 
   /// The track filter's part of the [#outset].
@@ -150,7 +172,13 @@ public final class Outage {
     out.bytes.signed(viewTimeMillis);
     next.writeAfter(previous == null ? new Fix() : previous, out.bytes);
     out.bytes.signed(expiresAt).varint(Limits.NEVER - firstUnreadAt).signed(lastUnreadAt);
-    out.bytes.bool(seemedWhole);
+    out.bytes.u8(
+        (seemedWhole ? SEEMED_WHOLE : 0)
+            | (openEnds.isEmpty() ? 0 : HAS_OPEN_ENDS)
+            | (hasWaitedOut ? WAITED_OUT : 0));
+    if (!openEnds.isEmpty()) {
+      out.each(openEnds, end -> out.bytes.signed(end.zone).bool(end.droveOut));
+    }
     out.optional(deferred, mark -> mark.writeTo(out.bytes));
     out.each(following, fix -> fix.writeAfter(next, out.bytes));
     out.optional(outset, out.bytes::blob);
@@ -171,8 +199,12 @@ public final class Outage {
     Outage outage = new Outage(after, serial, previous, viewTimeMillis, next, bytes.signed());
     outage.firstUnreadAt = Limits.NEVER - bytes.varint();
     outage.lastUnreadAt = bytes.signed();
-    outage.seemedWhole = bytes.bool();
-
+    int flags = bytes.u8();
+    outage.seemedWhole = (flags & SEEMED_WHOLE) != 0;
+    outage.hasWaitedOut = (flags & WAITED_OUT) != 0;
+    if ((flags & HAS_OPEN_ENDS) != 0) {
+      in.each(() -> outage.openEnds.add(new OpenEnd((int) bytes.signed(), bytes.bool())));
+    }
     outage.deferred = in.optional(() -> Mark.readFrom(bytes));
     in.each(() -> outage.following.add(Fix.readAfter(next, bytes)));
     outage.outset = in.optional(bytes::blob);

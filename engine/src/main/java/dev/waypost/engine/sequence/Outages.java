@@ -144,7 +144,7 @@ public final class Outages {
   private boolean hasWork() {
     boolean watched = false;
     for (int i = 0; i < active.size(); i++) {
-      watched |= active.get(i).hasUnread() || active.get(i).deferred != null;
+      watched |= active.get(i).hasUnread() || active.get(i).awaitsDevice();
     }
     return watched;
   }
@@ -326,6 +326,8 @@ public final class Outages {
   public void renumber(IntUnaryOperator zones, Spill spill, Consumer<Outage> rest) {
     active.forEach(rest);
     for (Outage outage : active) {
+      outage.openEnds.replaceAll(
+          end -> end.zone() < 0 ? end : new Outage.OpenEnd(zones.applyAsInt(end.zone()), end.droveOut()));
       if (outage.inquiry != null) {
         outage.inquiry.answers.renumber(zones, spill);
       }

@@ -144,6 +144,7 @@ public final class Waits {
             && device.outagesRestUntil() > now;
     if (device.has(Device.OUTAGES) && !rests) {
       lateVisits.attend(device, now);
+      next = Math.min(next, LateVisits.quietAt(device, now));
     }
     countWaiting(device);
     long held = Sequencer.deadline(device);

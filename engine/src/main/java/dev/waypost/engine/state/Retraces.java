@@ -53,6 +53,17 @@ public final class Retraces {
     retrace.awaitBefore(next.timeMillis);
   }
 
+  /// Ends it, for a device that something other than a position has changed. Its next gap then
+  /// begins a new one.
+  public static void breakOff(Device device) {
+    if (GapNotes.has(device)) {
+      device.rows.notes.breakOff(device);
+    }
+    if (device.has(Device.OUTAGES)) {
+      device.outages().retrace = null;
+    }
+  }
+
   /// Notes a position that is about to be judged, and was taken `stepMillis` after the last.
   public static void follow(Device device, Fix fix, long stepMillis) {
     boolean plain =

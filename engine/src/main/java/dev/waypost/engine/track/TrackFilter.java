@@ -408,6 +408,13 @@ public final class TrackFilter {
     return track.mayHaveStopped();
   }
 
+  /// How long it had stood by then.
+  public static int stoodMillis(long[] row, int at) {
+    Track track = new Track();
+    track.load(row, at);
+    return track.stoodMillis();
+  }
+
   /// Whether a place has four decimals or fewer, as when someone types it.
   public static boolean looksTyped(int latE7, int lonE7) {
     return StaleFixes.looksTyped(latE7, lonE7);

@@ -1,0 +1,56 @@
+package dev.waypost.record;
+
+import static dev.waypost.record.Town.OPERATOR;
+import static dev.waypost.record.Van.DOCK;
+import static dev.waypost.record.Van.minute;
+import static dev.waypost.record.Van.without;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Alert;
+import dev.waypost.model.Position;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// A van comes to the dock during an outage, and is heard again just outside its fence. It stands
+/// there for two hours, and its backlog comes late.
+class StayAtAnEdgeTest extends WithVan {
+  private List<Position> standOutsideAndThenGoTo(double meters) throws IOException {
+    shard.edit(DOCK);
+    List<Position> rows =
+        IntStream.range(0, 160)
+            .mapToObj(
+                i ->
+                    Position.of(
+                        OPERATOR,
+                        Story.DEVICE,
+                        i + 1L,
+                        minute(i),
+                        Town.lat(0),
+                        Town.lon(i < 20 ? 500 : i < 30 ? 0 : i < 150 ? 104 : meters)))
+            .toList();
+    van.drive(without(rows.subList(0, 40), 15, 30));
+    shard.send(rows.subList(15, 30));
+    van.drive(rows.subList(40, 150));
+    assertThat(shard.alerts()).isEmpty();
+    assertThat(van.visits()).containsExactly("20 to now");
+    return rows.subList(150, 160);
+  }
+
+  @Test
+  void ifItGoesBackInItHasOneEnterAndOneVisit() throws IOException {
+    van.drive(standOutsideAndThenGoTo(0));
+    shard.settle().checkFeed();
+    assertThat(shard.alerts()).map(Alert::type).containsExactly(Alert.Type.ENTER);
+    assertThat(van.visits()).containsExactly("20 to now");
+  }
+
+  @Test
+  void ifItLeavesItsLateAlertsMakeNoSecondVisit() throws IOException {
+    van.drive(standOutsideAndThenGoTo(500));
+    shard.settle().checkFeed();
+    assertThat(shard.alerts()).hasSize(2).allMatch(alert -> alert.has(Alert.LATE));
+    assertThat(van.visits()).containsExactly("20 to 150");
+  }
+}
