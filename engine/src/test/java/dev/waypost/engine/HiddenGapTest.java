@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -56,7 +55,6 @@ class HiddenGapTest {
   }
 
   @Test
-  @KnownBug("two-gaps-become-the-usual-interval")
   void norDoTwoWhoseBacklogsComeOnlyAfterTheThird() {
     Trip trip = Trip.nearA();
     List<Position> track = standAndDriveOff(trip);

@@ -76,8 +76,8 @@ class OpenEndsTest {
   }
 
   @Test
-  void orAfterTwoDays() {
-    parkOutside(5).pass(Duration.ofHours(47)).expect();
+  void orAfterADay() {
+    parkOutside(5).pass(Duration.ofHours(23)).expect();
     trip.pass(Duration.ofHours(2)).expect(VISIT);
   }
 

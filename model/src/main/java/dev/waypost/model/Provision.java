@@ -247,6 +247,12 @@ public enum Provision {
 
   /// After a presumed alert, the next small gap is retraced from its own start.
   PRESUMING_ENDS_A_RETRACE(Rules.V6),
+
+  /// With no `seq`, a step that follows a gap is measured by the shortest of the last intervals.
+  GAPS_IN_A_ROW_LEAVE_HOLES(Rules.V6),
+
+  /// A late position with no `seq` that fits one hole does not lengthen the backlog of another.
+  LATE_POSITIONS_KEEP_TO_THEIR_HOLES(Rules.V6),
   ;
 
   final Rules since;

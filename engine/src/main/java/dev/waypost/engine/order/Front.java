@@ -204,7 +204,8 @@ final class Front {
     if (link.isClosed()
         && (link.stepMillis() < 0
             ? mayHideRestart(world, device, fix)
-            : !within && hidesOutage(front, position, link, rhythm))) {
+            : (!within && hidesOutage(front, position, link, rhythm))
+                || (fix.byTime && HiddenGaps.isAnotherGap(device, link.stepMillis())))) {
       link = new Link(link.kind(), 0, link.stepMillis(), Link.Hole.POSSIBLE);
     }
     new Guesswork(world).checkStep(device, front, position, link, rhythm);

@@ -120,9 +120,21 @@ final class HiddenGaps {
     return last;
   }
 
+  /// Whether a step with no `seq` is a gap by the interval that its device had before its last few
+  /// gaps. Those count as intervals, or a device that slows down could never be learned.
+  static boolean isAnotherGap(Device device, long stepMillis) {
+    return device.has(Device.WATCHED)
+        && device.hasLiveOutages()
+        && device.outages().hasFresh()
+        && Intervals.missingIn(Intervals.shortestMillis(device.intervals()), stepMillis)
+            > Limits.SMALL_GAP_POSITIONS
+        && device.follows(Provision.GAPS_IN_A_ROW_LEAVE_HOLES);
+  }
+
   /// Whether a position with no `seq`, so long after the last, has anything to be noted.
   static boolean mayLieBefore(Device device, Fix fix, long stepMillis) {
-    return ((!keepsBeat(device, stepMillis)
+    return (isAnotherGap(device, stepMillis)
+            || (!keepsBeat(device, stepMillis)
                 && isWatched(device, stepMillis, fix.arrivedAt - device.heardAt()))
             || (!device.has(Device.MOVING)
                 && setsOff(

@@ -324,7 +324,7 @@ public final class LateVisits implements Timeline.OutageListener {
       return;
     }
     for (Outage outage : List.copyOf(outages.active)) {
-      if (device.has(Device.BEHIND_BACKLOG) || !isSmallGap(outage)) {
+      if (device.has(Device.BEHIND_BACKLOG) || !outage.isSmallGap()) {
         outage.waitAgainFrom(device.operator().clock.backlogRefusedAt);
       }
       if (outage.hasUnread() && outage.deadline() <= now) {
@@ -357,11 +357,6 @@ public final class LateVisits implements Timeline.OutageListener {
       outages.expire(device.now());
     }
     return forgotten;
-  }
-
-  /// What is missing of one is a straggler or two, and no backlog.
-  private static boolean isSmallGap(Outage outage) {
-    return outage.serial != 0 && outage.expiresAt - outage.next.arrivedAt < Limits.HOUR;
   }
 
   /// Its runs stay known, so that their copies are.

@@ -6,7 +6,6 @@ import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.World;
-import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -72,7 +71,7 @@ final class OpenEnds {
   /// Ends an outage's wait for them for good, if the time for that has come.
   void endWaitBy(Outage outage, long now) {
     outage.hasWaitedOut |=
-        now >= outage.expiresAt + Limits.LATE_BACKLOG_MILLIS
+        now >= outage.openUntil()
             && world.has(Provision.LATE_VISITS_END_WHEN_THE_DEVICE_HAS_LEFT);
   }
 }

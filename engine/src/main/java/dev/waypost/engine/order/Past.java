@@ -867,7 +867,8 @@ final class Past {
       if (outage.serial == 0 && position.byTime && position.fromMillis > outage.next.timeMillis) {
         near = near.only(late -> !late.isLone());
       }
-      if (hasLedUpTo(near.below(), outage.to, position)) {
+      if (hasLedUpTo(near.below(), outage.to, position)
+          || (!near.isEmpty() && fitsAnotherHole(device, outage, position))) {
         continue;
       }
       Run next = near.above() != null ? near.above() : outage.to;
@@ -881,6 +882,16 @@ final class Past {
       }
     }
     return false;
+  }
+
+  /// Gaps in a row lengthen the usual interval, so a position with no `seq` can seem to follow on
+  /// from the backlog of the gap before its own.
+  private boolean fitsAnotherHole(Device device, Outage outage, Run position) {
+    Slot own =
+        position.byTime && world.has(Provision.LATE_POSITIONS_KEEP_TO_THEIR_HOLES)
+            ? Stragglers.holeOf(device.ledger(), position, costs(device, device.ledger()))
+            : null;
+    return own != null && serialOf(own) != outage.serial;
   }
 
   /// Whether a late run and a later position lie on either side of the judged one that ends the

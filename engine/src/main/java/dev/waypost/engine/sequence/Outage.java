@@ -127,6 +127,16 @@ public final class Outage {
     return deferred != null || !openEnds.isEmpty();
   }
 
+  /// What is missing of one is a straggler or two, and no backlog.
+  public boolean isSmallGap() {
+    return serial != 0 && expiresAt - next.arrivedAt < Limits.HOUR;
+  }
+
+  /// Its [#openEnds] wait for a day after it, which is as long as any but a small gap is kept.
+  public long openUntil() {
+    return expiresAt + (isSmallGap() ? Limits.LATE_BACKLOG_MILLIS : 0);
+  }
+
   public boolean hasUnread() {
     return firstUnreadAt != Limits.NEVER;
   }
@@ -137,10 +147,13 @@ public final class Outage {
     if (isAsking() && !hasUnread()) {
       return inquiry().deadline;
     }
+    if (!openEnds.isEmpty() && !hasUnread()) {
+      return openUntil();
+    }
     return hasUnread()
         ? Math.min(
             lastUnreadAt + Limits.OUTAGE_WAIT_MILLIS, firstUnreadAt + Limits.LONGEST_WAIT_MILLIS)
-        : expiresAt + (awaitsDevice() ? Limits.LATE_BACKLOG_MILLIS : 0);
+        : expiresAt + (deferred == null ? 0 : Limits.LATE_BACKLOG_MILLIS);
   }
 
   /// The track filter's part of the [#outset].
