@@ -659,7 +659,7 @@ final class ReferenceModel {
       sweepSoon |= !top.isWild() && top.timeMillis() < Story.millis(second);
     }
     if (!isSilent() && waiting.isEmpty() && hasDoubts()) {
-      sweepSoon |= heardAt >= second - 120 && heardAt <= second;
+      sweepSoon |= heardAt >= second - 120 && heardAt <= second + 2;
     }
     if (isSilent() && heardAt >= second - 120) {
       presume(
@@ -668,7 +668,7 @@ final class ReferenceModel {
               if (pairs.wouldAlert(second)) {
                 pairs.sweep(second + 10, false);
               }
-            } else if (!isMoving() && pairs.lastTakenJustBefore(second)) {
+            } else if (!isMoving() && (heardAt <= second + 2 || pairs.lastTakenJustBefore(second))) {
               sweepSoon = true;
             }
           });

@@ -253,6 +253,12 @@ public enum Provision {
 
   /// A late position with no `seq` that fits one hole does not lengthen the backlog of another.
   LATE_POSITIONS_KEEP_TO_THEIR_HOLES(Rules.V6),
+
+  /// The held positions of a device that has shown no fault keep their stated order through jumps.
+  PLACES_ALONE_CHANGE_NO_ORDER(Rules.V6),
+
+  /// A held run that has passed over numbers takes them in, whatever its beat.
+  HELD_RUNS_TAKE_WHAT_THEY_SKIPPED(Rules.V6),
   ;
 
   final Rules since;

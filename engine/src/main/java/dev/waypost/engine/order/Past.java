@@ -220,11 +220,7 @@ final class Past {
       }
       List<Run> recut =
           trusting && !combed
-              ? recut(
-                  device,
-                  ledger,
-                  now,
-                  positions -> Succession.ofPositions(ledger, positions, costs))
+              ? recut(device, ledger, now, positions -> inOrder(ledger, positions, costs))
               : null;
       if (recut != null) {
         return recut;
@@ -282,6 +278,11 @@ final class Past {
         return ahead.runs;
       }
     }
+  }
+
+  private static @Nullable List<Run> inOrder(Ledger ledger, List<Run> positions, Costs costs) {
+    List<Run> stated = StatedOrder.ofPositions(ledger, positions, costs);
+    return stated == null ? Succession.ofPositions(ledger, positions, costs) : stated;
   }
 
   /// The held runs in their [LiveOrder], unless they have none or more of their request may come.

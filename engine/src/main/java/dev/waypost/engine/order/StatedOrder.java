@@ -14,6 +14,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -60,6 +61,35 @@ final class StatedOrder {
       before = run;
     }
     return false;
+  }
+
+  /// All the held positions in their stated order, or null unless only places speak against it. A
+  /// jump among them is then for the filter to rule on. The device must have had no fault, and its
+  /// times must rise with its counter or, if it has none, with their arrival.
+  static @Nullable List<Run> ofPositions(Ledger ledger, List<Run> positions, Costs costs) {
+    if (ledger.front() == null
+        || !costs.rhythm().rules().has(Provision.PLACES_ALONE_CHANGE_NO_ORDER)
+        || Vetting.hasHadFault(ledger, costs)) {
+      return null;
+    }
+    Run before = ledger.judged.getLast();
+    List<Run> line =
+        positions.stream()
+            .sorted(
+                before.byTime
+                    ? Procession.BY_ARRIVAL
+                    : Comparator.comparingLong(run -> run.firstSeq))
+            .toList();
+    for (Run position : line) {
+      if (position.seen
+          || !position.isTimed()
+          || position.firstSeq <= before.lastSeq
+          || !costs.goesOn(before, position)) {
+        return null;
+      }
+      before = position;
+    }
+    return line;
   }
 
   /// Whether held runs, in the order of their times, are later than all that was judged by a clock

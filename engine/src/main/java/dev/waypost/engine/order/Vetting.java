@@ -275,7 +275,7 @@ final class Vetting {
         .orElse(Limits.NEVER);
   }
 
-  private static boolean hasHadFault(Ledger ledger, Costs costs) {
+  static boolean hasHadFault(Ledger ledger, Costs costs) {
     List<Run> runs = ledger.judged;
     for (int i = Math.max(1, runs.size() - LATEST_RUNS); i < runs.size(); i++) {
       if (!costs.goesOn(runs.get(i - 1), runs.get(i))) {

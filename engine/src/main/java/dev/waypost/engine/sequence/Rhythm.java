@@ -237,7 +237,7 @@ public record Rhythm(
   /// Whether a counted run lies in another with time for the numbers on either side, even at twice
   /// the usual rate. Numbers that are skipped take no time.
   public boolean fits(Run outer, Run run) {
-    boolean uneven = stride == 0 && outer.rows != null;
+    boolean uneven = outer.rows != null && (stride == 0 || lacksNumbers(outer));
     if (uneven || run.byTime || outer.byTime || !run.isTimed() || !outer.isTimed()) {
       return outer.spans(run);
     }
@@ -250,6 +250,11 @@ public record Rhythm(
         && outer.toMillis - run.toMillis >= (outer.toSeq - run.toSeq) * leastMillis
         && (outer.rough
             || run.fromMillis - outer.fromMillis >= (run.fromSeq - outer.fromSeq) * leastMillis);
+  }
+
+  /// A burst of positions can make a counter seem to skip for a moment, and close a real gap.
+  private boolean lacksNumbers(Run run) {
+    return stride == 1 && run.loose && rules.has(Provision.HELD_RUNS_TAKE_WHAT_THEY_SKIPPED);
   }
 
   /// Whether a run has kept the usual interval, and had another's first number at some other time.
