@@ -66,6 +66,19 @@ class HiddenGapTest {
     assertThat(trip.count(Counter.RESTARTS)).isZero();
   }
 
+  /// The second backlog is as near to the end of the first as the usual interval has come to be.
+  @Test
+  void aBacklogDoesNotLengthenThatOfTheGapBefore() {
+    Trip trip = Trip.nearA();
+    List<Position> track = standAndDriveOff(trip);
+    trip.live(track.subList(0, 10)).live(track.subList(23, 24));
+    trip.seconds(4).send(track.subList(10, 23)).live(track.subList(31, 32));
+    trip.live(track.subList(38, 39)).seconds(4).send(track.subList(24, 31));
+    trip.seconds(5).send(track.subList(32, 38)).live(track.subList(48, 90)).seconds(120);
+    assertThat(trip.engine.outcome().guesses()).isEmpty();
+    assertThat(trip.count(Counter.LATE)).isEqualTo(26);
+  }
+
   private static List<Position> standAndDriveOff(Trip trip) {
     trip.stepMillis = 1_000;
     return IntStream.range(0, 90)

@@ -85,7 +85,10 @@ final class ReferenceLateVisits {
   private final List<Lost> lost = new ArrayList<>();
   private final Map<String, Last> lasts = new HashMap<>();
 
-  ReferenceLateVisits(ReferencePairs pairs, Supplier<ReferenceModel> twins, BiPredicate<String, Boolean> wouldStay) {
+  ReferenceLateVisits(
+      ReferencePairs pairs,
+      Supplier<ReferenceModel> twins,
+      BiPredicate<String, Boolean> wouldStay) {
     this.wouldStay = wouldStay;
     this.pairs = pairs;
     this.twins = twins;
@@ -175,9 +178,7 @@ final class ReferenceLateVisits {
         outage.filled &= !outage.awaitsDevice();
       }
       outage.filled |=
-          outage.firstUnreadAt < 0
-              && now >= outage.expiresAt
-              && !outage.awaitsDevice();
+          outage.firstUnreadAt < 0 && now >= outage.expiresAt && !outage.awaitsDevice();
     }
   }
 
@@ -208,7 +209,8 @@ final class ReferenceLateVisits {
           outage.filled = false;
           outage.firstUnreadAt = outage.lastUnreadAt;
         } else if (to == all.size()) {
-          twin.endAlone(pairs, zone -> !hasHadEpisode(outage, zone), outage::noteIfWaits, outage::defer);
+          twin.endAlone(
+              pairs, zone -> !hasHadEpisode(outage, zone), outage::noteIfWaits, outage::defer);
         }
         admit(outage, twin.alerts(), undecidedIndex);
         from = to;

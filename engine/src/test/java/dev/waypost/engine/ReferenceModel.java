@@ -668,7 +668,8 @@ final class ReferenceModel {
               if (pairs.wouldAlert(second)) {
                 pairs.sweep(second + 10, false);
               }
-            } else if (!isMoving() && (heardAt <= second + 2 || pairs.lastTakenJustBefore(second))) {
+            } else if (!isMoving()
+                && (heardAt <= second + 2 || pairs.lastTakenJustBefore(second))) {
               sweepSoon = true;
             }
           });

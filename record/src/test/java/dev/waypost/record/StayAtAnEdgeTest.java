@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/// A van comes to the dock during an outage, and is heard again just outside its fence. It stands
-/// there for two hours, and its backlog comes late.
+/// A van comes to the dock during an outage, and is heard again a metre outside its fence. It
+/// stands there for two hours, and its backlog comes late.
 class StayAtAnEdgeTest extends WithVan {
   private List<Position> standOutsideAndThenGoTo(double meters) throws IOException {
     shard.edit(DOCK);
@@ -28,7 +28,7 @@ class StayAtAnEdgeTest extends WithVan {
                         i + 1L,
                         minute(i),
                         Town.lat(0),
-                        Town.lon(i < 20 ? 500 : i < 30 ? 0 : i < 150 ? 104 : meters)))
+                        Town.lon(i < 20 ? 500 : i < 30 ? 0 : i < 150 ? 101 : meters)))
             .toList();
     van.drive(without(rows.subList(0, 40), 15, 30));
     shard.send(rows.subList(15, 30));

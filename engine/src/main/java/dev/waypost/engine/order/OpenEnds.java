@@ -53,7 +53,9 @@ final class OpenEnds {
   /// Whether any of an outage's has no more to wait for.
   boolean isAnyOver(Device device, Outage outage) {
     for (Outage.OpenEnd end : outage.openEnds) {
-      if (outage.hasWaitedOut || end.zone() < 0 || !goesOn(device, outage, end.zone(), end.droveOut())) {
+      if (outage.hasWaitedOut
+          || end.zone() < 0
+          || !goesOn(device, outage, end.zone(), end.droveOut())) {
         return true;
       }
     }
@@ -71,7 +73,6 @@ final class OpenEnds {
   /// Ends an outage's wait for them for good, if the time for that has come.
   void endWaitBy(Outage outage, long now) {
     outage.hasWaitedOut |=
-        now >= outage.openUntil()
-            && world.has(Provision.LATE_VISITS_END_WHEN_THE_DEVICE_HAS_LEFT);
+        now >= outage.openUntil() && world.has(Provision.LATE_VISITS_END_WHEN_THE_DEVICE_HAS_LEFT);
   }
 }
