@@ -4,7 +4,9 @@ import static dev.waypost.engine.Trip.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -66,17 +68,33 @@ class HiddenGapTest {
     assertThat(trip.count(Counter.RESTARTS)).isZero();
   }
 
-  /// The second backlog is as near to the end of the first as the usual interval has come to be.
+  /// Gaps in a row lengthen the usual interval, until a backlog seems to follow on from the last.
   @Test
-  void aBacklogDoesNotLengthenThatOfTheGapBefore() {
-    Trip trip = Trip.nearA();
-    List<Position> track = standAndDriveOff(trip);
-    trip.live(track.subList(0, 10)).live(track.subList(23, 24));
-    trip.seconds(4).send(track.subList(10, 23)).live(track.subList(31, 32));
-    trip.live(track.subList(38, 39)).seconds(4).send(track.subList(24, 31));
-    trip.seconds(5).send(track.subList(32, 38)).live(track.subList(48, 90)).seconds(120);
-    assertThat(trip.engine.outcome().guesses()).isEmpty();
-    assertThat(trip.count(Counter.LATE)).isEqualTo(26);
+  void eachBacklogGoesToItsOwnGapThoughEverySecondRequestStalls() {
+    assertThat(Story.seeds(200).parallel().filter(HiddenGapTest::isNamedAmidStalls)).isEmpty();
+  }
+
+  static boolean isNamedAmidStalls(long seed) {
+    Random random = new Random(seed * 7_919);
+    Road road = new Road();
+    List<Position> track = new ArrayList<>();
+    double meters = 0;
+    double mps = 0;
+    for (int second = 0; second < 240; second++) {
+      mps = random.nextInt(30) == 0 ? (random.nextInt(3) - 1) * 25 : mps;
+      meters += mps;
+      track.add(road.at(Position.ABSENT, second, meters + 2 * random.nextGaussian()));
+    }
+    boolean stalled = false;
+    for (int next = 0; next < 190; ) {
+      stalled = !stalled && next > 9 && random.nextInt(2) == 0;
+      int end = next + (stalled ? 5 + random.nextInt(10) : 1);
+      double second = end + 0.2 + (stalled ? random.nextInt(4, 14) : 0);
+      track.subList(next, end).forEach(position -> road.arrives(second, position));
+      next = end;
+    }
+    road.alerts(Alert.Type.ENTER);
+    return !road.trip.engine.outcome().guesses().isEmpty();
   }
 
   private static List<Position> standAndDriveOff(Trip trip) {

@@ -251,7 +251,8 @@ public enum Provision {
   /// With no `seq`, a step that follows a gap is measured by the shortest of the last intervals.
   GAPS_IN_A_ROW_LEAVE_HOLES(Rules.V6),
 
-  /// A late position with no `seq` that fits one hole does not lengthen the backlog of another.
+  /// A late position with no `seq` that fits one hole does not lengthen the backlog of another, and
+  /// a batch that just fills one is late at once.
   LATE_POSITIONS_KEEP_TO_THEIR_HOLES(Rules.V6),
 
   /// The held positions of a device that has shown no fault keep their stated order through jumps.

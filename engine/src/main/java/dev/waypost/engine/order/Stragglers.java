@@ -64,6 +64,9 @@ final class Stragglers {
       return inStep;
     }
     Slot hole = holeOf(ledger, run, costs);
+    if (hole != null && fillsAtOwnBeat(hole, run, costs)) {
+      return hole;
+    }
     if (!wasStored(run, costs)) {
       return hole != null
               && (isLeftBehind(ledger, run, costs) || (alone && fillsOutOfTurn(hole, run, costs)))
@@ -106,6 +109,17 @@ final class Stragglers {
                 held ->
                     held.lastTurn < run.firstTurn
                         && Costs.isNextNumber(rhythm.link(held, run), held, run));
+  }
+
+  /// Whether a batch is all that a hole lacks, whatever gaps have made of the usual interval.
+  private static boolean fillsAtOwnBeat(Slot hole, Run run, Costs costs) {
+    return hole.before != null
+        && hole.after != null
+        && run.size > Limits.SMALL_GAP_POSITIONS
+        && run.comingMillis() < Rhythm.BURST_MILLIS
+        && HiddenGaps.isOnBeat(run.fromMillis - hole.before.toMillis, run.intervalMillis())
+        && HiddenGaps.isOnBeat(hole.after.fromMillis - run.toMillis, run.intervalMillis())
+        && costs.rhythm().rules().has(Provision.LATE_POSITIONS_KEEP_TO_THEIR_HOLES);
   }
 
   private static boolean fillsOutOfTurn(Slot hole, Run run, Costs costs) {
