@@ -4,8 +4,10 @@ import static dev.waypost.engine.Trip.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -66,6 +68,30 @@ class HiddenGapTest {
     trip.live(track.subList(61, 90)).send(track.subList(28, 34)).send(track.subList(35, 48));
     assertThat(trip.seconds(120).engine.outcome().guesses()).isEmpty();
     assertThat(trip.count(Counter.RESTARTS)).isZero();
+  }
+
+  /// By then the device has reported slowly four times, just as one that has slowed down.
+  @Test
+  @KnownBug("two-gaps-become-the-usual-interval")
+  void aVisitInTheFifthGapInARowGetsItsLateAlerts() {
+    assertThat(visitedInLastOf(5)).containsExactly("yard late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void oneInAnEarlierGapDoes(int gaps) {
+    assertThat(visitedInLastOf(gaps)).containsExactly("yard late");
+  }
+
+  /// One position in ten comes in time, for so many gaps. The rest come after the last.
+  private static List<String> visitedInLastOf(int gaps) {
+    int end = 20 + 10 * gaps;
+    Road road = new Road().zone("yard", 20 * (end - 7), 20 * (end - 3), ZoneRules.DEFAULT);
+    for (int second = 0; second < end + 40; second++) {
+      boolean isLate = second > 20 && second < end && second % 10 != 0;
+      road.arrives(isLate ? end + 15.5 : second, road.at(Position.ABSENT, second, 20 * second));
+    }
+    return road.visited();
   }
 
   /// Gaps in a row lengthen the usual interval, until a backlog seems to follow on from the last.
