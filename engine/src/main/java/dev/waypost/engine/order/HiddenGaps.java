@@ -121,9 +121,11 @@ final class HiddenGaps {
   }
 
   /// Whether a step with no `seq` is a gap by the interval that its device had before its last few
-  /// gaps. Those count as intervals, or a device that slows down could never be learned.
-  static boolean isAnotherGap(Device device, long stepMillis) {
+  /// gaps. Those count as intervals, or a device that slows down could never be learned. Both
+  /// ends must have come live, so that our clock saw just that step pass.
+  static boolean isAnotherGap(Device device, long stepMillis, long seenMillis) {
     return device.has(Device.WATCHED)
+        && Math.abs(seenMillis - stepMillis) <= Limits.SMALL_GAP_WAIT_MILLIS
         && device.hasLiveOutages()
         && device.outages().hasFresh()
         && Intervals.missingIn(Intervals.shortestMillis(device.intervals()), stepMillis)
@@ -133,7 +135,7 @@ final class HiddenGaps {
 
   /// Whether a position with no `seq`, so long after the last, has anything to be noted.
   static boolean mayLieBefore(Device device, Fix fix, long stepMillis) {
-    return (isAnotherGap(device, stepMillis)
+    return (isAnotherGap(device, stepMillis, fix.arrivedAt - device.heardAt())
             || (!keepsBeat(device, stepMillis)
                 && isWatched(device, stepMillis, fix.arrivedAt - device.heardAt()))
             || (!device.has(Device.MOVING)
