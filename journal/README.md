@@ -12,6 +12,8 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Deciding at a batch's end, and by the whole way](deciding-at-a-batchs-end.md) | Current |
 | [First runs, hidden outages and corners](first-runs-hidden-outages-and-corners.md) | Current |
 | [Hearing a device by its beat and its places](hearing-a-device.md) | Current |
+| [Places alone change no order](jumps-among-held-positions.md) | Current |
+| [A late visit that ends in a margin waits for its device](late-visits-that-end-in-a-margin.md) | Current |
 | [The order of a live device](live-order.md) | Current |
 | [Live positions beside a backlog](live-positions-beside-a-backlog.md) | Current |
 | [Lone positions that others bear out](lone-positions-that-are-not-wild.md) | Current |
@@ -290,7 +292,6 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [A run of erasures stopped a webhook, and flooded it with repeats](bugs/erasures-starve-webhook.md)
 - [in an upgrade, a fault can decide which release's rules judge a backlog](bugs/fault-in-upgrade-changes-a-backlogs-rules.md)
 - [A device first heard at a high `seq` got no late visits from before that](bugs/first-heard-has-no-late-visits.md)
-- [Five seeds of the simulation, and what each showed](bugs/five-seeds-of-the-simulation.md)
 - [At one position in 30 s, a glitch early in a stop splits it](bugs/glitch-at-a-slow-rate.md)
 - [Receivers that hang take all of a node's requests](bugs/hanging-receivers-take-all-requests.md)
 - [cold nodes miss 5 s at p99, and saves resume slowly after all lose power](bugs/k11-cold-nodes-are-slow.md)
@@ -309,5 +310,5 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [Over slow links a large post failed on every try, and was stored again each time](bugs/slow-link-large-post-always-503.md)
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)
 - [Stragglers from before a step back of the clock pass for new positions](bugs/stragglers-from-before-a-step-back-pass-for-new.md)
-- [with no `seq`, two gaps in a row hide a third](bugs/two-gaps-become-the-usual-interval.md)
+- [with no `seq`, four gaps in a row hide a fifth](bugs/two-gaps-become-the-usual-interval.md)
 - [a very wide or an unnamed gateway holds up other operators' waits](bugs/wide-or-unnamed-gateway-holds-up-others.md)
