@@ -205,7 +205,9 @@ final class Front {
         && (link.stepMillis() < 0
             ? mayHideRestart(world, device, fix)
             : (!within && hidesOutage(front, position, link, rhythm))
-                || (fix.byTime && HiddenGaps.isAnotherGap(device, link.stepMillis(), position.cameAfterMillis(front))))) {
+                || (fix.byTime
+                    && HiddenGaps.isAnotherGap(
+                        device, link.stepMillis(), position.cameAfterMillis(front))))) {
       link = new Link(link.kind(), 0, link.stepMillis(), Link.Hole.POSSIBLE);
     }
     new Guesswork(world).checkStep(device, front, position, link, rhythm);

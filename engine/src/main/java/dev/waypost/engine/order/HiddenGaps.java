@@ -121,8 +121,8 @@ final class HiddenGaps {
   }
 
   /// Whether a step with no `seq` is a gap by the interval that its device had before its last few
-  /// gaps. Those count as intervals, or a device that slows down could never be learned. Both
-  /// ends must have come live, so that our clock saw just that step pass.
+  /// gaps. Those count as intervals, or a device that slows down could never be learned. Both ends
+  /// must have come live, so that our clock saw just that step pass.
   static boolean isAnotherGap(Device device, long stepMillis, long seenMillis) {
     return device.has(Device.WATCHED)
         && Math.abs(seenMillis - stepMillis) <= Limits.SMALL_GAP_WAIT_MILLIS
