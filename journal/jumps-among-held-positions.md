@@ -28,7 +28,7 @@ In a burst, positions also join whichever run is nearest, so the runs overlap in
 | The same, if the device has had no fault | 0 with no `seq`, and one named | 23 and 4, with the rule for skipped numbers | That one was named |
 | **Single positions keep their stated order, if the device has had no fault** | 0 with no `seq`, and none named | 0 and 0, with that rule | The same trips are wrong and named as before |
 
-`StatedOrder.ofPositions` asks only whether times rise with the counter or, with none, with the order of arrival. It comes before any search, and looks at no place. A jump is left to the track filter, as law 1 has it for sound input.
+`StatedOrder.ofPositions` asks only whether times rise with the counter or, with none, with the order of arrival. It comes before any search, and looks at no place. At first it did not ask that the first came after the front, and `JourneyTest` failed on seed 11,015,689. A jump is left to the track filter, as law 1 has it for sound input.
 
 The rule for skipped numbers, in `Rhythm.fits`, lets a held run that has passed over numbers take them in, if the counter goes by ones. By itself it ended the false epoch with a `seq`, and took those named from four to one.
 

@@ -24,6 +24,9 @@ final class HiddenGaps {
   /// No more runs than this are kept apart for the sake of their own waits.
   private static final int MOST_RUNS = 8;
 
+  /// So many among a device's last steps become its usual interval.
+  private static final int MISLEADING_GAPS = 2;
+
   private HiddenGaps() {}
 
   /// Marks a position that has just come, if others may lie between it and the run before.
@@ -127,7 +130,7 @@ final class HiddenGaps {
     return device.has(Device.WATCHED)
         && Math.abs(seenMillis - stepMillis) <= Limits.SMALL_GAP_WAIT_MILLIS
         && device.hasLiveOutages()
-        && device.outages().hasFresh()
+        && device.outages().countFresh() >= MISLEADING_GAPS
         && Intervals.missingIn(Intervals.shortestMillis(device.intervals()), stepMillis)
             > Limits.SMALL_GAP_POSITIONS
         && device.follows(Provision.GAPS_IN_A_ROW_LEAVE_HOLES);

@@ -84,6 +84,7 @@ final class StatedOrder {
       if (position.seen
           || !position.isTimed()
           || position.firstSeq <= before.lastSeq
+          || (position.byTime && position.firstTurn < before.lastTurn)
           || !costs.goesOn(before, position)) {
         return null;
       }

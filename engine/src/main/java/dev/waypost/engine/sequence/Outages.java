@@ -141,6 +141,10 @@ public final class Outages {
     return !fresh.isEmpty();
   }
 
+  public int countFresh() {
+    return fresh.size();
+  }
+
   private boolean hasWork() {
     boolean watched = false;
     for (int i = 0; i < active.size(); i++) {
