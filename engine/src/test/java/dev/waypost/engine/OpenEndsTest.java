@@ -10,6 +10,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +74,16 @@ class OpenEndsTest {
     parkOutside(5).seconds(100).expect();
     assertThat(trip.count(Counter.DEVICES_WAITING)).isZero();
     trip.restart().compact(Trip.START_MILLIS).drive(EDGE.east(15), 10, 6).expect(VISIT);
+  }
+
+  /// One position is lost, so the round trip is held, and then judged all at once.
+  @Test
+  @KnownBug("round-trip-overtakes-a-waiting-visit")
+  void alsoIfItIsBackInsideBeforeAnyOfItsTripIsJudged() {
+    parkOutside(5).record(EDGE.east(5), 1);
+    List<Position> held = join(trip.record(OUT, 10), trip.record(IN, 10));
+    trip.seconds(100).send(held).seconds(100);
+    assertThat(trip.alerts()).map(Trip::line).startsWith(VISIT);
   }
 
   @Test
