@@ -27,8 +27,7 @@ finds its files damaged. Voters do not change in it.
 ## Stored data
 
 `StoredDataIT` opens a node's folder and a backup of each release, from `e2e/stored`, and compares zones, positions, alerts, a cursor and the
-ends of open episodes with what that release gave. A release adds its own archive, once, by running that test with
-`-Dwaypost.release=VERSION`.
+ends of open episodes with what that release gave. A release adds its own archives, once, with `testing/pin-release`.
 
 ## The engine
 

@@ -25,8 +25,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredDataIT {
   private static final Path ARCHIVES = Path.of(System.getProperty("waypost.root"), "e2e/stored");
   static final Path JAR = Path.of(System.getProperty("java.home"), "bin", "jar");
+
+  /// Alerts and positions both show what is presumed, so neither is asked for after the other. An
+  /// archive may have further questions, about what was new in its release.
   private static final String EVERYTHING =
-      "(waypost alerts; waypost positions | cut -d, -f1-11; waypost zones export; waypost keys list) | LC_ALL=C sort";
+      """
+      (waypost alerts > alerts & waypost positions | cut -d, -f1-11; wait $!; cat alerts
+      waypost zones export; waypost keys list; if [ -f questions ]; then . ./questions; fi) | LC_ALL=C sort""";
+
   private static final String GO_ON =
       "waypost send next.csv --wait; waypost alerts --from \"$(cat cursor)\" | LC_ALL=C sort";
   private static final String ZONES =
@@ -66,7 +72,7 @@ class StoredDataIT {
   }
 
   /// Some archives hold a zone edit that reaches silent trucks after 10 s. So each script has a
-  /// node of its own, and only its first command depends on the time.
+  /// node of its own, and only its first step depends on the time.
   private String onceOpen(String name, Shell shell, String script) throws Exception {
     try (var node = start(folder.resolve(name).resolve("node"), List.of())) {
       return shell
@@ -106,11 +112,7 @@ class StoredDataIT {
     }
   }
 
-  /// Makes one of a release's archives:
-  ///
-  /// ```
-  /// mvn -q -pl e2e -am verify -Dtest=None -Dit.test='StoredDataIT#stores*' -Dwaypost.release=0.1.0
-  /// ```
+  /// Makes one of a release's archives, for `testing/pin-release`.
   ///
   /// The node starts from a backup so that it has checkpoints and segments, and is killed so that
   /// its last entries are only in the log.
@@ -122,11 +124,11 @@ class StoredDataIT {
             "",
             Map.of(
                 "first.csv",
-                positions(1, 40),
+                positions(1, 40, 24),
                 "second.csv",
-                positions(41, 60),
+                positions(41, 60, 24),
                 "next.csv",
-                positions(61, 80)),
+                positions(61, 80, 24)),
             """
             waypost operators create acme > key
             waypost zones import zones.ndjson --operator acme
@@ -196,13 +198,53 @@ class StoredDataIT {
         store(
             "-jobs",
             Map.of(
-                "job.ndjson", job, "first.csv", positions(57, 60), "next.csv", positions(61, 80)),
+                "job.ndjson",
+                job,
+                "first.csv",
+                positions(57, 60, 24),
+                "next.csv",
+                positions(61, 80, 24)),
             """
             waypost operators create acme > key
             waypost zones import job.ndjson --operator acme
             waypost send first.csv --operator acme --wait""",
-            "sed s/job/later-job/ job.ndjson > later.ndjson; waypost zones import later.ndjson");
+            """
+            sed s/job/later-job/ job.ndjson > later.ndjson; waypost zones import later.ndjson
+            until waypost alerts | grep later-job; do sleep 1; done""");
     assertThat(afterCursor).contains("truck-7", "\"job\"", "later-job");
+  }
+
+  /// Makes a fourth, with opening hours, a lock, and a group that changes before and after the
+  /// backup. It has enough trucks for a shard to be cut into slices.
+  @Test
+  @EnabledIfSystemProperty(named = "waypost.release", matches = ".+")
+  void storesThisReleasesHoursAndGroups() throws Exception {
+    String gate =
+        """
+        {"type":"Feature","id":"gate","properties":{"radius_m":300,"locked":true,"opening_hours":{"timezone":"Europe/Warsaw","weekly":["sun 17:00-17:36"]}},"geometry":{"type":"Point","coordinates":[21.01,52.01]}}
+        """;
+    String afterCursor =
+        store(
+            "-groups",
+            Map.of(
+                "gate.ndjson", gate,
+                "first.csv", positions(57, 58, 300),
+                "second.csv", positions(59, 60, 300),
+                "next.csv", positions(61, 62, 300),
+                "questions",
+                    """
+                    waypost groups show parked
+                    waypost alerts --group parked --hours out
+                    waypost visits totals --by zone --free 10s --hours in
+                    """),
+            """
+            waypost operators create acme --strict > key
+            waypost zones import gate.ndjson --operator acme
+            waypost groups set parked truck-{1..8} --operator acme
+            waypost send first.csv --operator acme --wait
+            waypost groups remove parked truck-{1..4} --operator acme""",
+            "waypost groups add parked truck-{9..16}; waypost send second.csv --wait");
+    assertThat(afterCursor).contains("\"in_hours\":false");
   }
 
   /// Runs one script before the backup and one after its restore. Returns the alerts of `next.csv`.
@@ -235,8 +277,8 @@ class StoredDataIT {
         Files.createDirectories(ARCHIVES)
             .resolve(System.getProperty("waypost.release") + suffix + ".zip");
     shell.lines(
-        "'%s' -cMf '%s' node/secret node/node-0 backup key cursor next.csv everything backed-up"
-            .formatted(JAR, archive));
+        "'%s' -cMf '%s' node/secret node/node-0 backup key cursor next.csv everything backed-up %s"
+            .formatted(JAR, archive, files.containsKey("questions") ? "questions" : ""));
     try (var node = start(made.resolve("node"), List.of())) {
       shell.export("WAYPOST_URL", node.urls()).lines(GO_ON + " > after-cursor");
     }
@@ -263,10 +305,10 @@ class StoredDataIT {
 
   /// Trucks that stay four positions in the yard and four on the road, each in a phase of its own.
   /// A longer stay would make each move a possible glitch, to be waited for.
-  private static String positions(int firstSeq, int lastSeq) {
+  private static String positions(int firstSeq, int lastSeq, int trucks) {
     return IntStream.rangeClosed(firstSeq, lastSeq)
         .boxed()
-        .flatMap(seq -> IntStream.range(0, 24).mapToObj(truck -> position(truck, seq)))
+        .flatMap(seq -> IntStream.range(0, trucks).mapToObj(truck -> position(truck, seq)))
         .collect(joining("", "device,seq,time,lat,lon,accuracy_m\n", ""));
   }
 

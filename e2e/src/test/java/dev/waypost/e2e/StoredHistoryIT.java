@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /// As [StoredDataIT], for a node with a compacted catalog, archived history, an import, an applied
 /// recomputation, an erasure and a job zone. It was killed with a gap open and a review pending.
-/// `journal/experiments/store-busy-history.sh` makes the archives.
+/// `testing/pin-release` makes the archives.
 @EnabledIfEnvironmentVariable(named = "WEED", matches = ".+")
 class StoredHistoryIT {
   private static final Path RESOURCES =

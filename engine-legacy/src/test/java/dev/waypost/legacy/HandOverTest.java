@@ -27,7 +27,7 @@ class HandOverTest {
   @Test
   void openStaysKeepTheirIdsAndTimes() throws IOException {
     int stays = 0;
-    for (Recorded old : Recorded.all()) {
+    for (Recorded old : Recorded.earlier()) {
       ShardEngine frozen =
           old.restored()
               .play(old.recital().checkpointTick() + 1, old.rules().atLeast(Rules.V3))
@@ -69,6 +69,7 @@ class HandOverTest {
   @Test
   void replicasAgreeWhicheverCheckpointEachHadAndEveryPairGoesOnInOrder() throws IOException {
     Recorded.forEach(
+        Recorded.earlier(),
         old -> {
           int upgrade = old.recital().checkpointTick() + (int) (old.recital().seed % 7);
           Replica fromStart = old.playedTo(upgrade).play(Recital.TICKS, Rules.CURRENT);

@@ -1,9 +1,13 @@
 package dev.waypost.legacy;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.slice.SlicedEngine;
+import dev.waypost.engine.slice.Workers;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
@@ -26,6 +30,9 @@ final class Replica {
   /// @param place the number of alerts that came before it
   record Erased(Erasure order, int place, Rules rules) {}
 
+  /// A story has ten devices.
+  private static final int DEVICES_IN_SLICE = 2;
+
   final AlertWriter log = new AlertWriter();
   final Surround surround = new Surround();
   final List<Erased> erasures = new ArrayList<>();
@@ -41,11 +48,22 @@ final class Replica {
     engine = new LegacyEngine(zones.at(0), Spill.HEAP);
   }
 
+  /// Starts as a shard does under rules that have slices.
+  Replica inSlices(Rules rules) {
+    engine =
+        SlicedEngine.of(new Engine(zones.at(0), Spill.HEAP, rules), SlotRange.ALL, Workers.ALONE)
+            .halvingAbove(DEVICES_IN_SLICE);
+    return this;
+  }
+
   /// Goes on from a checkpoint that was taken before a tick.
   Replica restore(byte[] checkpoint, int tick) throws IOException {
     next = tick;
     var in = new ByteArrayInputStream(checkpoint);
     engine = LegacyEngine.restoreAny(zones.at(tick), Spill.HEAP, in, SlotRange.ALL);
+    if (engine instanceof SlicedEngine sliced) {
+      engine = sliced.halvingAbove(DEVICES_IN_SLICE);
+    }
     return this;
   }
 
@@ -57,6 +75,14 @@ final class Replica {
     var bytes = new ByteArrayOutputStream();
     engine.capture().writeTo(bytes);
     return bytes.toByteArray();
+  }
+
+  /// From rules 6 on it covers all the state, as at a shard's checkpoint.
+  long lastDigest() {
+    if (engine.rules().has(Provision.STATE_HAS_ONE_FORM)) {
+      engine.audit().release();
+    }
+    return engine.digest();
   }
 
   /// Applies the entries before a tick, as logged for some rules.
@@ -72,15 +98,18 @@ final class Replica {
       }
       engine = engine.under(rules);
       if (entry.erasure() != null) {
-        erase(entry.erasure(), (Engine) engine);
+        Erasure order = entry.erasure();
+        erase(
+            order,
+            ((CurrentEngine) engine).sliceOf(order.operator(), requireNonNull(order.device())));
       }
       if (recital.hasStorm()) {
-        surround.answer((Engine) engine, next);
+        ((CurrentEngine) engine).slices().forEach(slice -> surround.answer(slice, next));
       }
       engine.apply(
           entry.tick(), new PositionBatch().decode(entry.rows(), 0, entry.rows().length), log);
       Outcome outcome = engine.takeOutcome().orThrowFault();
-      if (engine instanceof Engine) {
+      if (engine instanceof CurrentEngine) {
         surround.take(outcome);
       }
     }
