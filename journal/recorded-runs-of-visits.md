@@ -46,7 +46,7 @@ The six scripts of wrong visits and the ten of wrong alerts were right on 7a82fd
 
 ## Before the release
 
-No seed was run twice. Every verdict is that of the unchanged checks. Builds and tests shared the six cores of the runs up to 9106, so a cluster took up to 62 s to be healthy after a fault. The later runs had theirs alone.
+No seed was run twice. Every verdict is that of the unchanged checks. Builds and tests shared the six cores of the runs up to 9106. The later runs had theirs alone, on a busy machine. Five nodes took up to 62 s to be healthy after a fault in 9102, and still 51 s in 9107.
 
 | Seed | Code | Nodes | Retention | Failed checks |
 |---|---|---|---|---|
@@ -57,6 +57,9 @@ No seed was run twice. Every verdict is that of the unchanged checks. Builds and
 | 9105 | d286aea4 | 5 | Yes | A silence in calm raised no `silent` |
 | 9121 | 40bcc2e5 | 1 | No | **None**. It had no faults, and only 400 noisy devices that are recomputed, in the hope of a case like 7104 |
 | 9106 | 40bcc2e5 | 3 | Yes | **None** |
+| 9107 | 8967d1a4 | 5 | Yes | **None** |
+| 9108 | 8967d1a4 | 3 | Yes | **None** |
+| 9109 | 8967d1a4 | 3 | No | **None**. `replay` agreed for all 120 devices |
 
 | Sign | Cause | Outcome |
 |---|---|---|

@@ -84,3 +84,4 @@ The dossier keeps the times of 32 entries, so the review cannot tell. It now nam
 
 It also names a count that it makes up in a later part of a long review, since more positions may have come between the parts. Nobody has shown a wrong one there, so that name is mostly needless. It takes a stay that is longer than the retention or has a fault of its clock.
 Joining the nearest of a dossier's times, in place of dropping them all, would make the first case right. That changes what replicas store, and would still be a guess beyond 32 gaps, so it was not built.
+A reader found a price. A review that overrules the engine's doubt of a clock is dropped if it names anything, and now also for such a guess. Its stretch is then given up and named, where it used to be corrected. That takes a mistaken doubt within a stay that is longer than the retention. It was not run, and is not mended.
