@@ -14,7 +14,7 @@ All ran on six cores, two to four jobs at a time.
 |---|---|
 | CI's own jobs, again and again | [The late sweep](bugs/stalled-shard-sweeps-an-hour-late.md), in one run of `cli` in three. One audit that broke its promises, which is traced below |
 | The same, with all of a job's processes stopped for 0.2 to 0.8 s after every 1 to 4 s | Two tests that count wall time where the product does not |
-| The classes that draw a new seed, many times in one JVM | Nothing |
+| The classes that draw a new seed, many times in one JVM | Nothing. `ShortWayTest`, which was thought the likeliest to fail, passed on 186 new seeds |
 | Reading the tests that are new since 0.5.0 | Ranges of ports that overlapped |
 
 Stopping the processes is the cheapest of these. One test that never failed beside other work failed 11 times in 12 with it.
@@ -24,7 +24,7 @@ Stopping the processes is the cheapest of these. One test that never failed besi
 | Where | The fault | Now |
 |---|---|---|
 | Ports | The peers' range had been widened to 8,000 to 15,000. It then covered those of the server's tests and of the audit, which claimed nothing. So either could take the port of a peer that was down, and two audits could take one block. No run is known to have failed by it | The server's tests claim ports as the peers do. The audit has a range of its own, and claims its block |
-| `RaftGroupTest.votersThatHaveStoppedStandingAreRestarted` | It gave a group 30 s. A node restarts a stalled voter after 15 s times the stretch of its election time-out, which was up to 5.3 while its threads ran late. With no strain the group needs 18 s | The 30 s are multiplied by the largest stretch that either voter has had, so they are the same with no strain. It passed 7 times in 7 with stops, and fails if the product waits 31 s |
+| `RaftGroupTest.votersThatHaveStoppedStandingAreRestarted` | It gave a group 30 s. A node restarts a stalled voter after 15 s times the stretch of its election time-out, which was up to 5.3 while its threads ran late. With no strain the group needs 18 s | The 30 s are multiplied by the largest stretch that either stalled replica has had, so they are the same with no strain. It passes with stops, and fails if the product waits 31 s. A first version counted the restarted replicas too, and a second reader saw that failed elections would then have raised the limit |
 
 ## What was left
 

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
@@ -566,6 +566,10 @@ class RaftGroupTest {
               LeaderElectionManagementRequest.newPause(
                   ClientId.randomId(), replica.self().peerId(), replica.groupId(), 0));
     }
+    // A node whose threads run late bears a stall for longer, as it does every silence. Only these
+    // replicas' time-outs count, since failed elections would stretch those of their successors.
+    List<Timeouts> paused =
+        Stream.of(B, C).map(id -> group.node(id).group().running().timeouts()).toList();
     group.stop(A);
     long stoppedNanos = System.nanoTime();
     var limit = new AtomicReference<>(STALL_LIMIT);
@@ -574,7 +578,9 @@ class RaftGroupTest {
         .forever()
         .until(
             () -> {
-              limit.set(stretchedByStrain(limit.get()));
+              for (Timeouts each : paused) {
+                limit.set(Collections.max(List.of(limit.get(), each.stretch(STALL_LIMIT))));
+              }
               assertThat(Duration.ofNanos(System.nanoTime() - stoppedNanos))
                   .isLessThan(limit.get());
               return Stream.of(B, C).anyMatch(id -> group.node(id).group().isLeader());
@@ -582,15 +588,6 @@ class RaftGroupTest {
     group.write(1, 1);
     assertThat(Duration.ofNanos(System.nanoTime() - stoppedNanos)).isLessThan(limit.get());
     group.assertComplete(B, C);
-  }
-
-  /// A node whose threads run late bears a stall for longer, as it does every silence.
-  private Duration stretchedByStrain(Duration soFar) {
-    return Stream.of(B, C)
-        .map(id -> group.node(id).group().running())
-        .filter(Objects::nonNull)
-        .map(replica -> replica.timeouts().stretch(STALL_LIMIT))
-        .reduce(soFar, BinaryOperator.maxBy(Duration::compareTo));
   }
 
   @Test
