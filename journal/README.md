@@ -272,8 +272,10 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The outside check of slices, saves, vectors and the new filters](outside-check-of-0.6.0.md) | A record of runs |
 | [The outside check of corrected visits](outside-check.md) | A record of runs |
 | [Pinning what 0.5.0 decides](pinning-0.5.0.md) | Current |
+| [Pinning what 0.6.0 stores and decides](pinning-0.6.0.md) | Current |
 | [Running the manual](running-the-manual.md) | Current |
 | [The finders' scripts before release 0.5.0](scripts-before-0.5.0.md) | A record of runs |
+| [The finders' scripts before release 0.6.0](scripts-before-0.6.0.md) | A record of runs |
 | [A second reading of the fixes of 0.6.0](second-reading-of-the-fixes.md) | A record of runs |
 | [Tests on a busy host](tests-on-a-busy-host.md) | Current |
 | [Tests that got weaker](weakened-tests.md) | Current |

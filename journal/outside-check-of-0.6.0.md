@@ -48,6 +48,27 @@ A power cut takes back what was not synced, with the project's own `FaultyDisk`.
 A run lasts a set time, and a cluster took up to 89 s on those cores to be healthy after a start. So each had only two to seven faults, and the later ones of its plan never came.
 That is too few to find a rare race. The check should be run again on more cores, after the last fix.
 
+## The runs before the release
+
+| Seed | Build | Faults | Alerts | p99 before them | Outcome |
+|---|---|---|---|---|---|
+| 9201 | d286aea4 | Storm with a power cut, split with a power cut of all | 119,738 | 11.6 s | **14 of 106 failed** |
+
+### The failures of 9201
+
+I ran it on six cores beside four other clusters and three builds, which was a mistake for its timings and found a bug. Half of the posts failed, and the load's own clock stalled for up to 6 s. Nothing acknowledged was lost, and all final visits were right.
+
+| Checks | Cause |
+|---|---|
+| Alerts equal the model's (two), never go back in time, and agree about their times | **A real fault, also under rules 5.** Waits stood for minutes, and the held positions of sound devices were put into a false epoch. [Places alone change no order](jumps-among-held-positions.md) has it |
+| A visit is in the log; only late positions change one; settled after 45 s | The examples that I read were of the same devices. One gateway's rows came long after the others', for an operator whose rows the checker takes to be in time |
+| No review is given up | Two were of the operator whose clocks go wrong on purpose. One was of a sound track whose times came in bursts. It is not traced further |
+| No exception in a log | A replica that was just starting could not be read before its deletion, as in 7106. f74b9f47 fixes that |
+| Nothing is presumed; default rules give what `replay` gives (two) | In the four cases that I read, the starved load had fallen silent for three intervals or more. The promise leaves those out |
+| p99 under 5 s; healthy within 135 s | No CPU. The logs show splits and moves going on throughout, at 2 to 8 s a split |
+
+The saved rows did not show the false epochs in `replay` at first, since that export does not say when waits stood. With a made-up `cluster_stood_ms` they did, for four of the eight devices.
+
 ## The failure of 7106
 
 A node logged an exception, which the check forbids. No position, alert or visit was wrong.
