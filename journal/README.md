@@ -311,6 +311,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [A restore stops when its backup is replaced](bugs/restore-stops-when-backup-is-replaced.md)
 - [a round trip that is judged at once overtakes a late visit that waits](bugs/round-trip-overtakes-a-waiting-visit.md)
 - [Over slow links a large post failed on every try, and was stored again each time](bugs/slow-link-large-post-always-503.md)
+- [A small step back of the clock hides in a gap](bugs/small-step-back-hides-in-a-gap.md)
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)
 - [Stragglers from before a step back of the clock pass for new positions](bugs/stragglers-from-before-a-step-back-pass-for-new.md)
 - [with no `seq`, four gaps in a row hide a fifth](bugs/two-gaps-become-the-usual-interval.md)

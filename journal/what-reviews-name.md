@@ -18,15 +18,15 @@ Promise 8 does not cover such clocks, but a wrong trip must be named.
 | None | 34 | 8 | 27 |
 | The track tells whether a position was overtaken | 10 | 32 | 34 |
 | A joint that lies beyond the late positions counts as giving up | 8 | 32 | 34 |
-| A step back at either end of a gap is a fault | 5 | 32 | 34 |
+| A step back at either end of a gap is a fault, which was taken out again | 5 | 32 | 34 |
 
 The last two steps were counted on the 128 trips that hold their cases, and the whole grid was run again at the end.
 
 - **The count of late positions misleads.** The engine remembers only its last few small gaps. A straggler for an older one counts as a repeat, although it starts a review. So the track is now asked, but only where a name would otherwise be dropped.
 - **A joint could be moved in silence.** After a fault, a review begins where its visits and the published ones agree. If that lay beyond the late positions, they changed nothing and nothing was named. It now blames the clock, and so the review across faults gets its turn. That made both trips right.
-- **A small step hid in a gap.** The positions on both sides of the gap were still in order of time. Our clock places the late ones, and one that is timed outside its own gap now shows the fault. All three trips are right.
+- **A small step hid in a gap.** The positions on both sides of the gap were still in order of time. A rule that found it made all three trips right, but [spoilt a sound one](bugs/small-step-back-hides-in-a-gap.md). The grid has too few sound trips to show that. So eight trips are wrong and unnamed.
 
-The five that are left are [the engine's](bugs/stragglers-from-before-a-step-back-pass-for-new.md), and no review gives them up.
+The other five are [the engine's](bugs/stragglers-from-before-a-step-back-pass-for-new.md), and no review gives them up.
 
 ## Names that were lost afterwards
 
@@ -46,4 +46,4 @@ The price is that stretches within a minute of each other are joined, and so are
 - Naming every fault of a clock. A live clock's step starts a review by itself, and 228 of the grid's right trips had such a review given up.
 - Having the engine count such a straggler as late. It cannot tell one from a repeat without the track.
 
-`GivingUpTest` has each case. Thirteen of its sixteen fail without these changes.
+`GivingUpTest` has each case. Ten of them fail without the changes that were kept.
