@@ -56,3 +56,19 @@ All promises held in all twelve runs, and both builds of each pair had the same 
 A position takes 3,770 ns, and twice 0.5.0 on this machine is 2,790. [The profile](where-the-time-goes.md) has each part against its budget.
 
 Some of the gain is bought with latency: the median alert takes 133 ms where 0.5.0 takes 110, and the p99 is 225 ms against 193.
+
+## Against the first version
+
+Build d286aea4 took turns with `baseline` (ac7d4c6), by the same method. Each ran its own generator and checker, and both counted the same lingers, brief passes and grazes in the truth. All promises held in all six runs.
+
+| Seed | Build | Positions per CPU-second | Cores | p50, ms | p99, ms | Worst 10 s p99, ms | Slowest alert while warming up | Wrong visits per 10,000 | Wait |
+|---|---|---|---|---|---|---|---|---|---|
+| 9301 | `baseline` | 111,024 | 7.24 | 43 | 361 | 603 | 13.5 s | 0.54 | 6 s |
+| 9301 | d286aea4 | 249,436 | 3.23 | 135 | 231 | 273 | 1.8 s | 0.06 | 16 s |
+| 9302 | `baseline` | 85,350 | 9.40 | 66 | 389 | 503 | 17.3 s | 0.56 | 1,319 s |
+| 9302 | d286aea4 | 227,206 | 3.54 | 139 | 241 | 257 | 2.0 s | 0.04 | 270 s |
+| 9303 | `baseline` | 110,105 | 7.30 | 45 | 303 | 481 | 10.0 s | 0.59 | 354 s |
+| 9303 | d286aea4 | 235,250 | 3.42 | 138 | 235 | 283 | 3.1 s | 0.07 | 125 s |
+
+**The medians' ratio is 2.14.** The pairs give 2.25, 2.66 and 2.14, and the second had a disturbed host.
+The first version's median alert is three times as quick. Its p99 with the alerts that waited for a gap is 0.6 to 0.8 s, against 3.4 s.

@@ -7,7 +7,7 @@ logs=$(mktemp -d)
 
 release() {
   local name=$1 waypost=$2 first=$3
-  local bench=(timeout -k 5 190 "$waypost" bench day --seed "$seed" --warm-up 60s --duration 30s)
+  local bench=(timeout -k 5 260 "$waypost" bench day --seed "$seed" --warm-up 60s --duration 30s)
   WAYPOST_JAVA_OPTS=-Xmx6g taskset -c "$first-$((first + 5))" "${bench[@]}" --scale 0.1 --via ndjson >"$logs/$name.ndjson" 2>&1 &
   WAYPOST_JAVA_OPTS=-Xmx3g taskset -c "$((first + 6))-$((first + 11))" "${bench[@]}" --scale 0.01 --via single --connections 4000 >"$logs/$name.single" 2>&1 &
   taskset -c "$((first + 12))-$((first + 15))" timeout 190 "$here/commands.sh" "$waypost" "$files/fleet" $((27100 + 10 * first)) >"$logs/$name.commands" 2>&1 &
