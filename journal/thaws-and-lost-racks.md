@@ -58,3 +58,6 @@ I froze one of three nodes three times at scale 0.1. Each had one core, and half
 
 So the trial alone does no harm at this size. `AdmissionTest` shows none either, where two nodes barely carry the load. An engine at scale 1 is ten times as large, so the guess is not refuted.
 The change that I had in mind was to try a standby with no room only 30 s after it was first asked for. I did not make it, since it slows a second failover, and nothing shows a gain. **The cause is still unknown.**
+
+Seed 6612 was then run once more at scale 1, on three other machines, with build 11fc75de. Its slowest alerts took 1.2 s for the kill, 0.9 for the return, 3.0 for the freeze and 2.5 for the thaw, and its promises held.
+That build has no change that is aimed at the thaw, so this makes one slow thaw in four, and shows no cure.

@@ -10,5 +10,5 @@
   - Keeping the old files open for the transfer. The log is trimmed two checkpoints later, so a slow follower would install one checkpoint after another. An heir would fetch a round of log that the newer checkpoint spares it.
   - Holding checkpoints back from the first try. That would put off the fresh checkpoint which an heir is given, and every rebuild would delay erasures.
 - **Wrong guesses:** That the heir's fresh checkpoint was always the one to blame. On three nodes at scale 0.1, a node that had been away for 165 s got all six checkpoints at the first try.
-- **Cost:** A first try can still be lost, though the files that it fetched stay. During the second, an erasure or a retention takes up to 20 s longer to reach the disk. A transfer that takes longer than that can still be overtaken.
+- **Cost:** A first try can still be lost, though the files that it fetched stay. During the second, an erasure or a retention takes up to 20 s longer to reach the disk. A transfer that takes longer than that can still be overtaken, and so can one that begins while a checkpoint is just being captured. It is then tried again in the same way.
 - **Test:** `ReplacedCheckpointTest`. With no hold, its follower has no checkpoint after a minute. With no limit to the hold, its other test fails.
