@@ -46,6 +46,11 @@ Once it would not, the backlog is read again and the visit is logged as before. 
 [ReviewCensus](experiments/ReviewCensus.java) plays one device of a seed through a shard with reviews. Before this change, and with sound times, reviews gave 33 of the 35 pairs the visits of the track in time. They gave up on the other two (seeds 1,120 and 1,179), and named them.
 A split that a review has joined is not named, since nothing is left unjudged. With the seeds' wild times, reviews gave up on about half, and named those too.
 
+## Accuracy
+
+`bench --engine` gave the same figures before and after this change and those to [gaps](bugs/two-gaps-become-the-usual-interval.md) and [jumps](jumps-among-held-positions.md), at the scales of [Accuracy](../docs/concepts/accuracy.md).
+Wrong visits per 10,000 were 0.24 for `day` on seed 901, and 2.15 and 1.62 for `rough` on 901 and 902, with the same yard figures. `rough` on 901 had four alerts fewer, of 263,324. Seeds 903 and 904 were not run.
+
 ## Wrong guesses
 
 - That the twin can be asked before its last suspects are believed. In seed 929 only they took it into the margin.

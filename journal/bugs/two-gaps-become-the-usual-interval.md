@@ -9,6 +9,6 @@
   That mends the third and the fourth gap. By itself it left the sweep at 234.
   At first it held for batches too, and `NamingTest` failed on seed 61,000,980, where a clock that was set right fell into such a hole. Now both ends of the step must have come live. It also held after a single hole, and then one step that a stray clock had shortened made a hole of each that followed, in seed 383 of `JourneyTest`.
 - **Wrong guess:** that the 233 were hidden gaps. Nearly all had their hole. But by the lengthened interval, the first position of a backlog followed on from the backlog of the gap before, and joined that. It was then read as a clock that was set back.
-- **Third fix:** a position that fits one hole by its own time and place lengthens no backlog of another, which left 4 of 3,000. In those, two backlogs came at once and were searched together. A batch that just fills a hole at its own beat is now late at once, and those four are no longer named.
+- **Third fix:** a position that fits one hole by its own time and place lengthens no backlog of another, which left 4 of 3,000. In those, two backlogs came at once and were searched together. A batch that just fills a hole at its own beat is now late at once, and none of the 3,000 is named.
 - **What is left:** after four gaps in a row with no backlog, the device has reported slowly four times, just as one that has slowed down. The fifth step leaves no hole. Its late positions count as copies and start a review, so the order and the visits are right, but a visit among them gets no `late` alerts, and nothing is named.
   The cure is to make a hole afterwards wherever late positions fall, for which the engine would need the device's state at any past position. Keeping a hole for every step would cost each slow tracker 350 bytes a position.
