@@ -6,15 +6,19 @@ import static dev.waypost.engine.Trip.OUT;
 import static dev.waypost.engine.Trip.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A truck stays in a zone during an outage, and is heard again within the exit margin. Its backlog
 /// comes late.
@@ -77,13 +81,17 @@ class OpenEndsTest {
   }
 
   /// One position is lost, so the round trip is held, and then judged all at once.
-  @Test
-  @KnownBug("round-trip-overtakes-a-waiting-visit")
-  void alsoIfItIsBackInsideBeforeAnyOfItsTripIsJudged() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 10, 40, 1_000_000})
+  void alsoIfItIsBackInsideBeforeAnyOfItsTripIsJudged(int work) throws IOException {
     parkOutside(5).record(EDGE.east(5), 1);
     List<Position> held = join(trip.record(OUT, 10), trip.record(IN, 10));
-    trip.seconds(100).send(held).seconds(100);
-    assertThat(trip.alerts()).map(Trip::line).startsWith(VISIT);
+    trip.seconds(100).allowance = new Allowance(work, Map.of(), Set.of());
+    trip.send(held);
+    for (int second = 0; second < 400; second++) {
+      trip.seconds(1).restart();
+    }
+    trip.expect(VISIT[0], VISIT[1], "enter A 65");
   }
 
   @Test

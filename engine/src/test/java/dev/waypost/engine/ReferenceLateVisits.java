@@ -65,6 +65,10 @@ final class ReferenceLateVisits {
       return openEnds.containsKey(zone);
     }
 
+    boolean hasWaitedEnough() {
+      return openEnds.entrySet().stream().anyMatch(end -> !waits(end.getKey(), end.getValue()));
+    }
+
     boolean awaitsDevice() {
       return deferredIndex != Long.MAX_VALUE || !openEnds.isEmpty();
     }
@@ -152,12 +156,22 @@ final class ReferenceLateVisits {
   /// Reads the backlogs that seem whole or have stopped. A visit that ends after `undecidedIndex`
   /// waits, and its backlog is read again.
   void settle(int now, long undecidedIndex) {
-    for (Lost outage : lost) {
+    settle(lost, now, undecidedIndex);
+  }
 
+  /// The same between two held positions, only for the visits whose margins the device has left.
+  void readWhatWasLeft(int now, long undecidedIndex) {
+    settle(
+        lost.stream().filter(each -> each.firstUnreadAt < 0 && each.hasWaitedEnough()).toList(),
+        now,
+        undecidedIndex);
+  }
+
+  private void settle(List<Lost> outages, int now, long undecidedIndex) {
+    for (Lost outage : outages) {
       boolean decided =
           (outage.deferredIndex != Long.MAX_VALUE && outage.deferredIndex <= undecidedIndex)
-              || outage.openEnds.entrySet().stream()
-                  .anyMatch(end -> !outage.waits(end.getKey(), end.getValue()));
+              || outage.hasWaitedEnough();
       if (decided && !outage.backlog.isEmpty()) {
         outage.early |= outage.firstUnreadAt < 0;
         outage.firstUnreadAt =

@@ -433,6 +433,9 @@ final class ReferenceModel {
     boolean soon = sweepSoon;
     while (!waiting.isEmpty() && mayGoOn(waiting.firstKey(), now) && !awaitsProof(now)) {
       take(waiting.pollFirstEntry().getValue());
+      if (!waiting.isEmpty()) {
+        late.readWhatWasLeft(second, undecidedIndex());
+      }
     }
     mendWhatIsDue();
     sweepSoon |= soon && byOurClock;
@@ -443,8 +446,12 @@ final class ReferenceModel {
   }
 
   private void settleLate() {
+    late.settle(second, undecidedIndex());
+  }
+
+  private long undecidedIndex() {
     long suspected = suspects.isEmpty() ? Long.MAX_VALUE : suspects.getFirst().arrival.index();
-    late.settle(second, Math.min(suspected, pairs.borderline.firstEntering() - 1));
+    return Math.min(suspected, pairs.borderline.firstEntering() - 1);
   }
 
   /// A wild time waits for the next position, which shows it up. One with no fix does so only if it

@@ -44,7 +44,8 @@ class StandingWaitsTest {
     for (int round = 0; round < 2; round++) {
       batches.forEach(batch -> stand(trip, 7_000).send(batch));
     }
-    trip.seconds(100).seconds(100);
+    // The next that is heard of the operator may be hours later, or the end of a file.
+    trip.seconds(seed % 2 == 0 ? 100 : 10_000).seconds(100);
     return trip.count(Counter.RESTARTS) == 0
         && trip.engine.outcome().guesses().isEmpty()
         && ids(trip).equals(ids(withZones().live(track).seconds(100)));

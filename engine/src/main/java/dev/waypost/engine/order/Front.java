@@ -34,11 +34,13 @@ final class Front {
 
   private final World world;
   private final Timeline timeline;
+  private final LateVisits lateVisits;
   private final SmallGaps smallGaps;
   private final SpareFixes spare = new SpareFixes();
 
-  Front(World world, Timeline timeline, SmallGaps smallGaps) {
-    this.smallGaps = smallGaps;
+  Front(World world, Timeline timeline, LateVisits lateVisits) {
+    this.lateVisits = lateVisits;
+    smallGaps = lateVisits.smallGaps;
     this.world = world;
     this.timeline = timeline;
   }
@@ -61,7 +63,7 @@ final class Front {
     Backlog rows = requireNonNull(run.rows);
     boolean whole = isOfShortLine(device, ledger);
     rows.release(
-        () -> !whole && world.meter.isSpent(device.operator()),
+        () -> (!whole || LateVisits.isInterrupted(device)) && world.meter.isSpent(device.operator()),
         fix -> {
           world.releasable--;
           fix.epoch = run.epoch;
@@ -70,6 +72,7 @@ final class Front {
             takeHeld(device, ledger, run, fix, within, inStep && !within);
           }
           world.meter.chargeHeld(device);
+          lateVisits.logWhatWasLeft(device);
           spare.give(fix);
         },
         world.spill,

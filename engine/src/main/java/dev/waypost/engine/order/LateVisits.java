@@ -327,15 +327,8 @@ public final class LateVisits implements Timeline.OutageListener {
       if (device.has(Device.BEHIND_BACKLOG) || !outage.isSmallGap()) {
         outage.waitAgainFrom(device.operator().clock.backlogRefusedAt);
       }
-      if (outage.hasUnread() && outage.deadline() <= now) {
-        Tangle.undo(world, device, outage);
-        world.meter.chargeWork(device, Effort.ofOrdering(outage.late));
-        outage.reading = LateOrder.begin(outage, Habits.rhythm(device), world.version, world.spill);
-        outage.deferred = null;
-        outage.openEnds.clear();
-        if (!read(device, outage, now)) {
-          return;
-        }
+      if (outage.hasUnread() && outage.deadline() <= now && !readAfresh(device, outage, now)) {
+        return;
       }
       if (outage.isAsking() && outage.deadline() <= now) {
         outage.inquiry().withdraw();
@@ -345,6 +338,30 @@ public final class LateVisits implements Timeline.OutageListener {
       }
     }
     expire(device);
+  }
+
+  /// Logs the [OpenEnds] that a held position has just ended, since the next may go back into their
+  /// zones.
+  void logWhatWasLeft(Device device) {
+    if (!device.has(Device.WATCHED) || !hasOpenEnds(device)) {
+      return;
+    }
+    for (Outage outage : List.copyOf(device.activeOutages())) {
+      if (!isInterrupted(device) && !outage.hasUnread() && openEnds.isAnyOver(device, outage)) {
+        device.outages().readAgain(outage);
+        readAfresh(device, outage, device.now());
+        device.outages().refresh();
+      }
+    }
+  }
+
+  private boolean readAfresh(Device device, Outage outage, long now) {
+    Tangle.undo(world, device, outage);
+    world.meter.chargeWork(device, Effort.ofOrdering(outage.late));
+    outage.reading = LateOrder.begin(outage, Habits.rhythm(device), world.version, world.spill);
+    outage.deferred = null;
+    outage.openEnds.clear();
+    return read(device, outage, now);
   }
 
   /// Forgets a small gap, unless some backlog has begun to come. Returns whether it did.

@@ -22,7 +22,6 @@ import dev.waypost.model.Guess;
 import dev.waypost.model.Provision;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Sorts held runs into those that are ahead of the front and those that are not, and lets go of
@@ -219,9 +218,7 @@ final class Past {
         continue;
       }
       List<Run> recut =
-          trusting && !combed
-              ? recut(device, ledger, now, positions -> inOrder(ledger, positions, costs))
-              : null;
+          trusting && !combed ? lineUpPositions(device, ledger, now, costs) : null;
       if (recut != null) {
         return recut;
       }
@@ -280,9 +277,17 @@ final class Past {
     }
   }
 
-  private static @Nullable List<Run> inOrder(Ledger ledger, List<Run> positions, Costs costs) {
-    List<Run> stated = StatedOrder.ofPositions(ledger, positions, costs);
-    return stated == null ? Succession.ofPositions(ledger, positions, costs) : stated;
+  /// The held runs, cut to fit the [StatedOrder] of their positions or else a [Succession]. The
+  /// former needs no proof, so it holds however long they have waited.
+  private @Nullable List<Run> lineUpPositions(Device device, Ledger ledger, long now, Costs costs) {
+    Pieces pieces = takeApart(device, ledger);
+    if (pieces == null) {
+      return null;
+    }
+    List<Run> stated = StatedOrder.ofPositions(ledger, pieces.positions, costs);
+    return stated != null
+        ? pieces.putBack(stated, costs.rhythm())
+        : recut(device, ledger, now, pieces, Succession.ofPositions(ledger, pieces.positions, costs));
   }
 
   /// The held runs in their [LiveOrder], unless they have none or more of their request may come.
@@ -292,9 +297,10 @@ final class Past {
         arriving != null
             && (Doubts.awaitRest(ledger, costs.rhythm())
                 || mayMislead(device, ledger, arriving, costs));
-    return mayChange
+    Pieces pieces = mayChange ? null : takeApart(device, ledger);
+    return pieces == null
         ? null
-        : recut(device, ledger, now, positions -> LiveOrder.of(ledger, positions, costs));
+        : recut(device, ledger, now, pieces, LiveOrder.of(ledger, pieces.positions, costs));
   }
 
   /// Lets go of a run that a [SoundClock] puts before the front, and returns whether there was one.
@@ -340,17 +346,19 @@ final class Past {
         && arePlain(ledger.front(), ledger.held.all(), costs);
   }
 
-  /// Cuts the held runs to fit an order of their single positions, if these have one.
-  private @Nullable List<Run> recut(
-      Device device, Ledger ledger, long now, Function<List<Run>, @Nullable List<Run>> order) {
+  private @Nullable Pieces takeApart(Device device, Ledger ledger) {
     if (ledger.held.positions() > Recent.MOST || Inquiries.isAwaited(device)) {
       return null;
     }
     world.meter.chargeWork(device, (long) Effort.OF_TAKING_APART * ledger.held.positions());
-    Pieces pieces = new Pieces(device, ledger.held, world.spill);
+    return new Pieces(device, ledger.held, world.spill);
+  }
+
+  /// Cuts the held runs to fit an order of their single positions, if these have one.
+  private @Nullable List<Run> recut(
+      Device device, Ledger ledger, long now, Pieces pieces, @Nullable List<Run> line) {
     long end = ledger.held.all().stream().mapToLong(run -> run.arrivedAt).max().orElseThrow();
     Costs costs = costs(device, ledger);
-    List<Run> line = order.apply(pieces.positions);
     if (line == null || now >= end + Limits.HOUR) {
       return null;
     }

@@ -63,7 +63,7 @@ public final class Sequencer {
     this.world = world;
     this.timeline = timeline;
     smallGaps = lateVisits.smallGaps;
-    front = new Front(world, timeline, smallGaps);
+    front = new Front(world, timeline, lateVisits);
     past = new Past(world, lateVisits);
     intake = new Intake(world, front, past);
     inquiries = new Inquiries(world);
