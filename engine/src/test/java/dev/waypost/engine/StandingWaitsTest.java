@@ -7,6 +7,7 @@ import dev.waypost.engine.state.Digest;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.model.Alert;
+import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,11 +45,13 @@ class StandingWaitsTest {
     for (int round = 0; round < 2; round++) {
       batches.forEach(batch -> stand(trip, 7_000).send(batch));
     }
-    // The next that is heard of the operator may be hours later, or the end of a file.
-    trip.seconds(seed % 2 == 0 ? 100 : 10_000).seconds(100);
+    if (seed % 2 == 0) { // Otherwise its file ends while waits stand.
+      trip.seconds(100).seconds(100);
+    }
+    List<String> ids = idsAtTheEnd(trip);
     return trip.count(Counter.RESTARTS) == 0
         && trip.engine.outcome().guesses().isEmpty()
-        && ids(trip).equals(ids(withZones().live(track).seconds(100)));
+        && ids.equals(idsAtTheEnd(withZones().live(track)));
   }
 
   private static List<Position> hop(Random random, boolean counts) {
@@ -80,7 +83,11 @@ class StandingWaitsTest {
     return trip.pass(Duration.ofMillis(millis), Set.of(Trip.OPERATOR), Set.of());
   }
 
-  private static List<String> ids(Trip trip) {
-    return trip.alerts().stream().map(Alert::id).toList();
+  private static List<String> idsAtTheEnd(Trip trip) {
+    AlertWriter last = new AlertWriter();
+    trip.engine.finish(last);
+    return Stream.concat(trip.alerts().stream(), last.cursor().drain().stream())
+        .map(Alert::id)
+        .toList();
   }
 }
