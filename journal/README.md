@@ -310,7 +310,6 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [Every checkpoint writes every remembered outage again](bugs/remembered-outages-fill-checkpoints.md)
 - [A removal's episode tells the erased visit's zone](bugs/removal-tells-erased-zone.md)
 - [A restore stops when its backup is replaced](bugs/restore-stops-when-backup-is-replaced.md)
-- [a round trip that is judged at once overtakes a late visit that waits](bugs/round-trip-overtakes-a-waiting-visit.md)
 - [Over slow links a large post failed on every try, and was stored again each time](bugs/slow-link-large-post-always-503.md)
 - [A small step back of the clock hides in a gap](bugs/small-step-back-hides-in-a-gap.md)
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)

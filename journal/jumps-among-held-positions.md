@@ -32,6 +32,11 @@ In a burst, positions also join whichever run is nearest, so the runs overlap in
 
 The rule for skipped numbers, in `Rhythm.fits`, lets a held run that has passed over numbers take them in, if the counter goes by ones. By itself it ended the false epoch with a `seq`, and took those named from four to one.
 
+## A wrong guess
+
+The rule was first checked only on rows whose waits ran again before the file ended, and seemed whole. The check's own file ends while they stand, and still gave three false epochs.
+The rule had shared a limit of an hour with `Succession`, which needs proof, and the end of a file is beyond any hour. It now has no limit. Half of the test's trips end in that way, and 16 of its 200 trips failed without this.
+
 ## What is left
 
 Held positions are taken apart only while they are at most 256. Beyond that no run is doubted for its place, but runs that overlap still go to the search. No run has shown a fault there, and none was made to look for one.

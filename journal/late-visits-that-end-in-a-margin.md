@@ -38,7 +38,7 @@ Once it would not, the backlog is read again and the visit is logged as before. 
 ## The cost
 
 - Alerts of a truck that parks within a few metres of the fence come when it leaves, or after a day. Meanwhile it holds back the compaction of the catalog, as any undecided position does.
-- Three real late visits of about 1,600 lost their alerts (seeds 934, 1,154 and 1,204). In two, the device's own estimate kept it in the margin until it went back in. In the third it left and came back within one ruling on its suspects. Reviews add all three. The last is of [a wider kind](bugs/round-trip-overtakes-a-waiting-visit.md), which is open.
+- Three real late visits of about 1,600 lost their alerts (seeds 934, 1,154 and 1,204). In two, the device's own estimate kept it in the margin until it went back in. In the third it left and came back within one ruling on its suspects. Reviews add all three. A [wider kind](bugs/round-trip-overtakes-a-waiting-visit.md) of the last was found by reading, and fixed.
 - A review publishes the stay once its own engine has decided. That can take as long as a truck stands 4 to 6 m outside and keeps reporting, or until `/v1/settled` is asked.
 
 ## What reviews make of it
