@@ -63,7 +63,8 @@ final class Front {
     Backlog rows = requireNonNull(run.rows);
     boolean whole = isOfShortLine(device, ledger);
     rows.release(
-        () -> (!whole || LateVisits.isInterrupted(device)) && world.meter.isSpent(device.operator()),
+        () ->
+            (!whole || LateVisits.isInterrupted(device)) && world.meter.isSpent(device.operator()),
         fix -> {
           world.releasable--;
           fix.epoch = run.epoch;

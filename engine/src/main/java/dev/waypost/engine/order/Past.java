@@ -217,8 +217,7 @@ final class Past {
         ledger.unsettledAt = Limits.NEVER;
         continue;
       }
-      List<Run> recut =
-          trusting && !combed ? lineUpPositions(device, ledger, now, costs) : null;
+      List<Run> recut = trusting && !combed ? lineUpPositions(device, ledger, now, costs) : null;
       if (recut != null) {
         return recut;
       }
@@ -287,7 +286,8 @@ final class Past {
     List<Run> stated = StatedOrder.ofPositions(ledger, pieces.positions, costs);
     return stated != null
         ? pieces.putBack(stated, costs.rhythm())
-        : recut(device, ledger, now, pieces, Succession.ofPositions(ledger, pieces.positions, costs));
+        : recut(
+            device, ledger, now, pieces, Succession.ofPositions(ledger, pieces.positions, costs));
   }
 
   /// The held runs in their [LiveOrder], unless they have none or more of their request may come.
