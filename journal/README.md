@@ -315,4 +315,5 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)
 - [Stragglers from before a step back of the clock pass for new positions](bugs/stragglers-from-before-a-step-back-pass-for-new.md)
 - [with no `seq`, four gaps in a row hide a fifth](bugs/two-gaps-become-the-usual-interval.md)
+- [What is left of late visits at an edge](bugs/what-is-left-of-late-visits-at-an-edge.md)
 - [a very wide or an unnamed gateway holds up other operators' waits](bugs/wide-or-unnamed-gateway-holds-up-others.md)

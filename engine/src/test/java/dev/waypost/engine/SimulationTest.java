@@ -18,6 +18,7 @@ import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Outcome;
 import dev.waypost.model.SlotRange;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -170,6 +171,12 @@ class SimulationTest {
   void aStayThatGoesOnInTheMarginAfterAGapIsOneVisit() {
     forEach(LongStream.of(757, 929, 1_120), SimulationTest::compareWithModel);
     forEach(LongStream.of(757, 929, 1_120), SimulationTest::compareLateVisitsWithTheWholeTrack);
+  }
+
+  @Test
+  @KnownBug("what-is-left-of-late-visits-at-an-edge")
+  void alsoIfItsReceiverIsVeryNoisy() {
+    compareLateVisitsWithTheWholeTrack(1_243);
   }
 
   @Test

@@ -8,15 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/// A van comes to the dock during an outage, and is heard again a metre outside its fence. It
-/// stands there for two hours, and its backlog comes late.
+/// A van comes to the dock during an outage, and is heard again just outside its fence. It stands
+/// there for two hours, and its backlog comes late.
 class StayAtAnEdgeTest extends WithVan {
-  private List<Position> standOutsideAndThenGoTo(double meters) throws IOException {
+  private List<Position> standOutsideAndThenGoTo(int outside, double meters) throws IOException {
     shard.edit(DOCK);
     List<Position> rows =
         IntStream.range(0, 160)
@@ -28,27 +31,41 @@ class StayAtAnEdgeTest extends WithVan {
                         i + 1L,
                         minute(i),
                         Town.lat(0),
-                        Town.lon(i < 20 ? 500 : i < 30 ? 0 : i < 150 ? 101 : meters)))
+                        Town.lon(i < 20 ? 500 : i < 30 ? 0 : i < 150 ? 100 + outside : meters)))
             .toList();
     van.drive(without(rows.subList(0, 40), 15, 30));
     shard.send(rows.subList(15, 30));
     van.drive(rows.subList(40, 150));
     assertThat(shard.alerts()).isEmpty();
-    assertThat(van.visits()).containsExactly("20 to now");
     return rows.subList(150, 160);
   }
 
   @Test
-  void ifItGoesBackInItHasOneEnterAndOneVisit() throws IOException {
-    van.drive(standOutsideAndThenGoTo(0));
+  void itsVisitIsListedWhileItStands() throws IOException {
+    standOutsideAndThenGoTo(1, 0);
+    assertThat(van.visits()).containsExactly("20 to now");
+  }
+
+  @Test
+  @KnownBug("what-is-left-of-late-visits-at-an-edge")
+  void alsoIfItStandsTooFarOutToTellWhetherItHasLeft() throws IOException {
+    standOutsideAndThenGoTo(5, 0);
+    assertThat(van.visits()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void ifItGoesBackInItHasOneEnterAndOneVisit(int outside) throws IOException {
+    van.drive(standOutsideAndThenGoTo(outside, 0));
     shard.settle().checkFeed();
     assertThat(shard.alerts()).map(Alert::type).containsExactly(Alert.Type.ENTER);
     assertThat(van.visits()).containsExactly("20 to now");
   }
 
-  @Test
-  void ifItLeavesItsLateAlertsMakeNoSecondVisit() throws IOException {
-    van.drive(standOutsideAndThenGoTo(500));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void ifItLeavesItsLateAlertsMakeNoSecondVisit(int outside) throws IOException {
+    van.drive(standOutsideAndThenGoTo(outside, 500));
     shard.settle().checkFeed();
     assertThat(shard.alerts()).hasSize(2).allMatch(alert -> alert.has(Alert.LATE));
     assertThat(van.visits()).containsExactly("20 to 150");
