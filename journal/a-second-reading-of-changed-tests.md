@@ -144,3 +144,20 @@ The same reader met two requests from above, so these have been read by nobody e
 |---|---|
 | `ArchivingTest` | A new case pages through objects of the older rules, whose first visit is removed in the last. It fails if such objects are taken to correct nothing |
 | `ErasureIT` | It copies each shard's save before the erasures, and requires that the copies hold every device that is to be erased |
+
+## The last changes before 0.6.0
+
+The same reader went through the others' changes to tests between d286aea4 and 9619ccd6, and found no race. `ReplacedCheckpointTest` passed 10 times in 10 and the new case of `SettlingTest` 140 times in 140, with [their process stopped now and then](tests-on-a-busy-host.md).
+
+| Test | Verdict |
+|---|---|
+| `LateBacklogTest`, `OpenEndsTest` | One case asks for less, since the rule changed on purpose. A truck that parks 5 m outside had its late visit logged within 100 s. It is now logged when the truck leaves, or after a day, and both are asserted |
+| `GivingUpTest` | Three new cases passed at first, and became expected failures when their fix was narrowed. They are no weaker than at d286aea4, which did not have them |
+| `ReferenceModel` | It follows the engine's new rules for visits that wait in a margin and for sweeps after a stall, so there it shows agreement only. `OpenEndsTest` and `EditTest` give exact alerts for both |
+| `StandingWaitsTest` | Half of its seeds now end their file while waits stand. So only the other 50 show that the alerts come with no such end |
+| `BatchQueueTest` | As strict. A batch from before an outage is expected first, which is the fix |
+| `UpgradeTest`, `HandOverTest` | As strict. Only the logs of 0.6.0 may lack a checkpoint |
+| `StoredDataIT` | As strict. It asks for alerts and positions at once, so both still have to be read before a sweep that comes 10 s after the start |
+| `HiddenGapTest`, `SimulationTest` | Stricter. Three cases lost their marks, and two harder ones have them |
+
+The other changes add cases.

@@ -63,4 +63,6 @@ Two whole runs of CI had given 3.94 and 3.53 s. These runs had the job's command
 A tenth of the 917 alerts wait 3.2 s by rule, so the p99 is always one of those. On a quiet host one cold save and a read make up the rest. Once saves take over 0.5 s they count as our delay, and lengthen the wait as well.
 So the figure follows the CPU that cold nodes get, and no single stall is left to remove. The host has taken 47% during CI, so the check is still not binding.
 
+One whole run of the job, beside light work on the same cores, gave 3.76 s and held every promise.
+
 Warming the cluster first would pass, but would be an easier test. A check that binds only while the host takes under a tenth was not built, since four samples are too few to set that bound.
