@@ -213,12 +213,13 @@ public final class Rerun {
     }
   }
 
-  /// Has the filter go on from a state that belongs to the position which has just been added.
+  /// Has the filter go on from a state that belongs to the position which has just been added. The
+  /// filter that had that state was done with the positions up to there, so they are judged first.
   public void resume(FilterState state) {
     judgeHeld();
     Device known = find();
     if (known != null) {
-      known.dropSuspects();
+      pipeline.tracker.ruleOnSuspects(known);
       state.copyTo(known.row(), known.filterAt());
     }
   }

@@ -400,6 +400,13 @@ public final class Tracker {
             - device.suspect(device.suspectCount() - 1, newest).timeMillis;
   }
 
+  /// Rules on all of a device's suspects, by what it has sent so far.
+  public void ruleOnSuspects(Device device) {
+    if (device.has(Device.SUSPECTS)) {
+      review(device, loadSuspects(device), true, 0);
+    }
+  }
+
   /// Rules on the suspects of a device that has gone quiet, and then on its [Tentatives].
   public void presume(Device device) {
     presume(device, () -> {});
