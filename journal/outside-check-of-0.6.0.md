@@ -61,7 +61,7 @@ I ran it on six cores beside four other clusters and three builds, which was a m
 | Checks | Cause |
 |---|---|
 | Alerts equal the model's (two), never go back in time, and agree about their times | **A real fault, also under rules 5.** Waits stood for minutes, and the held positions of sound devices were put into a false epoch. [Places alone change no order](jumps-among-held-positions.md) has it |
-| A visit is in the log; only late positions change one; settled after 45 s | The examples that I read were of the same devices. One gateway's rows came long after the others', for an operator whose rows the checker takes to be in time |
+| A visit is in the log; only late positions change one; settled after 45 s | The examples that I read were of the same devices. In `replay`, 363 rows of three such devices were late before that fix, and 12 after it |
 | No review is given up | Two were of the operator whose clocks go wrong on purpose. One was of a sound track whose times came in bursts. It is not traced further |
 | No exception in a log | A replica that was just starting could not be read before its deletion, as in 7106. f74b9f47 fixes that |
 | Nothing is presumed; default rules give what `replay` gives (two) | In the four cases that I read, the starved load had fallen silent for three intervals or more. The promise leaves those out |
