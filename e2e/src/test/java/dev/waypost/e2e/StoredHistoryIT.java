@@ -27,7 +27,7 @@ class StoredHistoryIT {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"busy-0.4.0.zip", "busy-0.5.0.zip"})
+  @ValueSource(strings = {"busy-0.4.0.zip", "busy-0.5.0.zip", "busy-0.6.0.zip"})
   void whatABusyReleaseStoredOpensWholeAndGoesOn(String archive) throws Exception {
     Shell shell = new Shell(folder);
     shell.lines("'%s' -xf '%s'".formatted(StoredDataIT.JAR, RESOURCES.resolve(archive)));

@@ -42,6 +42,7 @@ record Recorded(
     all.addAll(read("0.3.0", Rules.V3, Recital.SEEDS_SINCE_V3));
     all.addAll(read("0.4.0", Rules.V4, Recital.SEEDS_SINCE_V4));
     all.addAll(read("0.5.0", Rules.V5, Recital.SEEDS_SINCE_V5));
+    all.addAll(read("0.6.0", Rules.V6, Recital.SEEDS_SINCE_V5));
     return all;
   }
 
