@@ -14,3 +14,4 @@ The third needs 24 cores and 100 GiB that nothing else uses for a quarter of an 
 4. Is the highest rate for each node at 24 nodes of 4 cores, one of them at half speed, at least 80% of that at 6? Only separate machines can tell, since the tail comes from their differences. It repeats [the earlier method](platform-on-twelve-machines.md#6-nodes-against-24), with ten generators.
 5. Does `platform` do better once [nodes no longer leak memory](bugs/direct-reads-leak-memory.md), and on machines that really have their 8 cores?
 6. Does [a thaw](thaws-and-lost-racks.md) now delay no alert by over 3 s at the full load of `day`? It needs the machines of question 3 for ten minutes.
+7. If the full size misses its target, does half of it meet it on the same twelve machines? Its shards need no split, and its heaps have room. Six generators carry that.
