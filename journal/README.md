@@ -249,7 +249,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [From 6 to 100 machines: what held, and what did not](many-nodes.md) | A record of runs |
 | [How the benchmark measures](measuring.md) | Current |
 | [The platform at full size](platform-at-full-size.md) | A record of runs |
-| [The platform for twenty minutes](platform-for-twenty-minutes.md) | A record of runs |
+| [The platform for twenty minutes, an aged fleet, and 24 nodes](platform-for-twenty-minutes.md) | A record of runs |
 | [The platform on twelve machines, and 6 nodes against 24](platform-on-twelve-machines.md) | A record of runs |
 | [The platform workload](platform-workload.md) | Current |
 | [Where a position's time goes at scale 1](profile-of-the-whole-fleet.md) | A record of runs |

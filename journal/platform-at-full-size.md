@@ -19,7 +19,7 @@ Run 3 took 2M positions a second from a cold start, with default settings, and l
 All 88,407,693 alerts that were not presumed reached their webhooks, by count and checksum. The lost rack's slowest alert took 4.6 s, where it was 17, but 18 s again in run 5.
 **The p99 of 1 s is missed narrowly**: from 150 s on it was 0.73 to 1.31 s by slice, and 0.50 to 1.30 s without the lost rack. Splits are the cause.
 The run also ended as failed, with `settled=0`, for [one slow device](#the-device-that-was-still-waiting). Promise 1 rests on about 100 positions in each slice.
-**No run has held the full load for 20 minutes.** Two tries each lost a generator, and [the second](#twenty-minutes-at-five-sixths) went on at five sixths.
+**None of these runs held the full load for 20 minutes.** Two tries each lost a generator, and [the second](#twenty-minutes-at-five-sixths) went on at five sixths. [Later runs](platform-for-twenty-minutes.md) did.
 
 ## Method
 

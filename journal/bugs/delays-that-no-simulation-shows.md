@@ -12,6 +12,7 @@ So where the cost of real code is the whole fault, a simulation would only give 
 | A node with narrow links keeps its shards while the others are behind | [Slow nodes](../slow-nodes.md) | The cause is inferred from one run. No simulation has both links and changes of owner, and a test of the rule alone could not say that moving the shards would be better |
 | Devices that several gateways number in their own way are judged slowly | [Look-ups](../look-ups-that-filled-the-heap.md) | It is the time that real look-ups in the stored track take |
 | Twelve cold nodes are late with 40M new devices | [Twelve machines](../platform-at-full-size.md) | It is the speed of cold code, and needs twelve machines |
+| A rack that is lost among splits, or beside a starved node, makes all alerts late | [Twenty minutes](../platform-for-twenty-minutes.md#what-holds-up-the-slowest-alerts) | It is the time that splitting and loading engines take on slowed machines, and needs twelve of them |
 | A shard of 1M devices stops for seconds as it splits | [Splits](large-shards-split-at-once.md) | It is the time that copying the state takes. That they take turns has a test |
 | A small heap goes on growing under look-ups | [Look-ups](../look-ups-that-filled-the-heap.md#what-else-grew) | It is mostly open segments, and takes ten minutes to show |
 | Devices still waited five minutes after an overload | [Settling](starved-cluster-does-not-settle.md) | It happened once. Its likeliest cause is fixed and has a test, and nothing else is known |
