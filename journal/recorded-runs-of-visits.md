@@ -60,9 +60,13 @@ No seed was run twice. Every verdict is that of the unchanged checks. Builds and
 | 9107 | 8967d1a4 | 5 | Yes | **None** |
 | 9108 | 8967d1a4 | 3 | Yes | **None** |
 | 9109 | 8967d1a4 | 3 | No | **None**. `replay` agreed for all 120 devices |
+| 9111 | 0b490346, the release | 5 | Yes | Two visits of one device were not corrected, and its sound clock was named |
+| 9112 | 0b490346 | 3 | Yes | **None** |
+| 9113 | 0b490346 | 3 | No | **None**. `replay` agreed for all 120 devices |
 
 | Sign | Cause | Outcome |
 |---|---|---|
+| Visits not corrected, in 9111 | Probably [a retry that passed for a step of the clock](bugs/retry-after-a-minute-passes-for-a-step.md) | Open. So the release has held on two seeds of three |
 | Replicas deleted unread, in 9102 | [Each was just starting](bugs/stopped-replica-is-deleted-unread.md) | Fixed |
 | `unobserved_s` kept, in 9102 | Two outages in a row kept those backlogs out until they were 140 to 160 s old, of a retention of 200 s. The one correction that followed came 56 s later, by when retention had reached their gaps. Nodes logged reviews that they gave up for retention | Promise 8 excludes that. The record does not show whether just these stretches were named, so the load now saves the names |
 | No `silent`, in 9102 and 9105 | The silences lasted 14 and 15 s, with a limit of 10. Saves slowed from 0.2 to 0.7 s in 9105, and took up to 1.2 s in 9102. Once waits have stood for a second in all, a device gets its interval and 10 s more. That is what was guessed for 5707 | Open. The engine sees only that its clock stood, so telling slow saves from a short failover needs a new mark in the log. A false `silent` would be worse |
