@@ -161,3 +161,12 @@ The same reader went through the others' changes to tests between d286aea4 and 9
 | `HiddenGapTest`, `SimulationTest` | Stricter. Three cases lost their marks, and two harder ones have them |
 
 The other changes add cases.
+
+Another reader took the changes that the first had written, and the checks' own code.
+
+| Change | Verdict |
+|---|---|
+| `RaftGroupTest`'s limit for stalled voters | At first looser, since failed elections could stretch it to 240 s. It now follows only the strain of the paused replicas, and is as strict as before on a host that has time |
+| `Settling`, the claimed ports, `ErasureIT`, `ArchivingTest` | As strict |
+| [The patch to the checker of visits](experiments/checker-of-visits-0.6.0.patch) | More lenient: any half second between applying and reading can excuse a name, and a noisy device's truth comes from `replay`. No verdict of this release rests on it |
+| `StayAtAnEdgeTest` | It had been [moved to where it passes](bugs/what-is-left-of-late-visits-at-an-edge.md), and now has both distances |

@@ -56,3 +56,7 @@ Wrong visits per 10,000 were 0.24 for `day` on seed 901, and 2.15 and 1.62 for `
 - That the twin can be asked before its last suspects are believed. In seed 929 only they took it into the margin.
 - That it can be asked again after everything is presumed. Its tentative exit is gone by then, so a truck that parked 12 m outside waited for a day.
 - That the wait could be as long as that for a verdict, which is two days. `CompactionSimulationTest` bounds how long a compaction is held back, and failed.
+
+## Not traced
+
+With wild times, `ReviewCensus` gives device `d3` of seed 778 other visits to `z1` than it has in time, and names nothing: 296 to 706 and 761 to 896 s, against 296 to 440 and 691 to 696. The run in time has a review given up, so it is no sure truth either.
