@@ -72,3 +72,20 @@ Build d286aea4 took turns with `baseline` (ac7d4c6), by the same method. Each ra
 
 **The medians' ratio is 2.14.** The pairs give 2.25, 2.66 and 2.14, and the second had a disturbed host.
 The first version's median alert is three times as quick. Its p99 with the alerts that waited for a gap is 0.6 to 0.8 s, against 3.4 s.
+
+## At the freeze
+
+Build 9c00d738 took turns with 0.5.0, by the same method. Three fixes of the engine came after it (431b29a2, e05c66f6 and 933271e3), whose cost was not measured here.
+
+| Seed | Build | Positions per CPU-second | Cores | p50, ms | p99, ms | Worst 10 s p99, ms | Slowest alert while warming up | Wrong visits per 10,000 | Wait |
+|---|---|---|---|---|---|---|---|---|---|
+| 9321 | 0.5.0 | 159,077 | 5.05 | 112 | 201 | 231 | 7.3 s | 0.02 | 18 s |
+| 9321 | 9c00d738 | 250,324 | 3.21 | 134 | 225 | 240 | 1.4 s | 0.02 | 40 s |
+| 9322 | 0.5.0 | 154,717 | 5.20 | 115 | 198 | 206 | 2.5 s | 0.05 | 6 s |
+| 9322 | 9c00d738 | 238,170 | 3.38 | 136 | 229 | 279 | 4.6 s | 0.05 | 275 s |
+| 9323 | 0.5.0 | No figure: it broke promise 5 | 9.54 | | 5,407 | | | 0.03 | 4,302 s |
+| 9323 | 9c00d738 | 187,716 | 4.28 | 167 | 283 | 319 | 14.5 s | 0.03 | 3,073 s |
+
+**The medians are 238,000 and 157,000, which is 1.52 times, so the goal of twice is missed.** The two whole pairs give 1.57 and 1.54. A position takes 4,200 ns, and twice 0.5.0 on this machine is 3,190.
+The host was very busy during the third pair, and it was not repeated, so 0.5.0 has only two figures. The new build kept its promises there, but its p99 was over the target of 250 ms.
+Both builds are about a tenth slower than with seeds 7301 to 7303, on another machine. The ratio has moved by less than the runs differ.
