@@ -53,6 +53,17 @@ That is too few to find a rare race. The check should be run again on more cores
 | Seed | Build | Faults | Alerts | p99 before them | Outcome |
 |---|---|---|---|---|---|
 | 9201 | d286aea4 | Storm with a power cut, split with a power cut of all | 119,738 | 11.6 s | **14 of 106 failed** |
+| 9202 | 0b490346 | Two storms with a power cut, a split with one, power cuts of one and of all, a limit, a freeze, a cut, a kill, a fifth node | 175,019 | 1.6 s | **One of 107 failed** |
+| 9203 | 0b490346 | With 15,000 bulk positions a second: 15 faults, with a storm, a wipe, a rolled-back disk and a kill of all | 136,252 | 1.4 s | **Three of 105 failed** |
+| 9204 | 0b490346 | On five nodes in three racks, with a retention of an hour: 11 faults, with two storms, two lost racks and a removed node | 151,579 | 1.5 s | **Two of 105 failed** |
+
+The last three ran side by side, on four or five cores each. None lost an acknowledged position, repeated an alert's id, put a pair out of order, or left a final visit wrong. None was run again.
+
+- **9202.** My plan of faults began again, so it added a fifth node to a cluster that had ten shards by then. The check expects a split after every such node, and none came in 200 s. I take that for my plan's mistake, since ten shards are two for each node, but did not read the planner to confirm it.
+- **9203.** All three failures are one position. In a storm with a kill, its gateway first tried to send it 4.8 s after it was taken, and it was saved 3.5 s after the next one. So it missed its wait of 3 s. Its visit of 0.3 s got no alerts, and a review added it.
+- **9204.** Both failures are one alert, also in a storm with a kill. After a jump, the device's next position was saved 4.6 s later, which is over three of its intervals. So the enter was logged at the same position, but with `presumed`.
+
+**Still open:** the checker's gateways send one request at a time, so in 9203 and 9204 a slow answer of ours may have held those positions back. The manual says that our own delay lengthens waits. There was no time to trace whether it should have covered these two.
 
 ### The failures of 9201
 

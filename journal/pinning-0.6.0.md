@@ -9,7 +9,7 @@ Those logs were also played by one whole engine, which no shard has under rules 
 
 ## What is pinned
 
-`testing/pin-release` records it all.
+`testing/pin-release` records it all, in about four minutes. The pins are of d2d70f46. One later commit changed product code, which only reviews use.
 
 - **Decisions.** The same 240 logs are played by an engine whose slices are halved above two devices. So the order of alerts among slices, the sharing of work and the sliced checkpoint are pinned too. The last digest follows an audit, so it covers every byte of the state.
 - **Stored data.** There are the three archives of `StoredDataIT` and the busy one of `StoredHistoryIT`, as before. A new one has opening hours, a lock, and a group that changes before and after the backup.
