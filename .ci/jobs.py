@@ -151,7 +151,7 @@ def every(cores: int) -> list[Job]:
         unit_tests("overload", Needs(300, 1.5), COMPUTING, "server",
                    named("server", "OverloadSimulationTest", "WaitsSimulationTest"), "-Dwaypost.long"),
         unit_tests("upgrading", Needs(200, 2), ELECTIONS, "cluster", classes("cluster", holding="TestShards"),
-                   f"-Dwaypost.level=5 -DforkCount={at_once(2, cores)}"),
+                   f"-Dwaypost.level=6 -DforkCount={at_once(2, cores)}"),
         Job("faults", Needs(380, 2), f"{QUICK_START} ./waypost faults --count 16 --scale 0.0001"),
         Job("production", Needs(340, 3.5), "unset WAYPOST_JAVA_OPTS; ./waypost faults --seed 2 --count 8"),
         Job("slowness", Needs(200, 1.5),

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.waypost</groupId>
     <artifactId>waypost-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>waypost-engine-legacy</artifactId>
   <description>The engine of release 0.3.0, which finishes the logs of earlier releases</description>

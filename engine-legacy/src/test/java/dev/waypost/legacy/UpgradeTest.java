@@ -58,8 +58,8 @@ class UpgradeTest {
 
   @Test
   void theStateOfALaterReleaseIsRefused() {
-    assertThatThrownBy(() -> new Replica(new Recital(0)).restore(new byte[] {7}, 0))
-        .hasMessageContaining("of version 7");
+    assertThatThrownBy(() -> new Replica(new Recital(0)).restore(new byte[] {8}, 0))
+        .hasMessageContaining("of version 8");
   }
 
   /// `testing/pin-release` runs this.

@@ -260,6 +260,33 @@ public enum Provision {
 
   /// A held run that has passed over numbers takes them in, whatever its beat.
   HELD_RUNS_TAKE_WHAT_THEY_SKIPPED(Rules.V6),
+
+  // Version 7 has one provision for each cause.
+
+  /// A device's own numbers and times order it for as long as they do not contradict each other,
+  /// however many of its positions are held or remembered.
+  A_FAULT_NEEDS_A_CONTRADICTION(Rules.V7),
+
+  /// A device that goes on past its gaps does not hold positions for as long as we are behind.
+  HELD_POSITIONS_ARE_BOUNDED(Rules.V7),
+
+  /// A late visit is listed once, and gets its alerts wherever the pair's order allows.
+  LATE_VISITS_ARE_DECIDED_ONCE(Rules.V7),
+
+  /// A stop, a refusal and a slow save each lengthen only the waits that they can touch.
+  OUR_DELAYS_CHANGE_NO_ALERT(Rules.V7),
+
+  /// An engine that was saved and loaded has the state of one that ran on.
+  THE_LOG_ALONE_DECIDES(Rules.V7),
+
+  /// A stamp that a wrong clock has left ahead is not taken for the time.
+  WRONG_CLOCKS_LEAVE_NO_HARM(Rules.V7),
+
+  /// Erasures, restores and joins reach groups, whatever their size and number.
+  GROUPS_MEET_EVERY_DUTY(Rules.V7),
+
+  /// No revision of an operator's changes a time for which the zone is or was locked.
+  LOCKS_KEEP_THEIR_TIME(Rules.V7),
   ;
 
   final Rules since;

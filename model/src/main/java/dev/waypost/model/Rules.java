@@ -16,10 +16,12 @@ public enum Rules {
   V4,
   /// Release 0.5.0.
   V5,
-  V6;
+  /// Release 0.6.0.
+  V6,
+  V7;
 
   /// The newest rules that this release has.
-  public static final Rules CURRENT = V6;
+  public static final Rules CURRENT = V7;
 
   private static final Rules[] ALL = values();
 

@@ -24,7 +24,7 @@ public record RuleChange(long fromMillis, long toMillis, Rules before, Rules aft
 
   /// The change from the previous release's rules to this one's.
   public RuleChange(long fromMillis, long toMillis) {
-    this(fromMillis, toMillis, Rules.V5, Rules.CURRENT);
+    this(fromMillis, toMillis, Rules.V6, Rules.CURRENT);
   }
 
   /// Groups of alerts, by operator and device.
