@@ -38,7 +38,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <ratis.version>3.3.0</ratis.version>
     <kafka.version>4.4.0</kafka.version>
-    <argLine>-Xmx3g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</argLine>
+    <!-- A test that hangs prints the threads and fails. -->
+    <time.limit>-Djunit.jupiter.execution.timeout.default=30m -Djunit.jupiter.execution.timeout.threaddump.enabled=true</time.limit>
+    <argLine>${time.limit} -Xmx3g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</argLine>
     <!-- Tests that only compute run one class at a time for every four cores. -->
     <computing.forks>0.25C</computing.forks>
   </properties>

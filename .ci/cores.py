@@ -13,6 +13,8 @@ FEWEST_SHARED = 8
 # A JVM starts threads for each core that it sees.
 MOST_SHARED = 16
 HOST_MEMORY_S = 30
+# For downloads, and for jobs of low priority on a busy machine.
+SPARE_S = 900
 
 
 @dataclass(frozen=True)
@@ -36,6 +38,12 @@ class Place:
 def turn(needs: Needs) -> tuple[bool, bool, int]:
     """The longest go first, but those with cores of their own before all, since a shared core is seldom left."""
     return needs.last, not needs.own, -needs.seconds
+
+
+def time_limit_s(needs: Needs, place: Place) -> int:
+    """After this long a job has hung. One that got fewer cores than it keeps busy has more time."""
+    slowness = max(1, 2 * (needs.load + needs.own) / len(place.own + place.shared) - 1)
+    return round((3 * needs.seconds + SPARE_S) * slowness)
 
 
 class Cores:

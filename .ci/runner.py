@@ -11,7 +11,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from cores import Cores, Host, Place, turn
+from cores import Cores, Host, Place, time_limit_s, turn
 from jobs import Job
 
 FAILING_TEST = re.compile(r"^\[ERROR\] (?!Tests run).*<<< (FAILURE|ERROR)!")
@@ -36,6 +36,8 @@ def gist(log: Path) -> list[str]:
     """What a failed job said of its failure: each failed test with the start of its message, or else Maven's first
     errors, or else its last lines. Then its last seed."""
     lines = log.read_text(errors="replace").splitlines()
+    if lines and lines[-1].startswith("TIMED OUT"):
+        return lines[-1:]
     tests = [at for at, line in enumerate(lines) if re.match(r"\[ERROR\] +[A-Za-z0-9]+(Test|IT)[.>$ :]", line)]
     told = ([lines[at] for at in sorted({at for first in tests for at in range(first, min(first + 8, len(lines)))})]
             or [line for line in lines if re.match(r"\[(ERROR|WARNING)\] .*(\.java|Failed to execute)", line)]
@@ -98,8 +100,8 @@ class Runner:
         prepare = "" if job.in_place else f"cp -a{'l' if job.linked else ''} . '{copy}'; cd '{copy}'\n"
         process = self._running[job.name] = subprocess.Popen(
             ["taskset", "-c", ",".join(map(str, place.shared or place.own)), "nice", "-n", str(job.nice),
-             sys.executable, Path(__file__).with_name("reaper.py"), "bash", "-euo", "pipefail", "-c",
-             f"{prepare}set -x\n{job.script}"],
+             sys.executable, Path(__file__).with_name("reaper.py"), str(time_limit_s(job.needs, place)),
+             "bash", "-euo", "pipefail", "-c", f"{prepare}set -x\n{job.script}"],
             cwd=self._tree, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
             env={**os.environ, "OWN_CORES": ",".join(map(str, place.own)),
                  "CLASS_TIMES": str(self._logs / f"{job.name}.classes")})

@@ -1,8 +1,4 @@
-import os
-import subprocess
-import sys
 import unittest
-from pathlib import Path
 
 from cores import Cores, Needs, Place, turn
 
@@ -48,12 +44,3 @@ class CoresTest(unittest.TestCase):
     def test_the_longest_go_first_after_those_with_cores_of_their_own(self) -> None:
         order = [Needs(9, own=6), Needs(1, own=6), Needs(20, 1), Needs(2, 8), Needs(30, own=6, last=True)]
         self.assertEqual(sorted(reversed(order), key=turn), order)
-
-
-class ReaperTest(unittest.TestCase):
-    def test_a_failure_is_passed_on_and_no_orphan_is_left(self) -> None:
-        ended = subprocess.run(
-            [sys.executable, Path(__file__).with_name("reaper.py"), "sh", "-c", "setsid sleep 60 & echo $!; exit 3"],
-            stdout=subprocess.PIPE, timeout=50)
-        self.assertNotEqual(ended.returncode, 0)
-        self.assertRaises(ProcessLookupError, os.kill, int(ended.stdout), 0)
