@@ -18,8 +18,8 @@ QUICK_START = "WAYPOST_JAVA_OPTS=-XX:TieredStopAtLevel=1"
 LINT = """
 shellcheck -x waypost .ci/run comparisons/run testing/seaweedfs e2e/src/test/resources/scenes.sh
 (cd server && npm run --silent check)
-flake8 --config audit/setup.cfg .ci audit e2e/src/test/clients journal/index.py
-mypy --config-file audit/setup.cfg -p audit
+flake8 --config audit/setup.cfg .ci audit trips e2e/src/test/clients journal/index.py
+mypy --config-file audit/setup.cfg -p audit -p trips
 mypy --config-file audit/setup.cfg .ci/*.py journal/index.py
 mypy --config-file audit/setup.cfg --ignore-missing-imports e2e/src/test/clients/use_python.py
 python3 -m unittest discover .ci
@@ -152,6 +152,10 @@ def every(cores: int) -> list[Job]:
                    named("server", "OverloadSimulationTest", "WaitsSimulationTest"), "-Dwaypost.long"),
         unit_tests("upgrading", Needs(200, 2), ELECTIONS, "cluster", classes("cluster", holding="TestShards"),
                    f"-Dwaypost.level=6 -DforkCount={at_once(2, cores)}"),
+        Job("trips", Needs(200, 2), """
+            python3 -B -m trips ./waypost --check-checker --trips 300
+            python3 -B -m trips ./waypost --gate
+            """, COMPUTING),
         Job("faults", Needs(380, 2), f"{QUICK_START} ./waypost faults --count 16 --scale 0.0001"),
         Job("production", Needs(340, 3.5), "unset WAYPOST_JAVA_OPTS; ./waypost faults --seed 2 --count 8"),
         Job("slowness", Needs(200, 1.5),
