@@ -439,6 +439,9 @@ final class BenchCommand implements Callable<Integer> {
             && (disturbedBetween.size() != 2
                 || disturbedBetween.getFirst().compareTo(disturbedBetween.getLast()) >= 0),
         "--disturbed-between takes two times, the earlier first, such as 75s,90s");
+    if (local.clusterIsGiven()) {
+      local.refuseForAGivenCluster();
+    }
     refuseIf(
         fault != null && local.clusterIsGiven(),
         "--fault needs a local cluster; with --url, break it yourself and pass --disturbed");

@@ -120,6 +120,15 @@ final class FaultsCommand implements Callable<Integer> {
     var given = command.commandLine().getParseResult();
     if (local.clusterIsGiven()
         && (given.hasMatchedOption("--url") || given.hasMatchedOption("--duration"))) {
+      local.refuseForAGivenCluster(
+          "--count",
+          "--only",
+          "--also",
+          "--grow-to",
+          "--shrink-to",
+          "--faketime",
+          "--upgrade-from",
+          "--jar");
       var test =
           new FaultTest(
               cluster.clientOptions(),
@@ -130,6 +139,7 @@ final class FaultsCommand implements Callable<Integer> {
           test.withRacingEdits()
               .run(pace -> pace.sleepUntil(duration.toMillis()), _ -> {}, record));
     }
+    UnusedOptions.refuse(command, "on local nodes", List.of("--duration"));
     List<Fault> kinds = kinds();
     try (TestBed bed = local.build(sizes(), kinds.stream().anyMatch(Fault::cutsLinks), faketime)) {
       boolean held = false;

@@ -83,6 +83,11 @@ public final class Main {
         .registerConverter(Duration.class, new DurationConverter())
         // Ids may start with @, which would otherwise name a file of arguments.
         .setExpandAtFiles(false)
+        .setExecutionStrategy(
+            parsed -> {
+              UnusedOptions.refuseBeforeSubcommands(parsed);
+              return new CommandLine.RunLast().execute(parsed);
+            })
         .setParameterExceptionHandler(Failures::reportUsage)
         .setExecutionExceptionHandler(Failures::report);
   }

@@ -16,13 +16,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "simulate",
@@ -74,11 +77,18 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--no-zones", description = "The cluster has the zones already.")
   boolean skipZones;
 
+  @Spec CommandSpec command;
   @Mixin ScenarioOptions options;
   @Mixin ClusterOptions cluster;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (out != null) {
+      UnusedOptions.refuse(
+          command, "with --out", List.of("--truth", "--zones-only", "--no-zones", "--url"));
+    } else if (zonesOnly) {
+      UnusedOptions.refuse(command, "with --zones-only", List.of("--no-zones"));
+    }
     Territory world =
         new Territory(
             options.scenario(

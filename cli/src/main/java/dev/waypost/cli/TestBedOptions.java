@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -69,6 +70,15 @@ final class TestBedOptions {
         || (command.findOption("--url").getValue() instanceof String urls
             && !urls.isBlank()
             && LOCAL_ONLY.stream().noneMatch(given::hasMatchedOption));
+  }
+
+  /// Refuses these options and `others` of the command's.
+  void refuseForAGivenCluster(String... others) {
+    UnusedOptions.refuse(
+        command,
+        "on a running cluster",
+        Stream.concat(Stream.of("--nodes", "--dir", "--port", "--node-arg"), Stream.of(others))
+            .toList());
   }
 
   /// A given cluster may have seen this fleet before, so its devices get names of this run's own.

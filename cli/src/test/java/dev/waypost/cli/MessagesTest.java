@@ -32,6 +32,12 @@ class MessagesTest {
           backup s3:///waypost                                  | 2 | is not of the form s3://BUCKET/PATH
           backup saved --every 0s                               | 2 | --every must be from 1s
           alerts --url=                                         | 1 | set WAYPOST_URL
+          visits --exited-from 2026-03-01 totals --by zone      | 2 | put --exited-from after 'totals'
+          visits --operator acme changes                        | 2 | put --operator after 'changes'
+          visits --zone dock changes                            | 2 | --zone does not go with 'changes'
+          simulate day --scale 0.00001 --out DIR --zones-only   | 2 | --zones-only has no effect with --out
+          faults --url= --only kill                             | 2 | --only has no effect on a running cluster
+          bench day --scale 0.00001 --url= --nodes 5            | 2 | --nodes has no effect on a running cluster
           snd                                                   | 2 | waypost send?
           zones                                                 | 2 | Save the zones of a file
           """)
